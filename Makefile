@@ -1,0 +1,23 @@
+TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+
+.PHONY: build test lint unit generate clean
+
+build: ## Build bin/switchyard.
+	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/switchyard ./cmd/switchyard
+
+test: lint unit ## Run every check.
+
+lint:
+	@unformatted=$$($(TOOL) gofumpt -l .) && test -z "$$unformatted" || { echo "run gofumpt on: $$unformatted"; exit 1; }
+	go vet ./...
+	$(TOOL) staticcheck ./...
+
+unit:
+	go test -race ./...
+
+generate: ## Regenerate the code of the .proto files.
+	cd api && $(TOOL) buf generate
+
+clean:
+	rm -rf bin

@@ -1,0 +1,100 @@
+// Package api is Switchyard's public gRPC API. The .proto files in
+// switchyard/v1 document it; most programs want package client instead.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// The limits of the API.
+const (
+	// MaxBatchBytes bounds the entries of one atomic batch together, and so any one entry.
+	MaxBatchBytes = 1 << 20
+	// MaxBatchEntries bounds how many entries one atomic batch has.
+	MaxBatchEntries = 8192
+	// MaxMessageBytes bounds a gRPC message in either direction.
+	MaxMessageBytes = 4<<20 + 256<<10
+	// MaxUnanswered is how many of a writer's latest answers a log keeps.
+	MaxUnanswered = 4096
+)
+
+// Errorf returns an error with the given code.
+func Errorf(code Error_Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// With sets the number that the error's code describes.
+func (e *Error) With(value uint64) *Error {
+	e.Value = value
+	return e
+}
+
+func (e *Error) Error() string { return e.GetMessage() }
+
+// Is matches errors by their code.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.GetCode() == e.GetCode()
+}
+
+// Retryable reports whether the same request may succeed later or elsewhere.
+func (e *Error) Retryable() bool {
+	return e.GetCode() == Error_REFUSED || e.GetCode() == Error_UNKNOWN
+}
+
+// GRPCStatus lets a handler return the error as it is.
+func (e *Error) GRPCStatus() *status.Status {
+	plain := status.New(grpcCodes[e.GetCode()], e.GetMessage())
+	if detailed, err := plain.WithDetails(e); err == nil {
+		return detailed
+	}
+	return plain
+}
+
+// AsError finds the Error in err, whether it is wrapped or came over gRPC. Any
+// other failure says nothing about what happened, and so is UNKNOWN.
+func AsError(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return Errorf(Error_UNKNOWN, "no answer in time")
+	}
+	s := status.Convert(err)
+	for _, detail := range s.Details() {
+		if e, ok := detail.(*Error); ok {
+			return e
+		}
+	}
+	return Errorf(Error_UNKNOWN, "%s", s.Message())
+}
+
+var grpcCodes = map[Error_Code]codes.Code{
+	Error_CODE_UNSPECIFIED: codes.Unknown,
+	Error_INVALID:          codes.InvalidArgument,
+	Error_TOO_LARGE:        codes.InvalidArgument,
+	Error_NO_SUCH_LOG:      codes.NotFound,
+	Error_LOG_EXISTS:       codes.AlreadyExists,
+	Error_NO_SUCH_PROTOCOL: codes.InvalidArgument,
+	Error_NO_SUCH_NODE:     codes.NotFound,
+	Error_TRIMMED:          codes.OutOfRange,
+	Error_PAST_TAIL:        codes.OutOfRange,
+	Error_WRONG_TAIL:       codes.Aborted,
+	Error_FENCED:           codes.FailedPrecondition,
+	Error_TOKEN_REUSED:     codes.InvalidArgument,
+	Error_OUT_OF_SEQUENCE:  codes.FailedPrecondition,
+	Error_ALREADY_LANDED:   codes.AlreadyExists,
+	Error_EXPIRED:          codes.FailedPrecondition,
+	Error_REFUSED:          codes.ResourceExhausted,
+	Error_UNKNOWN:          codes.Unavailable,
+	Error_UNAUTHENTICATED:  codes.Unauthenticated,
+	Error_FORBIDDEN:        codes.PermissionDenied,
+}

@@ -1,0 +1,76 @@
+package loglet
+
+import "slices"
+
+// A Placement says where a segment's batches live. It is recorded in the
+// metadata store before any of them is written, and is treated as immutable.
+type Placement struct {
+	Protocol string `json:"protocol"`
+	// ID is unique, and names the data of a protocol that has no members.
+	ID uint64 `json:"id"`
+	// Members are the nodes that hold copies, if nodes do.
+	Members []Member `json:"members,omitempty"`
+	// Children are the placements that a composed protocol is made of.
+	Children []Placement `json:"children,omitempty"`
+	// Location is the protocol's own, such as a URL.
+	Location string `json:"location,omitempty"`
+	// Busy hints that the segment is likely to fill up.
+	Busy bool `json:"busy,omitempty"`
+}
+
+// A Member is one node's part in a placement.
+type Member struct {
+	Node string `json:"node"`
+	// Disk is the identity of the node's data folder. A node with another holds
+	// nothing that it can answer for.
+	Disk uint64 `json:"disk"`
+	// Run is the only process that takes appends for this member; to any other
+	// the segment is sealed. It is zero for a member that was born sealed.
+	Run uint64 `json:"run,omitempty"`
+	// Copy names the member's data. It is never reused, but a later placement of
+	// the same segment may keep it.
+	Copy uint64 `json:"copy"`
+}
+
+// A Request asks for a placement.
+type Request struct {
+	// Replicas is how many copies to keep, where the protocol has a say.
+	Replicas int
+	// Stripes is how many children a composed protocol should have.
+	Stripes int
+	// Location is the operator's choice, where the protocol takes one.
+	Location string
+	// Candidates are the nodes to choose from, best first, without their Copy.
+	// Those that are down come last and have no Run.
+	Candidates []Member
+}
+
+// AllMembers lists the members of p and of its children.
+func (p Placement) AllMembers() []Member {
+	members := slices.Clone(p.Members)
+	for _, child := range p.Children {
+		members = append(members, child.AllMembers()...)
+	}
+	return members
+}
+
+// Nodes names the nodes of [Placement.AllMembers], each once.
+func (p Placement) Nodes() []string {
+	var nodes []string
+	for _, m := range p.AllMembers() {
+		if !slices.Contains(nodes, m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+// Filter returns p with only the members that keep accepts.
+func (p Placement) Filter(keep func(Member) bool) Placement {
+	p.Members = slices.DeleteFunc(slices.Clone(p.Members), func(m Member) bool { return !keep(m) })
+	p.Children = slices.Clone(p.Children)
+	for i, child := range p.Children {
+		p.Children[i] = child.Filter(keep)
+	}
+	return p
+}

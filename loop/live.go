@@ -1,0 +1,170 @@
+package loop
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"time"
+)
+
+// ErrStopped is what [Run] returns once the loop has stopped.
+var ErrStopped = errors.New("the node is stopping")
+
+// Live is a loop on the real clock.
+//
+// It has no goroutine of its own. Whoever posts to an idle loop runs it, which
+// saves a thread's wake-up on every message and every sync; whoever posts to a
+// busy one leaves the work in its queue.
+type Live struct {
+	*Loop
+
+	ctx       context.Context
+	cancel    context.CancelFunc
+	offloaded sync.WaitGroup
+
+	mu      sync.Mutex
+	queue   []func()
+	running bool // someone is draining the queue
+
+	// Owned by whoever drains.
+	spare  []func()
+	halted bool
+}
+
+// borrowedRounds is how often a poster empties the queue before it hands the
+// loop to a new goroutine and returns to its own work.
+const borrowedRounds = 8
+
+// Start returns a running loop.
+func Start() *Live {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	l := new(Live)
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.Loop = New(liveDriver{l}, rand.NewChaCha8(seed))
+	return l
+}
+
+// Post runs f on the loop, perhaps before it returns. It may be called from
+// anywhere, but not with a lock held that code on the loop takes.
+func (l *Live) Post(f func()) {
+	l.mu.Lock()
+	l.queue = append(l.queue, f)
+	idle := !l.running
+	l.running = true
+	l.mu.Unlock()
+	if idle {
+		l.drain(borrowedRounds)
+	}
+}
+
+// drain runs the queue until it is empty. Negative rounds never run out.
+func (l *Live) drain(rounds int) {
+	for ; ; rounds-- {
+		l.mu.Lock()
+		if len(l.queue) == 0 {
+			l.running = false
+			l.mu.Unlock()
+			return
+		}
+		if rounds == 0 {
+			l.mu.Unlock()
+			go l.drain(-1)
+			return
+		}
+		due := l.queue
+		l.queue = l.spare[:0]
+		l.mu.Unlock()
+		for i, f := range due {
+			if !l.halted {
+				f()
+			}
+			due[i] = nil
+		}
+		l.spare = due
+	}
+}
+
+// Stop unwinds the tasks, drops whatever is posted afterwards, and waits for
+// offloaded work. It must be called from outside the loop.
+func (l *Live) Stop() {
+	l.Post(func() {
+		l.Halt()
+		l.halted = true
+		l.cancel()
+	})
+	<-l.ctx.Done()
+	l.offloaded.Wait()
+}
+
+// Done is closed once the loop has stopped.
+func (l *Live) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Run is the way in from an ordinary goroutine: it runs f as a task and blocks
+// until f returns. If ctx ends first, the task is cancelled.
+func Run[T any](ctx context.Context, l *Live, f func(*Task) (T, error)) (T, error) {
+	var (
+		value, none T
+		task        *Task
+		done        = make(chan error, 1)
+	)
+	l.Post(func() {
+		task = l.Go(func(t *Task) {
+			var err error
+			value, err = f(t)
+			done <- err
+		})
+	})
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		l.Post(func() { task.Cancel() })
+		return none, context.Cause(ctx)
+	case <-l.Done():
+		return none, ErrStopped
+	}
+}
+
+// Do is [Run] for a result that is only an error.
+func (l *Live) Do(ctx context.Context, f func(*Task) error) error {
+	_, err := Run(ctx, l, func(t *Task) (struct{}, error) { return struct{}{}, f(t) })
+	return err
+}
+
+type liveDriver struct{ l *Live }
+
+func (liveDriver) Now() time.Time { return time.Now() }
+
+func (d liveDriver) Soon(f func()) { d.l.Post(f) }
+
+func (d liveDriver) After(delay time.Duration, f func()) func() {
+	stopped := false
+	timer := time.AfterFunc(delay, func() {
+		d.l.Post(func() {
+			if !stopped {
+				f()
+			}
+		})
+	})
+	return func() {
+		stopped = true
+		timer.Stop()
+	}
+}
+
+func (d liveDriver) Offload(work func(context.Context), done func()) {
+	d.l.offloaded.Add(1)
+	go func() {
+		work(d.l.ctx)
+		d.l.offloaded.Done()
+		d.l.Post(done)
+	}()
+}
+
+// withStack keeps a task's stack, which its panic would lose on the way to the loop.
+func withStack(r any) error { return fmt.Errorf("%v\n\n%s", r, debug.Stack()) }

@@ -1,0 +1,68 @@
+package loop
+
+import (
+	"slices"
+	"time"
+)
+
+// A Signal wakes the tasks that wait for something to change. It remembers
+// nothing: check the condition, then wait, in a loop. The zero value is ready.
+type Signal struct {
+	waiters []*waiter
+}
+
+type waiter struct{ wake func(error) }
+
+// Broadcast wakes every task that is waiting now.
+func (s *Signal) Broadcast() {
+	waiters := s.waiters
+	s.waiters = nil
+	for _, w := range waiters {
+		w.wake(nil)
+	}
+}
+
+// Wait waits for the next broadcast.
+func (s *Signal) Wait(t *Task) {
+	w := new(waiter)
+	defer s.forget(w)
+	_ = t.Wait(func(done func(error)) { s.add(w, done) })
+}
+
+// WaitFor waits up to d for the next broadcast, and reports whether it came.
+func (s *Signal) WaitFor(t *Task, d time.Duration) bool {
+	w := new(waiter)
+	defer s.forget(w)
+	defer t.After(d, func() { w.wake(ErrTimeout) })()
+	return t.Wait(func(done func(error)) { s.add(w, done) }) == nil
+}
+
+func (s *Signal) add(w *waiter, wake func(error)) {
+	w.wake = wake
+	s.waiters = append(s.waiters, w)
+}
+
+func (s *Signal) forget(w *waiter) {
+	if i := slices.Index(s.waiters, w); i >= 0 {
+		s.waiters = slices.Delete(s.waiters, i, i+1)
+	}
+}
+
+// A Backoff spaces out retries: each wait is about twice the last, from Min to Max.
+type Backoff struct {
+	Min, Max time.Duration
+
+	last time.Duration
+}
+
+// Next is how long to wait now.
+func (b *Backoff) Next(l *Loop) time.Duration {
+	b.last = min(max(b.Min, 2*b.last), b.Max)
+	return b.last/2 + time.Duration(l.Rand.Int64N(int64(b.last/2)+1))
+}
+
+// Wait sleeps before the next attempt.
+func (b *Backoff) Wait(t *Task) { t.Sleep(b.Next(t.Loop)) }
+
+// Reset starts again from Min.
+func (b *Backoff) Reset() { b.last = 0 }

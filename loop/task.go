@@ -1,0 +1,198 @@
+package loop
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+)
+
+// ErrTimeout means that an answer did not come in time. What was asked for may
+// have happened, and may yet happen.
+var ErrTimeout = errors.New("timed out")
+
+// A Task is a coroutine on a loop. Between two waits it has the loop to itself;
+// across a wait, anything may have changed.
+type Task struct {
+	*Loop
+
+	resume func() (struct{}, bool)
+	stop   func()
+	yield  func(struct{}) bool
+
+	entry     *list.Element
+	children  []*Task
+	cancelled bool
+}
+
+// unwinding is the panic that ends a cancelled task where it waits.
+type unwinding struct{}
+
+// Go starts f as a task, soon.
+func (l *Loop) Go(f func(*Task)) *Task {
+	t := &Task{Loop: l}
+	t.entry = l.tasks.PushBack(t)
+	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer func() {
+			t.finish()
+			if r := recover(); r != nil && r != (unwinding{}) {
+				panic(withStack(r))
+			}
+		}()
+		t.yield = yield
+		f(t)
+	})
+	l.Soon(t.step)
+	return t
+}
+
+// Cancel ends the task where it waits, or next waits: its deferred calls run,
+// and nothing else. It does nothing to a task that is nil or has ended.
+func (t *Task) Cancel() {
+	if t.Running() {
+		t.cancelled = true
+		t.Soon(t.unwind)
+	}
+}
+
+// Running reports whether the task has neither ended nor been cancelled.
+func (t *Task) Running() bool { return t != nil && !t.cancelled }
+
+func (t *Task) step() {
+	if !t.cancelled {
+		t.resume()
+	}
+}
+
+func (t *Task) unwind() {
+	t.stop()
+	t.finish()
+}
+
+func (t *Task) finish() {
+	t.cancelled = true
+	t.tasks.Remove(t.entry)
+	for _, child := range t.children {
+		child.Cancel()
+	}
+	t.children = nil
+}
+
+// Await calls start, and waits for the first call of the function that it hands over.
+func Await[T any](t *Task, start func(done func(T, error))) (T, error) {
+	var (
+		value            T
+		err              error
+		settled, waiting bool
+	)
+	start(func(v T, e error) {
+		if settled {
+			return
+		}
+		value, err, settled = v, e, true
+		if waiting {
+			t.Soon(t.step)
+		}
+	})
+	if !settled {
+		waiting = true
+		if !t.yield(struct{}{}) {
+			panic(unwinding{})
+		}
+	}
+	return value, err
+}
+
+// Wait is [Await] for a result that is only an error.
+func (t *Task) Wait(start func(done func(error))) error {
+	_, err := Await(t, func(done func(struct{}, error)) {
+		start(func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// Sleep waits for d.
+func (t *Task) Sleep(d time.Duration) {
+	var never Signal
+	never.WaitFor(t, d)
+}
+
+// Block runs work away from the loop, where it may block, and waits for it.
+// The context ends after the timeout, or when the task is cancelled.
+func Block[T any](t *Task, timeout time.Duration, work func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return Await(t, func(done func(T, error)) {
+		var (
+			value T
+			err   error
+		)
+		t.Offload(func(context.Context) { value, err = work(ctx) }, func() { done(value, err) })
+	})
+}
+
+// A Future is the result of a child task.
+type Future[T any] struct {
+	task  *Task
+	value T
+	err   error
+	done  bool
+	ended Signal
+}
+
+// Spawn starts f as a child of t, which is cancelled when t ends.
+func Spawn[T any](t *Task, f func(*Task) (T, error)) *Future[T] {
+	future := new(Future[T])
+	future.task = t.Go(func(child *Task) {
+		future.value, future.err = f(child)
+		future.done = true
+		future.ended.Broadcast()
+	})
+	t.children = slices.DeleteFunc(t.children, func(child *Task) bool { return !child.Running() })
+	t.children = append(t.children, future.task)
+	return future
+}
+
+// Wait waits for the result.
+func (f *Future[T]) Wait(t *Task) (T, error) {
+	for !f.done {
+		f.ended.Wait(t)
+	}
+	return f.value, f.err
+}
+
+// DoneWithin waits up to d, and reports whether the result is there.
+func (f *Future[T]) DoneWithin(t *Task, d time.Duration) bool {
+	if !f.done && d > 0 {
+		f.ended.WaitFor(t, d)
+	}
+	return f.done
+}
+
+// Cancel ends the child. Its result must not be waited for afterwards.
+func (f *Future[T]) Cancel() { f.task.Cancel() }
+
+// Within runs f, and cancels it with [ErrTimeout] if it takes longer than d.
+func Within[T any](t *Task, d time.Duration, f func(*Task) (T, error)) (T, error) {
+	future := Spawn(t, f)
+	if !future.DoneWithin(t, d) {
+		future.Cancel()
+		future.err = ErrTimeout
+	}
+	return future.value, future.err
+}
+
+// Each runs f for all the items at once, waits for them all, and joins their errors.
+func Each[T any](t *Task, items []T, f func(t *Task, i int, item T) error) error {
+	futures := make([]*Future[struct{}], len(items))
+	for i, item := range items {
+		futures[i] = Spawn(t, func(t *Task) (struct{}, error) { return struct{}{}, f(t, i, item) })
+	}
+	errs := make([]error, len(items))
+	for i, future := range futures {
+		_, errs[i] = future.Wait(t)
+	}
+	return errors.Join(errs...)
+}
