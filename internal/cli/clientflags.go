@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// devEndpoints are those of a dev cluster that was started without flags.
+const devEndpoints = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420,127.0.0.1:7430,127.0.0.1:7440"
+
+// clientFlags are the flags of every command that talks to a cluster.
+type clientFlags struct {
+	endpoints []string
+	timeout   time.Duration
+	json      bool
+}
+
+func addClientFlags(cmd *cobra.Command) *clientFlags {
+	endpoints := devEndpoints
+	if fromEnvironment := os.Getenv(environmentName("endpoints")); fromEnvironment != "" {
+		endpoints = fromEnvironment
+	}
+	f := new(clientFlags)
+	cmd.Flags().StringSliceVar(&f.endpoints, "endpoints", strings.Split(endpoints, ","), "`host:port` of some nodes, separated by commas; also SWITCHYARD_ENDPOINTS")
+	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to keep trying without progress")
+	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
+	return f
+}
+
+// print writes a command's result: value if --json is set, and otherwise what
+// forPeople writes, with the columns that it separates by tabs aligned.
+func (f *clientFlags) print(cmd *cobra.Command, value any, forPeople func(w io.Writer)) error {
+	if f.json {
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(value)
+	}
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	forPeople(table)
+	return table.Flush()
+}

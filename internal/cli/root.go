@@ -1,0 +1,71 @@
+// Package cli is the command line of the switchyard binary. Each command is one
+// file, and is listed in commands.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func commands() []*cobra.Command {
+	return []*cobra.Command{
+		// One to a line, in the order that help shows them.
+	}
+}
+
+// Main runs the command that the process's arguments name, and returns its exit
+// code. The command's context ends at the first interrupt; a second one kills
+// the process.
+func Main(version string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	if cmd, err := newRootCommand(version).ExecuteContextC(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), strings.Join(strings.Fields(err.Error()), " "))
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand(version string) *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "switchyard",
+		Short: "A replicated log that swaps its protocol while it takes writes",
+		Example: `  switchyard dev &
+  switchyard log create orders --protocol etcd
+  echo hello | switchyard append orders
+  switchyard swap orders --to quorum
+  switchyard read orders`,
+		Version:       version,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(withHelpHint)
+	root.AddCommand(commands()...)
+	return root
+}
+
+func withHelpHint(cmd *cobra.Command, err error) error {
+	return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+}
+
+// takes accepts exactly the named arguments, and names the first one missing.
+func takes(names ...string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) < len(names):
+			return withHelpHint(cmd, fmt.Errorf("%s is missing", names[len(args)]))
+		case len(args) > len(names):
+			return withHelpHint(cmd, fmt.Errorf("unexpected argument %q", args[len(names)]))
+		}
+		return nil
+	}
+}
