@@ -1,0 +1,90 @@
+// Package blob stores whole objects in a folder or in S3-compatible storage.
+//
+// A store is named by a URL:
+//
+//	file:///var/lib/snapshots
+//	s3://bucket/prefix
+//	s3://bucket/prefix?endpoint=http://minio:9000&region=us-east-1
+//
+// Credentials, and whatever the query leaves out, come from where the AWS SDK
+// looks for them. They are never part of the URL, which may be stored and shown.
+package blob
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"strings"
+)
+
+// ErrNotFound means that no object has the name.
+var ErrNotFound = fs.ErrNotExist
+
+// An Object is one item of a listing.
+type Object struct {
+	Name string
+	Size int64
+}
+
+// A Store holds objects under slash-separated names, of which no part is empty
+// or begins with a dot. It is safe for concurrent use, from many processes too.
+type Store interface {
+	// Put streams r into the named object, replacing any that is there. The object
+	// appears whole or not at all, and is durable when Put returns nil.
+	Put(ctx context.Context, name string, r io.Reader) error
+
+	// Get streams an object.
+	Get(ctx context.Context, name string) (io.ReadCloser, error)
+
+	// GetRange returns length bytes from offset on. It fails if the object ends sooner.
+	GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
+
+	// List returns the objects whose names begin with prefix, sorted by name.
+	List(ctx context.Context, prefix string) ([]Object, error)
+
+	// Delete removes an object, if it exists.
+	Delete(ctx context.Context, name string) error
+}
+
+// Open returns the store at a URL, without touching it. A folder is made by the
+// first Put; a bucket must exist.
+func Open(ctx context.Context, location string) (Store, error) {
+	u, err := url.Parse(location)
+	switch {
+	case err != nil:
+		return nil, err
+	case u.User != nil:
+		return nil, fmt.Errorf("%s: give credentials in the environment, not in the URL", u.Redacted())
+	case u.Scheme == "file" && u.Host == "" && u.Path != "":
+		return Folder(u.Path), nil
+	case u.Scheme == "s3" && u.Host != "":
+		return openBucket(ctx, u)
+	}
+	return nil, fmt.Errorf("%q is neither file:///absolute/path nor s3://bucket/prefix", location)
+}
+
+func checkName(name string) error {
+	for part := range strings.SplitSeq(name, "/") {
+		if part == "" || part[0] == '.' {
+			return fmt.Errorf("%q is not a valid name for an object", name)
+		}
+	}
+	return nil
+}
+
+func checkRange(name string, offset, length int64) error {
+	if offset < 0 || length <= 0 {
+		return fmt.Errorf("%s: %d bytes at %d is not a valid range", name, length, offset)
+	}
+	return checkName(name)
+}
+
+func readRange(r io.Reader, name string, offset, length int64) ([]byte, error) {
+	data := make([]byte, length)
+	if _, err := io.ReadFull(r, data); err != nil {
+		return nil, fmt.Errorf("read %d bytes at %d of %s: %w", length, offset, name, err)
+	}
+	return data, nil
+}

@@ -1,0 +1,38 @@
+// Package blobtest gives tests empty stores, as URLs for package blob.
+package blobtest
+
+import (
+	"net/http/httptest"
+	"net/url"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+)
+
+// Folder returns the URL of a folder that lasts as long as the test.
+func Folder(t testing.TB) string {
+	return (&url.URL{Scheme: "file", Path: t.TempDir()}).String()
+}
+
+// S3 returns the URL of a bucket on a server that lasts as long as the test. It
+// puts credentials in the environment, where child processes find them too, so
+// the test cannot be parallel.
+func S3(t testing.TB) string {
+	t.Helper()
+	backend := s3mem.New()
+	if err := backend.CreateBucket("bucket"); err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(gofakes3.New(backend).Server())
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	return "s3://bucket/prefix?endpoint=" + server.URL
+}
+
+// Each runs test once with each kind of store.
+func Each(t *testing.T, test func(t *testing.T, location string)) {
+	t.Run("file", func(t *testing.T) { test(t, Folder(t)) })
+	t.Run("s3", func(t *testing.T) { test(t, S3(t)) })
+}

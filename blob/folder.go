@@ -1,0 +1,160 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// unfinished is the subfolder where a Put writes before it renames.
+	unfinished = ".unfinished"
+	// abandonedAfter is how long an unfinished file may lie untouched. Removing
+	// one too early only fails its Put.
+	abandonedAfter = time.Hour
+	// syncEvery bounds the dirty pages of a Put, so that no one sync holds the
+	// disk against a log that shares it.
+	syncEvery = 8 << 20
+)
+
+// A Folder is a [Store] in the directory at that path.
+type Folder string
+
+func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+
+// Put implements [Store].
+func (f Folder) Put(ctx context.Context, name string, r io.Reader) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	target := f.path(name)
+	if err := errors.Join(makeDir(f.path(unfinished)), makeDir(filepath.Dir(target))); err != nil {
+		return err
+	}
+	f.sweep()
+	file, err := os.CreateTemp(f.path(unfinished), "")
+	if err != nil {
+		return err
+	}
+	err = errors.Join(fill(ctx, file, r), file.Close())
+	if err == nil {
+		err = os.Rename(file.Name(), target)
+	}
+	if err != nil {
+		os.Remove(file.Name())
+		return err
+	}
+	return syncDir(filepath.Dir(target))
+}
+
+func fill(ctx context.Context, file *os.File, r io.Reader) error {
+	for ctx.Err() == nil {
+		n, err := io.Copy(file, io.LimitReader(r, syncEvery))
+		if err == nil {
+			err = file.Sync()
+		}
+		if err != nil || n < syncEvery {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// sweep removes what crashed writers left behind.
+func (f Folder) sweep() {
+	entries, _ := os.ReadDir(f.path(unfinished))
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			os.Remove(f.path(path.Join(unfinished, entry.Name())))
+		}
+	}
+}
+
+// Get implements [Store].
+func (f Folder) Get(_ context.Context, name string) (io.ReadCloser, error) {
+	if err := checkName(name); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// GetRange implements [Store].
+func (f Folder) GetRange(_ context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := checkRange(name, offset, length); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readRange(io.NewSectionReader(file, offset, length), name, offset, length)
+}
+
+// List implements [Store].
+func (f Folder) List(_ context.Context, prefix string) ([]Object, error) {
+	var objects []Object
+	err := fs.WalkDir(os.DirFS(string(f)), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && strings.HasPrefix(name, prefix) && checkName(name) == nil {
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil {
+				objects = append(objects, Object{Name: name, Size: info.Size()})
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) { // Never made, or deleted meanwhile.
+			return nil
+		}
+		return err
+	})
+	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+	return objects, err
+}
+
+// Delete implements [Store].
+func (f Folder) Delete(_ context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	if err := os.Remove(f.path(name)); err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	return syncDir(filepath.Dir(f.path(name)))
+}
+
+// makeDir is os.MkdirAll, made durable. It syncs the parent even of a directory
+// that exists, whose maker may not have got that far.
+func makeDir(dir string) error {
+	parent := filepath.Dir(dir)
+	err := os.Mkdir(dir, 0o755)
+	if errors.Is(err, fs.ErrNotExist) && parent != dir {
+		if err = makeDir(parent); err == nil {
+			err = os.Mkdir(dir, 0o755)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(dir string) error {
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

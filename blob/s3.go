@@ -1,0 +1,120 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+)
+
+type bucket struct {
+	client   *s3.Client
+	uploader *transfermanager.Client
+	name     string
+	prefix   string // empty, or ends in a slash
+}
+
+func openBucket(ctx context.Context, u *url.URL) (Store, error) {
+	query := u.Query()
+	for key := range query {
+		if key != "endpoint" && key != "region" {
+			return nil, fmt.Errorf("an s3 URL takes endpoint and region, not %q", key)
+		}
+	}
+	cfg, err := config.LoadDefaultConfig(ctx)
+	if err != nil {
+		return nil, err
+	}
+	client := s3.NewFromConfig(cfg, func(o *s3.Options) {
+		o.Region = cmp.Or(query.Get("region"), o.Region, "us-east-1")
+		if endpoint := query.Get("endpoint"); endpoint != "" {
+			o.BaseEndpoint = &endpoint
+		}
+		o.DisableLogOutputChecksumValidationSkipped = true
+		if o.BaseEndpoint != nil {
+			// Other vendors seldom have a host name for each bucket, or trailing checksums.
+			o.UsePathStyle = true
+			o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		}
+	})
+	b := &bucket{client: client, name: u.Host}
+	b.uploader = transfermanager.New(client, func(o *transfermanager.Options) {
+		o.RequestChecksumCalculation = client.Options().RequestChecksumCalculation
+	})
+	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
+		b.prefix = prefix + "/"
+	}
+	return b, nil
+}
+
+func (b *bucket) key(name string) *string { return aws.String(b.prefix + name) }
+
+func (b *bucket) Put(ctx context.Context, name string, r io.Reader) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	_, err := b.uploader.UploadObject(ctx, &transfermanager.UploadObjectInput{Bucket: &b.name, Key: b.key(name), Body: r})
+	return err
+}
+
+func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	if err := checkName(name); err != nil {
+		return nil, err
+	}
+	return b.get(ctx, name, nil)
+}
+
+func (b *bucket) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := checkRange(name, offset, length); err != nil {
+		return nil, err
+	}
+	body, err := b.get(ctx, name, aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return readRange(body, name, offset, length)
+}
+
+func (b *bucket) get(ctx context.Context, name string, byteRange *string) (io.ReadCloser, error) {
+	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name), Range: byteRange})
+	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
+		return nil, fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, ErrNotFound)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return out.Body, nil
+}
+
+func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
+	var objects []Object
+	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.key(prefix)})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range page.Contents {
+			objects = append(objects, Object{Name: strings.TrimPrefix(aws.ToString(item.Key), b.prefix), Size: aws.ToInt64(item.Size)})
+		}
+	}
+	return objects, nil
+}
+
+func (b *bucket) Delete(ctx context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.key(name)})
+	return err
+}
