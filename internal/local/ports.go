@@ -1,0 +1,59 @@
+package local
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+const (
+	// RangeSize is how many consecutive ports a cluster may use.
+	RangeSize = 200
+
+	// Free ranges lie below the ephemeral ports of Linux and macOS. Among those,
+	// any outgoing connection could take a node's port while the node is down.
+	lowestPort = 10_000
+	ranges     = (32_768 - lowestPort) / RangeSize
+)
+
+// Ports is a range of loopback ports that no other caller of ReservePorts, in any
+// process, gets until it is released. The reservation is a listener on the
+// range's last port, so it needs no lock file and ends with its holder.
+type Ports struct {
+	// First starts the RangeSize-1 ports that are free to use.
+	First int
+	claim net.Listener
+}
+
+// ReservePorts finds a range in which nothing listens.
+func ReservePorts() (*Ports, error) {
+	for _, i := range rand.Perm(ranges) {
+		first := lowestPort + i*RangeSize
+		claim, err := net.Listen("tcp", loopback(first+RangeSize-1))
+		if err != nil {
+			continue
+		}
+		if checkFree(first, RangeSize-1) == nil {
+			return &Ports{First: first, claim: claim}, nil
+		}
+		claim.Close()
+	}
+	return nil, errors.New("no range of loopback ports is free")
+}
+
+// Release gives the range up.
+func (p *Ports) Release() { p.claim.Close() }
+
+func checkFree(first, count int) error {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", loopback(port))
+		if err != nil {
+			return err
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

@@ -1,0 +1,91 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	// portPatience covers the processes of a parent that was killed a moment ago.
+	portPatience = 2 * time.Second
+)
+
+// prober ignores proxy settings, and leaves no connection open.
+var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// awaitPorts makes sure that whatever answers at p's address later is p.
+func (p *Process) awaitPorts(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, portPatience)
+	defer cancel()
+	for {
+		err := checkFree(p.port, p.ports)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%s needs a port that is not free: %w", p.Name, err)
+		}
+	}
+}
+
+func awaitReady(ctx context.Context, processes []*Process) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range processes {
+		group.Go(func() error { return p.WaitReady(ctx) })
+	}
+	return group.Wait()
+}
+
+// WaitReady waits until the process says that it is ready, and fails if it exits first.
+func (p *Process) WaitReady(ctx context.Context) error {
+	r := p.latest()
+	for {
+		err := p.probe(ctx)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-r.exited:
+			return fmt.Errorf("%s ended (%s); %s ends with: %s", p.Name, r.cmd.ProcessState, p.Log, lastLine(p.Log))
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready (%v); see %s: %w", p.Name, err, p.Log, context.Cause(ctx))
+		}
+	}
+}
+
+func (p *Process) probe(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.readyURL, nil)
+	if err != nil {
+		return err
+	}
+	response, err := prober.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+		return fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(reason)))
+	}
+	return nil
+}
+
+func lastLine(path string) string {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	text := strings.TrimSpace(string(content))
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}
