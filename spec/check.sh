@@ -1,0 +1,73 @@
+#!/usr/bin/env bash
+# Checks the models with Spin.
+#
+#   check.sh                           every line of checks.txt
+#   check.sh VERDICT MODEL SWITCH...   one line; with TRACE=1, print its counterexample
+#
+# JOBS is how many checks run at once. Each takes up to 1.5 GB.
+set -euo pipefail
+spec=$(cd "$(dirname "$0")" && pwd)
+
+have_spin() { command -v spin >/dev/null && command -v gcc >/dev/null; }
+
+install_spin() {
+	command -v apt-get >/dev/null || return 1
+	local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+	if [ "$(id -u)" != 0 ]; then
+		# Only a CI machine's sudo is ours to use.
+		[ "${CI:-}" = true ] || return 1
+		apt=(sudo -n "${apt[@]}")
+	fi
+	echo "spec: installing spin and gcc"
+	"${apt[@]}" update && "${apt[@]}" install -y --no-install-recommends spin gcc libc6-dev >/dev/null
+}
+
+check() {
+	local want=$1 model=$2 got optimize=-O0
+	shift 2
+	local switches=("${@/#/-D}")
+	[ "$want" != holds ] || optimize=-O2
+
+	work=$(mktemp -d)
+	trap 'rm -rf "$work"' EXIT
+	cp "$spec"/*.pml "$work"
+	cd "$work"
+	spin "${switches[@]}" -a "$model.pml"
+	gcc "$optimize" -w -DSAFETY -DNOREDUCE -DMEMLIM=1500 -o pan pan.c
+	./pan -n -w24 >report || true
+
+	# A search that ran out of depth or memory also reports no errors.
+	if grep -q 'pan:1: assertion violated' report; then
+		got=$(awk '/^pan:1:/ { print $4 }' report)
+	elif grep -q 'errors: 0' report && ! grep -Eq 'not completed|too small' report; then
+		got=holds
+	else
+		got="no verdict"
+	fi
+
+	if [ -n "${TRACE:-}" ] || [ "$got" != "$want" ]; then
+		cat report
+		[ ! -f "$model.pml.trail" ] || spin "${switches[@]}" -t -p "$model.pml"
+	fi
+	if [ "$got" != "$want" ]; then
+		echo "FAIL  $model $*: want $want, got $got"
+		return 1
+	fi
+	[ "$got" = holds ] || got="breaks $got"
+	printf 'ok    %-21s %8d states %3ds  %s %s\n' "$got" "$(awk '/states, stored/ { print $1 }' report)" "$SECONDS" "$model" "$*"
+}
+
+if ! have_spin && ! install_spin; then
+	if [ "${CI:-}" = true ]; then
+		echo "spec: spin and gcc are required, and could not be installed" >&2
+		exit 1
+	fi
+	echo "spec: SKIPPED; install spin and gcc to check the models"
+	exit 0
+fi
+
+if [ $# -gt 0 ]; then
+	check "$@"
+else
+	grep '^[a-z]' "$spec/checks.txt" | xargs -L 1 -P "${JOBS:-2}" "$spec/check.sh"
+fi
