@@ -1,0 +1,151 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Client asks an etcd cluster through whichever member answers. It is safe for
+// concurrent use.
+//
+// etcd forwards a request to the leader and forgets it, so one that meets a dead
+// leader, or a frozen member, is never answered. A timeout cannot tell that from
+// a slow disk: a short one fails good writes and a long one prolongs a failover.
+// So a Client gathers evidence instead. See [race] and [Client.Write].
+type Client struct {
+	closed context.Context
+	close  context.CancelFunc
+	local  *route // may be nil
+	floor  time.Duration
+
+	mu      sync.Mutex
+	remotes []*route      // those that failed lately come last
+	shunned time.Time     // when the local member last failed to answer first
+	latency time.Duration // of a small read, smoothed
+	term    uint64        // the highest Raft term seen
+}
+
+const (
+	// shunFor is how long a client prefers others after the local member let it down.
+	shunFor = 2 * time.Second
+	// maxPatience bounds how far a client adapts to a slow cluster.
+	maxPatience = 250 * time.Millisecond
+)
+
+// NewClient returns a client that uses local, if it is not nil, and the client
+// ports at endpoints. It does not wait for a connection.
+func NewClient(profile Profile, local *Member, endpoints []string) (*Client, error) {
+	if local == nil && len(endpoints) == 0 {
+		return nil, errors.New("no etcd endpoints were given")
+	}
+	c := &Client{floor: tunings[profile].patience}
+	c.closed, c.close = context.WithCancel(context.Background())
+	if local != nil {
+		c.local = localRoute(local)
+	}
+	if err := c.SetEndpoints(endpoints); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// SetEndpoints replaces the endpoints, and keeps its connections to those that
+// stay. It leaves out, and reports, any that are malformed.
+func (c *Client) SetEndpoints(endpoints []string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed.Err() != nil {
+		endpoints = nil
+	}
+	c.remotes = slices.DeleteFunc(c.remotes, func(r *route) bool {
+		gone := !slices.Contains(endpoints, r.endpoint)
+		if gone {
+			r.conn.Close()
+		}
+		return gone
+	})
+	var errs []error
+	for _, i := range rand.Perm(len(endpoints)) {
+		same := func(r *route) bool { return r != nil && r.endpoint == endpoints[i] }
+		if same(c.local) || slices.ContainsFunc(c.remotes, same) {
+			continue
+		}
+		if r, err := dial(endpoints[i]); err != nil {
+			errs = append(errs, err)
+		} else {
+			c.remotes = append(c.remotes, r)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Close ends the calls in progress and the connections. It leaves the local member running.
+func (c *Client) Close() {
+	c.close()
+	_ = c.SetEndpoints(nil)
+}
+
+// routes lists the ways in, the likeliest first.
+func (c *Client) routes() []*route {
+	c.mu.Lock()
+	all := slices.Clone(c.remotes)
+	if c.local != nil && time.Since(c.shunned) < shunFor {
+		all = slices.Insert(all, min(1, len(all)), c.local)
+	} else if c.local != nil {
+		all = slices.Insert(all, 0, c.local)
+	}
+	c.mu.Unlock()
+
+	var good, bad []*route
+	for _, r := range all {
+		if r.promising() {
+			good = append(good, r)
+		} else {
+			bad = append(bad, r)
+		}
+	}
+	return append(good, bad...)
+}
+
+// demote sends r to the back of the line.
+func (c *Client) demote(r *route) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r == c.local {
+		c.shunned = time.Now()
+	} else if i := slices.Index(c.remotes, r); i >= 0 {
+		c.remotes = append(slices.Delete(c.remotes, i, i+1), r)
+	}
+}
+
+// patience is how long an answer may take before it is worth asking elsewhere.
+func (c *Client) patience() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.patienceLocked()
+}
+
+func (c *Client) patienceLocked() time.Duration {
+	return min(max(c.floor, 3*c.latency), maxPatience)
+}
+
+// observe learns from the time that a small read took. The sample is clipped, so
+// that one election does not make the client slow to notice the next.
+func (c *Client) observe(latency time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.latency += (min(latency, c.patienceLocked()) - c.latency) / 8
+}
+
+// noteTerm records a Raft term, and returns the highest seen.
+func (c *Client) noteTerm(term uint64) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.term = max(c.term, term)
+	return c.term
+}

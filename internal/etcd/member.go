@@ -1,0 +1,229 @@
+// Package etcd is all that Switchyard knows about etcd: how to embed a member
+// of a cluster, and how to ask a cluster without waiting on a member that is lost.
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"google.golang.org/grpc"
+)
+
+// MemberConfig describes one member of an embedded cluster.
+type MemberConfig struct {
+	Name, Dir string
+	// Addresses are host:port. Those advertised default to those listened on.
+	ListenPeer, ListenClient       string
+	AdvertisePeer, AdvertiseClient string
+	// Peers gives the advertised peer address of every member, this one included,
+	// by name. It matters only while Dir is empty.
+	Peers map[string]string
+	// Existing joins a running cluster that has already added this member.
+	Existing bool
+	Profile  Profile
+	Logger   *slog.Logger
+}
+
+// A Member is an etcd server inside this process.
+type Member struct {
+	config  MemberConfig
+	etcd    *embed.Etcd
+	server  *etcdserver.EtcdServer
+	clients *grpc.Server
+
+	// stopping ends when Close begins. users counts what must leave the server
+	// before its files close, and grows only under mu and before stopping ends.
+	stopping context.Context
+	stop     context.CancelFunc
+	mu       sync.Mutex
+	users    sync.WaitGroup
+
+	errs chan error
+	// wedged ends when etcd meets an error that it cannot survive.
+	wedged context.Context
+	wedge  context.CancelCauseFunc
+
+	closeOnce sync.Once
+}
+
+const (
+	// handshakeTimeout bounds how long a silent connection can delay Close.
+	handshakeTimeout = 2 * time.Second
+	// farewell is how long a leader that is closing waits for a successor.
+	farewell = 100 * time.Millisecond
+)
+
+// StartMember starts a member, and returns without waiting for a quorum.
+func StartMember(config MemberConfig) (*Member, error) {
+	config.AdvertisePeer = cmp.Or(config.AdvertisePeer, config.ListenPeer)
+	config.AdvertiseClient = cmp.Or(config.AdvertiseClient, config.ListenClient)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	m := &Member{config: config, errs: make(chan error, 1)}
+	m.stopping, m.stop = context.WithCancel(context.Background())
+	m.wedged, m.wedge = context.WithCancelCause(context.Background())
+
+	// The client port is served here rather than by package embed, which would
+	// add HTTP endpoints and let any open connection hold up a shutdown.
+	listener, err := net.Listen("tcp", config.ListenClient)
+	if err != nil {
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	err = m.unlessWedged(func() (err error) {
+		m.etcd, err = embed.StartEtcd(m.embedConfig())
+		return err
+	})
+	if err != nil {
+		listener.Close()
+		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, err)
+	}
+	m.server = m.etcd.Server
+	m.clients = v3rpc.Server(m.server, nil, nil, grpc.ConnectionTimeout(handshakeTimeout), grpc.WaitForHandlers(true))
+	m.users.Go(func() { m.fail(m.clients.Serve(listener)) })
+	m.users.Go(m.keepSmall)
+	m.users.Go(func() {
+		select {
+		case err := <-m.etcd.Err():
+			m.fail(err)
+		case <-m.server.StopNotify():
+			m.fail(errors.New("the member has stopped; it may have been removed from its cluster"))
+		case <-m.wedged.Done():
+			m.fail(context.Cause(m.wedged))
+		case <-m.stopping.Done():
+		}
+	})
+	return m, nil
+}
+
+func (m *Member) embedConfig() *embed.Config {
+	urls := func(address string) []url.URL { return []url.URL{{Scheme: "http", Host: address}} }
+	var peers []string
+	for name, address := range m.config.Peers {
+		peers = append(peers, name+"=http://"+address)
+	}
+	c := embed.NewConfig()
+	c.Name, c.Dir = m.config.Name, m.config.Dir
+	c.ListenPeerUrls, c.AdvertisePeerUrls = urls(m.config.ListenPeer), urls(m.config.AdvertisePeer)
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, urls(m.config.AdvertiseClient)
+	c.InitialCluster = strings.Join(peers, ",")
+	if m.config.Existing {
+		c.ClusterState = embed.ClusterStateFlagExisting
+	}
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(m.config.Logger, m.wedge))
+	m.config.Profile.tune(c)
+	return c
+}
+
+// unlessWedged runs f, which never returns if etcd wedges under it.
+func (m *Member) unlessWedged(f func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- f() }()
+	select {
+	case err := <-done:
+		return err
+	case <-m.wedged.Done():
+		return context.Cause(m.wedged)
+	}
+}
+
+func (m *Member) fail(err error) {
+	if m.stopping.Err() != nil {
+		return
+	}
+	select {
+	case m.errs <- fmt.Errorf("etcd: %w", err):
+	default:
+	}
+}
+
+// Err delivers the reason if the member stops working before it is closed. After
+// a failure of its disk, only the end of the process releases its files.
+func (m *Member) Err() <-chan error { return m.errs }
+
+// use runs f unless the member is closing, and keeps its files open meanwhile.
+func (m *Member) use(ctx context.Context, f func(context.Context) error) error {
+	m.mu.Lock()
+	if m.stopping.Err() != nil {
+		m.mu.Unlock()
+		return errors.New("the local etcd member is closed")
+	}
+	m.users.Add(1)
+	m.mu.Unlock()
+	defer m.users.Done()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.stopping, cancel)()
+	return f(ctx)
+}
+
+// Leader names the member that this one takes for the leader, or is empty.
+func (m *Member) Leader() string {
+	if leader := m.server.Cluster().Member(m.server.Leader()); leader != nil {
+		return leader.Name
+	}
+	return ""
+}
+
+// MoveLeader makes the named member the leader. Any member may ask.
+func (m *Member) MoveLeader(ctx context.Context, to string) error {
+	for _, member := range m.server.Cluster().Members() {
+		if member.Name != to {
+			continue
+		}
+		return m.use(ctx, func(ctx context.Context) error {
+			// Raft abandons a transfer after one election timeout, and drops the
+			// request if there is no leader.
+			for {
+				attempt, cancel := context.WithTimeout(ctx, 2*m.server.Cfg.ElectionTimeout())
+				err := m.server.MoveLeader(attempt, m.server.Lead(), uint64(member.ID))
+				timedOut := attempt.Err() != nil
+				cancel()
+				if err == nil || !timedOut || ctx.Err() != nil {
+					return err
+				}
+			}
+		})
+	}
+	return fmt.Errorf("etcd has no member named %q", to)
+}
+
+// Close hands over the leadership, if this member has it, and stops.
+func (m *Member) Close() {
+	m.closeOnce.Do(func() {
+		m.handOver()
+		m.mu.Lock()
+		m.stop()
+		m.mu.Unlock()
+		_ = m.unlessWedged(func() error {
+			m.clients.Stop()
+			m.users.Wait()
+			m.server.HardStop()
+			m.etcd.Close()
+			return nil
+		})
+	})
+}
+
+// handOver spares the others an election. It offers the lead to each in turn,
+// since etcd's own choice waits for seconds on one that is frozen.
+func (m *Member) handOver() {
+	self := m.server.MemberID()
+	for _, member := range m.server.Cluster().Members() {
+		if m.server.Leader() == self && member.ID != self {
+			ctx, cancel := context.WithTimeout(context.Background(), farewell)
+			_ = m.server.MoveLeader(ctx, uint64(self), uint64(member.ID))
+			cancel()
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package etcd
+
+import (
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+)
+
+// A Profile tunes a member, or a client, for what its cluster holds.
+type Profile int
+
+const (
+	// Metadata is small and rarely written, and every failover waits for it.
+	Metadata Profile = iota
+	// Data is large and written all the time.
+	Data
+)
+
+type tuning struct {
+	// A follower stands for election after between one and two election timeouts.
+	heartbeat, election time.Duration
+	// commitInterval spaces out bbolt's commits, each of which holds up requests
+	// for two syncs. Durability comes from the write-ahead log.
+	commitInterval time.Duration
+	// logEntries is about how much of the Raft log stays in memory, and on disk.
+	logEntries uint64
+	quota      int64
+	// history is the least time for which a revision stays readable.
+	history time.Duration
+	// patience is the least that a client waits before it asks another member.
+	patience time.Duration
+}
+
+var tunings = [...]tuning{
+	Metadata: {
+		heartbeat:      20 * time.Millisecond,
+		election:       140 * time.Millisecond,
+		commitInterval: 2 * time.Second,
+		logEntries:     2000,
+		quota:          2 << 30,
+		history:        time.Minute,
+		patience:       15 * time.Millisecond,
+	},
+	Data: {
+		heartbeat:      50 * time.Millisecond,
+		election:       500 * time.Millisecond,
+		commitInterval: 100 * time.Millisecond,
+		logEntries:     500,
+		quota:          32 << 30,
+		history:        time.Second,
+		patience:       100 * time.Millisecond,
+	},
+}
+
+func (p Profile) tune(c *embed.Config) {
+	t := tunings[p]
+	c.TickMs, c.ElectionMs = uint(t.heartbeat.Milliseconds()), uint(t.election.Milliseconds())
+	c.PreVote = true
+	c.BackendBatchInterval, c.BackendBatchLimit = t.commitInterval, 1000
+	c.SnapshotCount, c.SnapshotCatchUpEntries = t.logEntries, t.logEntries
+	c.MaxWalFiles = 2
+	c.QuotaBackendBytes = t.quota
+	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, time.Second
+}

@@ -1,0 +1,102 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+// A route is one way into the cluster: the local member, or a connection to another.
+type route struct {
+	endpoint string
+	kv       pb.KVClient
+	watch    pb.WatchClient
+
+	// One of these is set.
+	member *Member
+	conn   *grpc.ClientConn
+}
+
+func localRoute(m *Member) *route {
+	return &route{
+		endpoint: m.config.AdvertiseClient,
+		kv:       adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(m.server)),
+		watch:    adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(m.server)),
+		member:   m,
+	}
+}
+
+// dial connects at once and stays connected, so that a failover finds the way open.
+func dial(endpoint string) (*route, error) {
+	conn, err := grpc.NewClient("passthrough:///"+strings.TrimPrefix(endpoint, "http://"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(),
+		grpc.WithIdleTimeout(0),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+			MinConnectTimeout: 2 * time.Second,
+		}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("etcd endpoint %q: %w", endpoint, err)
+	}
+	conn.Connect()
+	return &route{endpoint: endpoint, kv: pb.NewKVClient(conn), watch: pb.NewWatchClient(conn), conn: conn}, nil
+}
+
+// promising reports whether the route is free of any fault that shows without asking.
+func (r *route) promising() bool {
+	if r.member != nil {
+		return r.member.stopping.Err() == nil && r.member.server.Lead() != 0
+	}
+	state := r.conn.GetState()
+	if state == connectivity.Idle {
+		r.conn.Connect()
+	}
+	return state == connectivity.Ready
+}
+
+// A request asks one member something.
+type request[T any] func(context.Context, *route) (T, error)
+
+func (ask request[T]) on(ctx context.Context, r *route) (answer T, err error) {
+	if r.member == nil {
+		return ask(ctx, r)
+	}
+	err = r.member.use(ctx, func(ctx context.Context) (err error) {
+		answer, err = ask(ctx, r)
+		return err
+	})
+	return answer, err
+}
+
+// leader names the cluster's leader as the member behind r knows it.
+func (r *route) leader(ctx context.Context) (string, error) {
+	if r.member != nil {
+		return r.member.Leader(), nil
+	}
+	status, err := pb.NewMaintenanceClient(r.conn).Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return "", err
+	}
+	list, err := pb.NewClusterClient(r.conn).MemberList(ctx, &pb.MemberListRequest{})
+	for _, member := range list.GetMembers() {
+		if member.ID == status.Leader {
+			return member.Name, nil
+		}
+	}
+	return "", err
+}

@@ -1,0 +1,74 @@
+package etcd
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+// worthFreeing is the least free space that justifies rewriting the database.
+// It is well above the 16 MiB by which the file grows.
+const worthFreeing = 40 << 20
+
+// keepSmall drops old revisions and gives their space back, until the member closes.
+func (m *Member) keepSmall() {
+	history := tunings[m.config.Profile].history
+	ticker := time.NewTicker(history)
+	defer ticker.Stop()
+	var (
+		previous int64 // the revision at the last tick
+		wasteful int   // for how many ticks the file has been mostly free
+	)
+	for {
+		select {
+		case <-ticker.C:
+		case <-m.stopping.Done():
+			return
+		}
+		ctx, cancel := context.WithTimeout(m.stopping, history)
+		if m.server.Leader() == m.server.MemberID() && previous > max(1, m.server.KV().FirstRev()) {
+			// If this one is lost, the next covers it.
+			_, _ = m.server.Compact(ctx, &pb.CompactionRequest{Revision: previous})
+		}
+		m.clearAlarm(ctx)
+		cancel()
+		previous = m.server.KV().Rev()
+
+		// A member answers nothing while it defragments, so they take turns.
+		if wasteful++; !m.mostlyFree() {
+			wasteful = 0
+		} else if wasteful > m.rank() {
+			wasteful = 0
+			if err := m.server.Defragment(); err != nil {
+				m.config.Logger.Warn("etcd could not defragment its database", "error", err)
+			}
+		}
+	}
+}
+
+func (m *Member) mostlyFree() bool {
+	backend := m.server.Backend()
+	used := backend.SizeInUse()
+	return backend.Size()-used > max(worthFreeing, used)
+}
+
+func (m *Member) rank() int {
+	return slices.IndexFunc(m.server.Cluster().Members(), func(member *membership.Member) bool {
+		return member.ID == m.server.MemberID()
+	})
+}
+
+// clearAlarm lets a cluster that was full take writes again, once this member has room.
+func (m *Member) clearAlarm(ctx context.Context) {
+	for _, alarm := range m.server.Alarms() {
+		ours := alarm.Alarm == pb.AlarmType_NOSPACE && alarm.MemberID == uint64(m.server.MemberID())
+		if ours && m.server.Backend().Size() < m.server.Cfg.QuotaBackendBytes/4*3 {
+			_, _ = m.server.Alarm(ctx, &pb.AlarmRequest{
+				Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm,
+			})
+		}
+	}
+}
