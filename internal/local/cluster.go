@@ -173,7 +173,7 @@ func (c *Cluster) plan(config Config, s shape) {
 		var members []string
 		for i := range etcdMembers {
 			p := newProcess("etcd", fmt.Sprint("e", i+1), s.Port+etcdOffset+i*portsPerEtcd, portsPerEtcd)
-			p.readyURL = "http://" + p.Endpoint + "/health"
+			p.probe = func(ctx context.Context) error { return probeEtcd(ctx, p.Endpoint) }
 			members = append(members, p.Name+"="+p.Endpoint)
 			c.etcd = append(c.etcd, p)
 		}
@@ -187,7 +187,7 @@ func (c *Cluster) plan(config Config, s shape) {
 	for i := range s.Nodes {
 		p := newProcess("node", fmt.Sprint("n", i+1), s.Port+i*nodeSpacing, portsPerNode)
 		p.HTTP = "http://" + loopback(p.port+1)
-		p.readyURL = p.HTTP + "/readyz"
+		p.probe = func(ctx context.Context) error { return probeHTTP(ctx, p.HTTP+"/readyz") }
 		advertised := p.Endpoint
 		if config.Advertise != nil {
 			advertised = loopback(config.Advertise(p.Name, p.port))

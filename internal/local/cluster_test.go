@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestMain lets the test binary stand in for a node, for an etcd member, and for
-// a parent of them. Package e2e tries the real ones.
+// TestMain lets the test binary stand in for a node, and for a parent of nodes.
+// Package e2e tries the real ones.
 func TestMain(m *testing.M) {
-	if len(os.Args) < 2 || !slices.Contains([]string{"node", "etcd", "parent"}, os.Args[1]) {
+	if len(os.Args) < 2 || !slices.Contains([]string{"node", "parent"}, os.Args[1]) {
 		os.Exit(m.Run())
 	}
 	fmt.Println(impersonate(os.Args[1], os.Args[2:]))
@@ -33,21 +33,18 @@ func impersonate(role string, args []string) error {
 		return fmt.Errorf("told to crash")
 	}
 	if role == "parent" {
-		if _, err := Start(context.Background(), Config{Binary: os.Args[0], Dir: args[0]}); err != nil {
+		if _, err := Start(context.Background(), Config{Binary: os.Args[0], Dir: args[0], NoEtcdLoglet: true}); err != nil {
 			return err
 		}
 		time.Sleep(time.Hour) // until it is killed
 	}
 	_, text, _ := net.SplitHostPort(args[slices.Index(args, "--listen")+1])
 	port, _ := strconv.Atoi(text)
-	if role == "node" {
-		port++
-	}
-	return http.ListenAndServe(loopback(port), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	return http.ListenAndServe(loopback(port+1), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 }
 
 func start(t *testing.T, config Config) (*Cluster, error) {
-	config.Binary = os.Args[0]
+	config.Binary, config.NoEtcdLoglet = os.Args[0], true
 	c, err := Start(t.Context(), config)
 	if err == nil {
 		t.Cleanup(c.Stop)
@@ -85,7 +82,7 @@ func TestAFolderResumesInTheShapeItHad(t *testing.T) {
 }
 
 func TestAKilledNodeStaysDownUntilItIsStarted(t *testing.T) {
-	c, err := start(t, Config{Dir: t.TempDir(), Nodes: 3, NoEtcdLoglet: true})
+	c, err := start(t, Config{Dir: t.TempDir(), Nodes: 3})
 	require.NoError(t, err)
 	node := c.Node("n3")
 	require.ErrorContains(t, node.Start(), "already running")

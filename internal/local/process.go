@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -28,7 +29,7 @@ type Process struct {
 	Command []string
 
 	port, ports int // it listens on [port, port+ports)
-	readyURL    string
+	probe       func(context.Context) error
 
 	mu  sync.Mutex
 	run *run // the latest, or nil before the first

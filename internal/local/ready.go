@@ -9,17 +9,21 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 )
 
 const (
-	pollInterval = 20 * time.Millisecond
+	pollInterval  = 20 * time.Millisecond
+	probePatience = time.Second
 	// portPatience covers the processes of a parent that was killed a moment ago.
 	portPatience = 2 * time.Second
 )
 
 // prober ignores proxy settings, and leaves no connection open.
-var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+var prober = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // awaitPorts makes sure that whatever answers at p's address later is p.
 func (p *Process) awaitPorts(ctx context.Context) error {
@@ -50,7 +54,9 @@ func awaitReady(ctx context.Context, processes []*Process) error {
 func (p *Process) WaitReady(ctx context.Context) error {
 	r := p.latest()
 	for {
-		err := p.probe(ctx)
+		attempt, cancel := context.WithTimeout(ctx, probePatience)
+		err := p.probe(attempt)
+		cancel()
 		if err == nil {
 			return nil
 		}
@@ -64,8 +70,19 @@ func (p *Process) WaitReady(ctx context.Context) error {
 	}
 }
 
-func (p *Process) probe(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.readyURL, nil)
+// probeEtcd makes a linearizable read, which needs a leader.
+func probeEtcd(ctx context.Context, endpoint string) error {
+	conn, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = etcdserverpb.NewKVClient(conn).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("ready")})
+	return err
+}
+
+func probeHTTP(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
