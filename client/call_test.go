@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+func TestTailLeavesAFrozenNode(t *testing.T) {
+	f := startFake(t, 2)
+	f.fill(3)
+	c := f.dial(t, bySilence)
+	f.nodes[0].frozen.shut()
+	if tail, err := c.Log("log").Tail(bounded(t)); err != nil || tail != 3 {
+		t.Fatalf("got tail %d, %v", tail, err)
+	}
+	next, err := c.nodes.acquire()
+	must(t, err)
+	if next.node.endpoint != f.nodes[1].endpoint {
+		t.Errorf("the client's next call goes to the frozen node")
+	}
+}
+
+func TestTailSharesOnlyChecksThatStartLater(t *testing.T) {
+	var slow gate
+	f := startFake(t, 1, func(f *fakeCluster) { f.nodes[0].onTail = slow.pass })
+	slow.shut()
+	defer slow.open()
+	log := f.dial(t).Log("log")
+	var callers sync.WaitGroup
+	wantAtLeast := func(want uint64) {
+		callers.Go(func() {
+			if tail, err := log.Tail(bounded(t)); err != nil || tail < want {
+				t.Errorf("got tail %d, %v; want at least %d", tail, err, want)
+			}
+		})
+	}
+	for i := range int64(maxTailChecks) {
+		wantAtLeast(0)
+		eventually(t, "the check has read the tail", func() bool { return f.nodes[0].tails.Load() == i+1 })
+	}
+	f.fill(1)
+	for range 100 {
+		wantAtLeast(1)
+	}
+	eventually(t, "all are waiting", func() bool {
+		log.checks.mu.Lock()
+		defer log.checks.mu.Unlock()
+		return log.checks.next != nil && log.checks.next.callers == 100
+	})
+	slow.open()
+	callers.Wait()
+	if checks := f.nodes[0].tails.Load(); checks != maxTailChecks+1 {
+		t.Errorf("made %d checks", checks)
+	}
+}
+
+func TestChangeIsNeverHandedToAFrozenNode(t *testing.T) {
+	f := startFake(t, 2)
+	log := f.dial(t, bySilence).Log("log")
+	_, err := log.Tail(bounded(t))
+	must(t, err)
+	f.nodes[0].frozen.shut()
+	_, err = log.Swap(bounded(t), nil)
+	must(t, err)
+	f.nodes[0].frozen.open()
+	eventually(t, "the node has read all that it was sent", func() bool { return f.nodes[0].conns.Load() == 0 })
+	if swaps := f.nodes[0].swaps.Load(); swaps != 0 {
+		t.Errorf("the node swapped when it woke")
+	}
+}
+
+func TestChangeLeavesANodeThatFreezesMeanwhile(t *testing.T) {
+	f := startFake(t, 2)
+	log := f.dial(t, bySilence).Log("log")
+	f.nodes[0].holding.shut()
+	go func() {
+		for f.nodes[0].swaps.Load() == 0 && sleep(t.Context(), time.Millisecond) {
+		}
+		f.nodes[0].frozen.shut()
+	}()
+	segment, err := log.Swap(bounded(t), nil)
+	must(t, err)
+	if segment.Sequencer != f.nodes[1].endpoint {
+		t.Errorf("answered by %s", segment.Sequencer)
+	}
+}
+
+func TestRetriedDeleteSucceeds(t *testing.T) {
+	var deleted atomic.Bool
+	f := startFake(t, 1, func(f *fakeCluster) {
+		f.nodes[0].onDelete = func() error {
+			if deleted.Swap(true) {
+				return api.Errorf(api.Error_NO_SUCH_LOG, "no such log")
+			}
+			return api.Errorf(api.Error_UNKNOWN, "lost track")
+		}
+	})
+	c := f.dial(t)
+	must(t, c.DeleteLog(bounded(t), "log"))
+	wantError(t, c.DeleteLog(bounded(t), "log"), ErrNoSuchLog)
+}
+
+func TestGivingUpSaysWhy(t *testing.T) {
+	f := startFake(t, 1)
+	c := f.dial(t)
+	f.nodes[0].server.Stop()
+	ctx, cancel := context.WithCancel(bounded(t))
+	go func() {
+		for c.nodes.lastFailure() == "" && sleep(ctx, time.Millisecond) {
+		}
+		cancel()
+	}()
+	_, err := c.Log("log").Tail(ctx)
+	wantError(t, err, ErrUnknown)
+	wantError(t, err, context.Canceled)
+	if !strings.Contains(err.Error(), f.nodes[0].endpoint) {
+		t.Errorf("%q does not name the node", err)
+	}
+}
+
+func TestPatienceAdapts(t *testing.T) {
+	ns := newNodes([]string{"a:1", "b:1", "c:1", "d:1", "e:1"}, options{timing: defaultTiming})
+	if got := ns.patience(ns.silence, 2); got != ns.silence {
+		t.Errorf("two frozen nodes stretch the wait to %v", got)
+	}
+	if got := ns.patience(ns.silence, 6); got != 4*ns.silence {
+		t.Errorf("six timeouts stretch the wait to %v", got)
+	}
+	const roundTrip = 300 * time.Millisecond
+	ns.observe(roundTrip)
+	if got := ns.patience(ns.silence, 0); got <= roundTrip {
+		t.Errorf("on a slow network the wait is %v", got)
+	}
+	for range 50 {
+		ns.observe(0)
+	}
+	if got := ns.patience(ns.silence, 0); got != ns.silence {
+		t.Errorf("back on a fast network the wait is %v", got)
+	}
+}
+
+func TestWatchdogCountsAPauseAsOneTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		dog := watchdog{cancel: cancel}
+		dog.start(120 * time.Millisecond)
+		dog.timer.Reset(time.Hour) // as if the process were stopped
+		time.Sleep(time.Hour + 60*time.Millisecond)
+		synctest.Wait()
+		if ctx.Err() != nil {
+			t.Fatal("the pause was taken for silence")
+		}
+		<-ctx.Done()
+		wantError(t, context.Cause(ctx), errSilent)
+	})
+}

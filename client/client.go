@@ -1,0 +1,195 @@
+// Package client is the Go client for Switchyard.
+//
+// A [Client] talks to one node at a time, and moves to another when that one
+// dies, freezes or is cut off. Every call retries what is retryable, across
+// nodes, until its context ends, so give contexts a deadline. Appends carry
+// tokens, so however often one is retried, it lands at most once.
+//
+// Everything here is safe for concurrent use.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// A Client is a handle on one cluster. Share it: its logs, writers and readers
+// use one connection, and what one of them learns of a failed node helps all.
+type Client struct {
+	nodes *nodes
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu   sync.Mutex
+	logs map[string]*Log
+}
+
+// An Option configures a [Client].
+type Option func(*options)
+
+type options struct {
+	dial    []grpc.DialOption
+	inOrder bool
+	timing  timing
+}
+
+// WithDialOptions adds gRPC options, such as credentials, to every connection.
+// They override the client's own. By default connections are not encrypted.
+func WithDialOptions(opts ...grpc.DialOption) Option {
+	return func(o *options) { o.dial = append(o.dial, opts...) }
+}
+
+// InOrder tries the endpoints in the order given. By default each client draws
+// its own order, which spreads many clients over the nodes.
+func InOrder() Option {
+	return func(o *options) { o.inOrder = true }
+}
+
+// Dial returns a client for the cluster that has nodes at the given host:port
+// endpoints, and never uses any others. It does not block: the first call
+// connects.
+func Dial(endpoints []string, opts ...Option) (*Client, error) {
+	if len(endpoints) == 0 {
+		return nil, api.Errorf(api.Error_INVALID, "no endpoints: give the host:port of at least one node")
+	}
+	for _, endpoint := range endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return nil, api.Errorf(api.Error_INVALID, "endpoint %q is not a host:port", endpoint)
+		}
+	}
+	o := options{timing: defaultTiming, dial: []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(api.MaxMessageBytes)),
+		// A window costs memory only while a reader is behind. This one carries
+		// more than a node can send over a round trip of a few milliseconds.
+		grpc.WithStaticStreamWindowSize(8 << 20),
+		grpc.WithStaticConnWindowSize(64 << 20),
+		grpc.WithWriteBufferSize(128 << 10),
+		grpc.WithDisableRetry(),
+	}}
+	for _, opt := range opts {
+		opt(&o)
+	}
+	endpoints = slices.Clone(endpoints)
+	if !o.inOrder {
+		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+	}
+	c := &Client{nodes: newNodes(endpoints, o), logs: map[string]*Log{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	// Options that gRPC rejects are reported here rather than by every call.
+	first, err := c.nodes.acquire()
+	if err != nil {
+		c.cancel()
+		return nil, err
+	}
+	first.release()
+	return c, nil
+}
+
+// Close closes the client's writers, as [Writer.Close] does, and its
+// connections. Calls that are in progress fail.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.nodes.close()
+	c.running.Wait()
+	return nil
+}
+
+// spawn runs f in a goroutine that Close waits for, unless the client is closed.
+func (c *Client) spawn(f func()) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return false
+	}
+	c.running.Go(f)
+	return true
+}
+
+// Log returns the handle on the named log, the same one each time. It does not
+// check that the log exists.
+func (c *Client) Log(name string) *Log {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.logs[name]
+	if l == nil {
+		l = &Log{client: c, name: name}
+		l.shared = sync.OnceValue(func() *Writer { return l.NewWriter() })
+		c.logs[name] = l
+	}
+	return l
+}
+
+// CreateLog creates a log, and returns once it takes appends. A nil layout asks
+// for the defaults. It fails with [ErrLogExists] if another call made the log.
+func (c *Client) CreateLog(ctx context.Context, name string, layout *api.Layout) error {
+	request := &api.CreateLogRequest{Log: name, Layout: layout, RequestId: rand.Uint64() | 1}
+	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.CreateLogResponse, error) {
+		return api.NewAdminClient(to).CreateLog(ctx, request)
+	})
+	return err
+}
+
+// DeleteLog deletes a log and all its entries.
+func (c *Client) DeleteLog(ctx context.Context, name string) error {
+	tried := false
+	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.DeleteLogResponse, error) {
+		response, err := api.NewAdminClient(to).DeleteLog(ctx, &api.DeleteLogRequest{Log: name})
+		if tried && err != nil && errors.Is(api.AsError(err), ErrNoSuchLog) {
+			return response, nil // an earlier attempt did it
+		}
+		tried = true
+		return response, err
+	})
+	return err
+}
+
+// ListLogs lists the cluster's logs.
+func (c *Client) ListLogs(ctx context.Context) ([]*api.LogSummary, error) {
+	response, err := query(ctx, c, func(ctx context.Context, to *conn) (*api.ListLogsResponse, error) {
+		return api.NewAdminClient(to).ListLogs(ctx, &api.ListLogsRequest{})
+	})
+	return response.GetLogs(), err
+}
+
+// Status reports the cluster's health, as the first node to answer sees it.
+func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
+	return query(ctx, c, func(ctx context.Context, to *conn) (*api.StatusResponse, error) {
+		return api.NewAdminClient(to).Status(ctx, &api.StatusRequest{})
+	})
+}
+
+// Do makes a call for which the client has no method, with the client's
+// credentials and retries. It may call f more than once, one call at a time.
+func (c *Client) Do(ctx context.Context, f func(context.Context, grpc.ClientConnInterface) error) error {
+	_, err := change(ctx, c, func(ctx context.Context, to *conn) (struct{}, error) {
+		return struct{}{}, f(ctx, to)
+	})
+	return err
+}
+
+// gaveUp is the error of a call whose context ended before it had an answer.
+func (c *Client) gaveUp(ctx context.Context) error {
+	message := "no answer in time"
+	if errors.Is(ctx.Err(), context.Canceled) {
+		message = "canceled before an answer came"
+	}
+	if last := c.nodes.lastFailure(); last != "" {
+		message = fmt.Sprintf("%s; the last failure was at %s", message, last)
+	}
+	return because(api.Errorf(api.Error_UNKNOWN, "%s", message), ctx.Err())
+}

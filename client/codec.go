@@ -1,0 +1,159 @@
+package client
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// codec speaks ordinary protobuf, but handles the two messages that carry
+// entries by hand: the generated code would allocate and copy each entry.
+type codec struct{}
+
+func (codec) Name() string { return proto.Name }
+
+func (codec) Marshal(v any) (mem.BufferSlice, error) {
+	if encoded, ok := v.(mem.BufferSlice); ok {
+		return encoded, nil
+	}
+	return encoding.GetCodecV2(proto.Name).Marshal(v)
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+	if response, ok := v.(*readResponse); ok {
+		return response.decode(data)
+	}
+	return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
+}
+
+// Field numbers from log.proto.
+const (
+	requestLog, requestWriter, requestBatches, requestSettled = 1, 2, 3, 4
+	writerName, writerBirth                                   = 1, 2
+	batchEntries, batchSequence, batchExpectTail, batchFence  = 1, 2, 3, 4
+	responseEntries, responsePosition                         = 1, 2
+)
+
+func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, field, protowire.BytesType), value)
+}
+
+func appendNumber(b []byte, field protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), value)
+}
+
+// encodedSize is the size of entries as the fields of an api.Batch.
+func encodedSize(entries [][]byte) (size int) {
+	for _, entry := range entries {
+		size += 1 + protowire.SizeBytes(len(entry))
+	}
+	return size
+}
+
+// encodeGreeting encodes the fields that only a stream's first request has.
+func encodeGreeting(log string, writer *api.Writer) []byte {
+	identity := appendBytes(nil, writerName, []byte(writer.Name))
+	if writer.Birth != nil {
+		identity = appendNumber(identity, writerBirth, *writer.Birth)
+	}
+	return appendBytes(appendBytes(nil, requestLog, []byte(log)), requestWriter, identity)
+}
+
+// encodeRequest encodes an api.AppendStreamRequest whose batches are numbered
+// from sequence. The result holds references to their entries, not copies.
+func encodeRequest(greeting []byte, batches []*batch, sequence, settled uint64) mem.BufferSlice {
+	pieces := make(mem.BufferSlice, 0, 2*len(batches)+1)
+	glue := append(make([]byte, 0, len(greeting)+16*len(batches)+16), greeting...)
+	for i, b := range batches {
+		var scratch [40]byte
+		fields := appendNumber(scratch[:0], batchSequence, sequence+uint64(i))
+		if b.conditional {
+			fields = appendNumber(fields, batchExpectTail, b.expectTail)
+		}
+		if b.fence != 0 {
+			fields = appendNumber(fields, batchFence, b.fence)
+		}
+		entries := b.share()
+		glue = protowire.AppendTag(glue, requestBatches, protowire.BytesType)
+		glue = protowire.AppendVarint(glue, uint64(entries.Len()+len(fields)))
+		pieces = append(pieces, mem.SliceBuffer(glue), entries)
+		glue = append(glue[len(glue):], fields...)
+	}
+	if settled != 0 {
+		glue = appendNumber(glue, requestSettled, settled)
+	}
+	return append(pieces, mem.SliceBuffer(glue))
+}
+
+// A readResponse is an api.ReadResponse whose entries lie in one buffer.
+type readResponse struct {
+	Chunk
+	borrow bool // each message overwrites the last
+	buffer []byte
+}
+
+func (r *readResponse) decode(data mem.BufferSlice) error {
+	if r.borrow {
+		r.buffer = slices.Grow(r.buffer[:0], data.Len())[:data.Len()]
+		data.CopyTo(r.buffer)
+		r.Chunk = Chunk{Entries: r.Entries[:0]}
+	} else {
+		pieces := make([][]byte, len(data))
+		for i, piece := range data {
+			pieces[i] = piece.ReadOnlyData()
+		}
+		r.buffer = bytes.Join(pieces, nil) // which, unlike make, does not clear first
+		r.Chunk = Chunk{Entries: make([][]byte, 0, len(r.Entries))}
+	}
+	for rest := r.buffer; len(rest) > 0; {
+		field, kind, n := protowire.ConsumeTag(rest)
+		if n < 0 {
+			return protowire.ParseError(n)
+		}
+		rest = rest[n:]
+		switch {
+		case field == responseEntries && kind == protowire.BytesType:
+			var entry []byte
+			entry, n = protowire.ConsumeBytes(rest)
+			r.Entries = append(r.Entries, slices.Clip(entry))
+		case field == responsePosition && kind == protowire.VarintType:
+			r.Position, n = protowire.ConsumeVarint(rest)
+		default:
+			n = protowire.ConsumeFieldValue(field, kind, rest)
+		}
+		if n < 0 {
+			return protowire.ParseError(n)
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
+
+// buffers recycles the memory of batches, by powers of two. Unlike gRPC's pool
+// it does not clear what it hands out.
+var buffers bufferPool
+
+type bufferPool [22]sync.Pool
+
+// Get returns an empty buffer with room for size bytes.
+func (p *bufferPool) Get(size int) *[]byte {
+	class := bits.Len(uint(max(size, 1) - 1))
+	if b, ok := p[class].Get().(*[]byte); ok {
+		return b
+	}
+	b := make([]byte, 0, 1<<class)
+	return &b
+}
+
+func (p *bufferPool) Put(b *[]byte) {
+	*b = (*b)[:0]
+	p[bits.Len(uint(cap(*b)-1))].Put(b)
+}

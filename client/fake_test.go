@@ -1,0 +1,352 @@
+package client
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// A fakeCluster is one log in memory, served over real sockets by nodes that a
+// test can break. It uses the generated codec, and so checks the client's.
+type fakeCluster struct {
+	nodes []*fakeNode
+
+	mu        sync.Mutex
+	entries   [][]byte
+	trimPoint uint64
+	fence     uint64
+	answers   map[string][]fakeAnswer // by writer, then by sequence
+	forgotten map[string]bool
+	sequencer string
+	requests  []*api.AppendStreamRequest
+}
+
+type fakeAnswer struct {
+	entries [][]byte
+	outcome *api.Outcome
+}
+
+type fakeNode struct {
+	api.UnimplementedLogServer
+	api.UnimplementedAdminServer
+	cluster  *fakeCluster
+	endpoint string
+	server   *grpc.Server
+
+	frozen  gate        // nothing is read or written, though TCP connects
+	holding gate        // appends wait, and empty responses go on
+	mute    atomic.Bool // appends land, and only empty responses are sent
+	behind  atomic.Bool // readers get only empty responses
+
+	// Scripts. An error from one ends the call.
+	onRequest func(*api.AppendStreamRequest) error
+	onRead    func(*api.ReadResponse) error
+	onTail    func() // between reading the tail and answering
+	onDelete  func() error
+
+	conns, streams, landed, tails, swaps atomic.Int64
+}
+
+// A gate blocks those who pass while it is shut.
+type gate struct{ opened atomic.Pointer[chan struct{}] }
+
+func (g *gate) shut() { g.opened.Store(new(make(chan struct{}))) }
+
+func (g *gate) open() {
+	if opened := g.opened.Swap(nil); opened != nil {
+		close(*opened)
+	}
+}
+
+func (g *gate) pass() {
+	if opened := g.opened.Load(); opened != nil {
+		<-*opened
+	}
+}
+
+type fakeListener struct {
+	net.Listener
+	node *fakeNode
+}
+
+func (l fakeListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.node.conns.Add(1)
+	return &fakeConn{Conn: c, node: l.node}, nil
+}
+
+type fakeConn struct {
+	net.Conn
+	node   *fakeNode
+	closed sync.Once
+}
+
+func (c *fakeConn) Read(b []byte) (int, error) {
+	defer c.node.frozen.pass()
+	return c.Conn.Read(b)
+}
+
+func (c *fakeConn) Write(b []byte) (int, error) {
+	c.node.frozen.pass()
+	return c.Conn.Write(b)
+}
+
+func (c *fakeConn) Close() error {
+	c.closed.Do(func() { c.node.conns.Add(-1) })
+	return c.Conn.Close()
+}
+
+// startFake starts n nodes, after the scripts have had their way with them.
+func startFake(t testing.TB, n int, scripts ...func(*fakeCluster)) *fakeCluster {
+	f := &fakeCluster{answers: map[string][]fakeAnswer{}, forgotten: map[string]bool{}}
+	for range n {
+		f.nodes = append(f.nodes, &fakeNode{cluster: f, server: grpc.NewServer()})
+	}
+	for _, script := range scripts {
+		script(f)
+	}
+	for _, node := range f.nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		node.endpoint = listener.Addr().String()
+		api.RegisterLogServer(node.server, node)
+		api.RegisterAdminServer(node.server, node)
+		go node.server.Serve(fakeListener{listener, node})
+		t.Cleanup(func() {
+			node.frozen.open()
+			node.holding.open()
+			node.server.Stop()
+		})
+	}
+	return f
+}
+
+// dial returns a client that starts at the first node. It never runs out of
+// patience, but for the waits that the test shortens.
+func (f *fakeCluster) dial(t testing.TB, shorten ...func(*timing)) *Client {
+	var endpoints []string
+	for _, node := range f.nodes {
+		endpoints = append(endpoints, node.endpoint)
+	}
+	c, err := Dial(endpoints, InOrder(), func(o *options) {
+		o.timing = timing{time.Hour, time.Hour, time.Hour, time.Hour}
+		for _, f := range shorten {
+			f(&o.timing)
+		}
+	})
+	must(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func bySilence(t *timing) { t.silence, t.readSilence = defaultTiming.silence, defaultTiming.silence }
+func byStall(t *timing)   { t.stall = 200 * time.Millisecond }
+
+func (f *fakeCluster) locked(do func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	do()
+}
+
+func (f *fakeCluster) contents() (entries []string) {
+	f.locked(func() {
+		for _, entry := range f.entries {
+			entries = append(entries, string(entry))
+		}
+	})
+	return entries
+}
+
+func (f *fakeCluster) received() (requests []*api.AppendStreamRequest) {
+	f.locked(func() { requests = slices.Clone(f.requests) })
+	return requests
+}
+
+func (f *fakeCluster) forgetWriters() {
+	f.locked(func() {
+		for name := range f.answers {
+			f.forgotten[name] = true
+		}
+	})
+}
+
+func (f *fakeCluster) append(writer string, b *api.Batch) *api.Outcome {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	answers, tail := f.answers[writer], uint64(len(f.entries))
+	outcome := &api.Outcome{}
+	switch next := uint64(len(answers)); {
+	case f.forgotten[writer]:
+		return &api.Outcome{Error: api.Errorf(api.Error_EXPIRED, "expired").With(1)}
+	case b.Sequence > next:
+		return &api.Outcome{Error: api.Errorf(api.Error_OUT_OF_SEQUENCE, "out of sequence").With(next)}
+	case b.Sequence < next:
+		if !slices.EqualFunc(answers[b.Sequence].entries, b.Entries, slices.Equal) {
+			return &api.Outcome{Error: api.Errorf(api.Error_TOKEN_REUSED, "token reused")}
+		}
+		return answers[b.Sequence].outcome
+	case b.Fence < f.fence:
+		outcome.Error = api.Errorf(api.Error_FENCED, "fenced").With(f.fence)
+	case b.ExpectTail != nil && *b.ExpectTail != tail:
+		outcome.Error = api.Errorf(api.Error_WRONG_TAIL, "wrong tail").With(tail)
+	default:
+		outcome.Position, f.fence = tail, b.Fence
+		f.entries = append(f.entries, b.Entries...)
+	}
+	f.answers[writer] = append(answers, fakeAnswer{b.Entries, outcome})
+	return outcome
+}
+
+func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
+	n.streams.Add(1)
+	f := n.cluster
+	requests := make(chan *api.AppendStreamRequest, 2*api.MaxUnanswered)
+	go func() {
+		defer close(requests)
+		for {
+			request, err := stream.Recv()
+			if err != nil {
+				return
+			}
+			f.locked(func() { f.requests = append(f.requests, request) })
+			requests <- request
+		}
+	}()
+	var (
+		writer  string
+		waiting []*api.AppendStreamRequest
+		owing   bool
+	)
+	heartbeat := time.NewTicker(5 * time.Millisecond)
+	defer heartbeat.Stop()
+	for {
+		select {
+		case request, ok := <-requests:
+			if !ok {
+				return nil
+			}
+			if writer == "" {
+				writer = request.Writer.Name
+			}
+			waiting, owing = append(waiting, request), true
+		case <-heartbeat.C:
+		}
+		if !owing {
+			continue
+		}
+		response := &api.AppendStreamResponse{}
+		f.locked(func() { response.SequencerEndpoint = f.sequencer })
+		for ; len(waiting) > 0 && n.holding.opened.Load() == nil; waiting = waiting[1:] {
+			if n.onRequest != nil {
+				if err := n.onRequest(waiting[0]); err != nil {
+					return err
+				}
+			}
+			for _, b := range waiting[0].Batches {
+				outcome := f.append(writer, b)
+				if !n.mute.Load() {
+					response.Outcomes = append(response.Outcomes, outcome)
+				}
+				n.landed.Add(1)
+			}
+			owing = len(waiting) > 1 || n.mute.Load()
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) error {
+	f := n.cluster
+	var next, trimPoint, end uint64
+	f.locked(func() { next, trimPoint, end = f.trimPoint, f.trimPoint, uint64(len(f.entries)) })
+	if request.From != nil {
+		next = *request.From
+	}
+	if next < trimPoint {
+		return api.Errorf(api.Error_TRIMMED, "trimmed").With(trimPoint)
+	}
+	if request.Follow {
+		end = 1 << 62
+	}
+	if request.To != nil {
+		end = min(end, *request.To)
+	}
+	for first := true; first || next < end; first = false {
+		response := &api.ReadResponse{Position: next}
+		if !first && !n.behind.Load() {
+			f.locked(func() { response.Entries = f.entries[next:min(next+3, end, uint64(len(f.entries)))] })
+		}
+		if !first && len(response.Entries) == 0 {
+			time.Sleep(5 * time.Millisecond)
+		}
+		next += uint64(len(response.Entries))
+		if n.onRead != nil {
+			if err := n.onRead(response); err != nil {
+				return err
+			}
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *fakeNode) Tail(_ context.Context, request *api.TailRequest) (*api.TailResponse, error) {
+	if request.Log != "log" {
+		return nil, api.Errorf(api.Error_NO_SUCH_LOG, "no such log")
+	}
+	response := &api.TailResponse{}
+	n.cluster.locked(func() { response.Tail = uint64(len(n.cluster.entries)) })
+	n.tails.Add(1)
+	if n.onTail != nil {
+		n.onTail()
+	}
+	return response, nil
+}
+
+func (n *fakeNode) Swap(context.Context, *api.SwapRequest) (*api.SwapResponse, error) {
+	n.swaps.Add(1)
+	n.holding.pass()
+	return &api.SwapResponse{Segment: &api.Segment{Sequencer: n.endpoint}}, nil
+}
+
+func (n *fakeNode) DeleteLog(context.Context, *api.DeleteLogRequest) (*api.DeleteLogResponse, error) {
+	return nil, n.onDelete()
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// bounded is a context that ends a test that would otherwise hang.
+func bounded(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for ctx := bounded(t); !holds(); {
+		if !sleep(ctx, time.Millisecond) {
+			t.Fatalf("never saw that %s", what)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// A Log is a handle on one log. Positions are dense from 0, ranges are
+// half-open, and the tail is the first unwritten position.
+type Log struct {
+	client *Client
+	name   string
+	shared func() *Writer
+	checks tailChecks
+}
+
+// Name returns the log's name.
+func (l *Log) Name() string { return l.name }
+
+// Append appends the entries as one atomic batch, and returns the position of
+// the first once they are durable. It is [Writer.Append] on a writer that all
+// callers share, so concurrent appends travel together.
+func (l *Log) Append(ctx context.Context, entries ...[]byte) (uint64, error) {
+	return l.shared().Append(ctx, Batch{Entries: entries})
+}
+
+// Trim discards the entries before a position, and returns the trim point. That
+// is lower than asked if a cursor holds it back; the rest of the trim then
+// follows as the cursor moves.
+func (l *Log) Trim(ctx context.Context, before uint64) (trimPoint uint64, err error) {
+	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.TrimResponse, error) {
+		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, Before: before})
+	})
+	return response.GetTrimPoint(), err
+}
+
+// SetCursor creates or moves a named cursor. No trim passes it.
+func (l *Log) SetCursor(ctx context.Context, name string, position uint64) error {
+	_, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.SetCursorResponse, error) {
+		return api.NewLogClient(to).SetCursor(ctx, &api.SetCursorRequest{Log: l.name, Name: name, Position: position})
+	})
+	return err
+}
+
+// DeleteCursor removes a cursor, if it exists.
+func (l *Log) DeleteCursor(ctx context.Context, name string) error {
+	_, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.DeleteCursorResponse, error) {
+		return api.NewLogClient(to).DeleteCursor(ctx, &api.DeleteCursorRequest{Log: l.name, Name: name})
+	})
+	return err
+}
+
+// Swap seals the open segment, opens one with the given layout, and returns it
+// once it takes appends. The cluster finishes a swap that it has heard of even
+// if ctx ends. If a node fails during the call, the log may swap twice.
+func (l *Log) Swap(ctx context.Context, layout *api.Layout) (*api.Segment, error) {
+	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.SwapResponse, error) {
+		return api.NewAdminClient(to).Swap(ctx, &api.SwapRequest{Log: l.name, Layout: layout})
+	})
+	return response.GetSegment(), err
+}
+
+// Chain returns the log's chain of segments, as the metadata store has it now.
+func (l *Log) Chain(ctx context.Context) (*api.GetChainResponse, error) {
+	return query(ctx, l.client, func(ctx context.Context, to *conn) (*api.GetChainResponse, error) {
+		return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name})
+	})
+}

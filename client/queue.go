@@ -1,0 +1,184 @@
+package client
+
+import (
+	"google.golang.org/grpc/mem"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+const (
+	// A request is full at either of these, and so is a batch that joins Sends.
+	fullBytes   = 256 << 10
+	fullBatches = 512
+
+	// A request that is not full waits until fewer than this many are unanswered.
+	// What piles up meanwhile shares one request, so batching needs no timer.
+	fewRequests = 4
+	// maxSentBytes is enough for a gigabyte a second at a wait of 30 ms.
+	maxSentBytes = 32 << 20
+
+	// sendOverhead is roughly the memory that a Send takes beside its entries.
+	sendOverhead = 64
+)
+
+// A batch is one token's worth of Sends. Once sent it never changes, for a token
+// must always carry the same bytes.
+type batch struct {
+	encoded     *[]byte    // the entries, as fields of an api.Batch
+	shared      mem.Buffer // owns encoded from the first attempt on
+	bytes       int        // len(*encoded)
+	entries     int
+	fence       uint64
+	conditional bool
+	expectTail  uint64
+	sends       []send
+
+	attempts    int
+	endsRequest bool
+}
+
+type send struct {
+	done   func(position uint64, err error)
+	offset int // of its first entry in the batch
+}
+
+// share returns a reference to the entries. gRPC may still hold one when an
+// earlier attempt is answered, so the memory is recycled by counting.
+func (b *batch) share() mem.Buffer {
+	if b.shared == nil {
+		b.shared = mem.NewBuffer(b.encoded, &buffers)
+	}
+	b.shared.Ref()
+	return b.shared
+}
+
+// finish gives each Send its answer.
+func (b *batch) finish(position uint64, err error) {
+	if b.shared != nil {
+		b.shared.Free()
+	}
+	for _, s := range b.sends {
+		switch {
+		case s.done == nil:
+		case err != nil:
+			s.done(0, err)
+		default:
+			s.done(position+uint64(s.offset), nil)
+		}
+	}
+}
+
+// A queue holds a writer's unanswered batches, and decides what to send when.
+type queue struct {
+	join bool // whether Sends may share a batch
+
+	batches  []*batch
+	sequence uint64 // of batches[0]
+	bytes    int
+	sends    int
+
+	// What the current stream has been sent: always a prefix.
+	sent, sentBytes, requests int
+	// The size of the last batch sent, as a guess at the next.
+	lastBytes, lastSends int
+}
+
+// memory is what counts against the writer's buffer.
+func (q *queue) memory() int { return q.bytes + q.sends*sendOverhead }
+
+func (q *queue) push(in Batch, done func(uint64, error)) {
+	size := encodedSize(in.Entries)
+	b := q.joinable(in, size)
+	if b == nil {
+		b = &batch{fence: in.Fence, conditional: in.ExpectTail != nil}
+		room, sends := size, 1
+		if b.conditional {
+			b.expectTail = *in.ExpectTail
+		} else if q.join && q.lastSends > 1 && q.sent == len(q.batches) {
+			room, sends = max(size, q.lastBytes), q.lastSends
+		} else if last := q.last(); q.join && last != nil && last.bytes+size > fullBytes && len(last.sends) > 1 {
+			room, sends = max(size, fullBytes), len(last.sends)
+		}
+		b.encoded, b.sends = buffers.Get(room), make([]send, 0, sends)
+		q.batches = append(q.batches, b)
+	} else if b.bytes+size > cap(*b.encoded) {
+		larger := buffers.Get(b.bytes + size)
+		*larger = append(*larger, *b.encoded...)
+		buffers.Put(b.encoded)
+		b.encoded = larger
+	}
+	for _, entry := range in.Entries {
+		*b.encoded = appendBytes(*b.encoded, batchEntries, entry)
+	}
+	b.sends = append(b.sends, send{done, b.entries})
+	b.entries += len(in.Entries)
+	b.bytes += size
+	q.bytes += size
+	q.sends++
+}
+
+func (q *queue) last() *batch {
+	if len(q.batches) == 0 {
+		return nil
+	}
+	return q.batches[len(q.batches)-1]
+}
+
+// joinable returns the last batch if in can share its token, and so its fate.
+func (q *queue) joinable(in Batch, size int) *batch {
+	b := q.last()
+	if !q.join || b == nil || b.shared != nil || b.conditional || in.ExpectTail != nil || b.fence != in.Fence ||
+		b.bytes+size > fullBytes || b.entries+len(in.Entries) > api.MaxBatchEntries {
+		return nil
+	}
+	return b
+}
+
+// ready reports whether a request should go now.
+func (q *queue) ready() bool {
+	waiting := len(q.batches) - q.sent
+	if waiting == 0 || q.sent >= api.MaxUnanswered || q.sentBytes >= maxSentBytes {
+		return false
+	}
+	return q.requests < fewRequests || waiting >= fullBatches || q.bytes-q.sentBytes >= fullBytes
+}
+
+// take returns the batches of the next request, and the first one's number.
+func (q *queue) take() ([]*batch, uint64) {
+	from, size := q.sent, 0
+	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, api.MaxUnanswered)] {
+		if q.sent > from && size+b.bytes > fullBytes {
+			break
+		}
+		b.attempts++
+		b.endsRequest = false
+		size += b.bytes
+		q.sent++
+	}
+	last := q.batches[q.sent-1]
+	last.endsRequest = true
+	q.lastBytes, q.lastSends = last.bytes, len(last.sends)
+	q.sentBytes += size
+	q.requests++
+	return q.batches[from:q.sent], q.sequence + uint64(from)
+}
+
+// pop removes the oldest batch.
+func (q *queue) pop() *batch {
+	b := q.batches[0]
+	q.batches[0], q.batches = nil, q.batches[1:]
+	q.sequence++
+	q.bytes -= b.bytes
+	q.sends -= len(b.sends)
+	if q.sent > 0 {
+		q.sent--
+		q.sentBytes -= b.bytes
+		if b.endsRequest {
+			q.requests--
+		}
+	}
+	return b
+}
+
+// rewind makes everything due again, for a new stream.
+func (q *queue) rewind() { q.sent, q.sentBytes, q.requests = 0, 0, 0 }

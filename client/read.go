@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// An Entry is one entry of a log.
+type Entry struct {
+	Position uint64
+	Data     []byte
+}
+
+// A Chunk is one or more consecutive entries that arrived together. Its bounds
+// have nothing to do with those of batches.
+type Chunk struct {
+	Position uint64 // of the first entry
+	Entries  [][]byte
+}
+
+// A ReadOption configures a read.
+type ReadOption func(*reader)
+
+// From starts the read at a position. By default it starts at the trim point.
+func From(position uint64) ReadOption {
+	return func(r *reader) { r.next, r.placed = position, true }
+}
+
+// To ends the read before a position. Without [Follow] it ends at the tail, if
+// that comes first.
+func To(position uint64) ReadOption {
+	return func(r *reader) { r.to = position }
+}
+
+// Follow waits at the tail for more entries, instead of ending there.
+func Follow() ReadOption {
+	return func(r *reader) { r.follow = true }
+}
+
+// Borrow makes what the read yields valid only until the loop's next turn. That
+// spares a fast reader nearly all its garbage.
+func Borrow() ReadOption {
+	return func(r *reader) { r.response.borrow = true }
+}
+
+// Read yields the log's entries in order, each once and without gaps. If a node
+// fails, it resumes on another. Without [Follow] it ends at the tail, having
+// covered every append that was acknowledged before it began.
+//
+// An error is the last thing yielded: [ErrTrimmed] if the next position is
+// trimmed, for instance, or one that matches ctx's error. Breaking out of the
+// loop ends the read. The loop may take as long as it likes over an entry.
+//
+// The caller owns the data, unless it asked to [Borrow]. Neighbouring entries
+// share memory, so copy one that is to be kept for long.
+func (l *Log) Read(ctx context.Context, opts ...ReadOption) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for chunk, err := range l.ReadChunks(ctx, opts...) {
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for i, data := range chunk.Entries {
+				if !yield(Entry{chunk.Position + uint64(i), data}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ReadChunks is [Log.Read] for callers that do better with entries in bulk.
+func (l *Log) ReadChunks(ctx context.Context, opts ...ReadOption) iter.Seq2[Chunk, error] {
+	return func(yield func(Chunk, error) bool) {
+		r := &reader{log: l, yield: yield, to: math.MaxUint64}
+		for _, opt := range opts {
+			opt(r)
+		}
+		if err := r.run(ctx); err != nil {
+			yield(Chunk{}, err)
+		}
+	}
+}
+
+type reader struct {
+	log    *Log
+	yield  func(Chunk, error) bool
+	follow bool
+	to     uint64
+
+	next     uint64
+	placed   bool // whether next is known
+	response readResponse
+	retry    retrier
+	tail     atomic.Uint64 // the highest that a check has shown
+}
+
+func (r *reader) run(ctx context.Context) error {
+	c := r.log.client
+	for {
+		from, err := c.nodes.acquire()
+		if err != nil {
+			return err
+		}
+		err = r.stream(ctx, from)
+		if err == nil || expired(ctx) || final(err) != nil {
+			from.release()
+			switch {
+			case err == nil:
+				return nil
+			case ctx.Err() != nil:
+				return c.gaveUp(ctx)
+			}
+			return final(err)
+		}
+		wait := r.retry.failed(from, err)
+		from.release()
+		if !sleep(ctx, wait) {
+			return c.gaveUp(ctx)
+		}
+	}
+}
+
+// stream reads from one node, and returns nil when the read is over.
+func (r *reader) stream(ctx context.Context, from *conn) error {
+	ns := from.nodes
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	dog := watchdog{cancel: cancel}
+	defer dog.stop()
+
+	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow}
+	if r.placed {
+		request.From = new(r.next)
+	}
+	if r.to != math.MaxUint64 {
+		request.To = &r.to
+	}
+	dog.start(ns.patience(ns.readSilence, r.retry.timeouts))
+	stream, err := api.NewLogClient(from).Read(ctx, request)
+	if err != nil {
+		return reason(ctx, err)
+	}
+	var idleSince time.Time // of the first empty response in a row
+	for {
+		dog.start(ns.patience(ns.readSilence, r.retry.timeouts))
+		err := stream.RecvMsg(&r.response)
+		dog.stop()
+		chunk := r.response.Chunk
+		switch {
+		case errors.Is(err, io.EOF) && (!r.follow || r.next >= r.to):
+			return nil
+		case err != nil:
+			return reason(ctx, err)
+		case r.placed && chunk.Position != r.next:
+			return fmt.Errorf("the node sent position %d instead of %d", chunk.Position, r.next)
+		}
+		r.next = chunk.Position + uint64(len(chunk.Entries))
+
+		if len(chunk.Entries) > 0 {
+			r.placed, r.retry, idleSince = true, retrier{}, time.Time{}
+			if !r.yield(chunk, nil) || r.next >= r.to {
+				return nil
+			}
+		} else if idleSince.IsZero() {
+			idleSince = time.Now()
+		} else if time.Since(idleSince) > ns.patience(ns.stall, r.retry.timeouts) {
+			// A node that is cut off from the others looks just like an idle log.
+			// A tail check, which any node may answer, tells them apart.
+			if !r.follow || r.tail.Load() > r.next {
+				return errStalled
+			}
+			r.retry, idleSince = retrier{}, time.Now()
+			checks.Go(func() { r.checkTail(ctx) })
+		}
+	}
+}
+
+func (r *reader) checkTail(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, r.log.client.nodes.stall)
+	defer cancel()
+	if tail, err := r.log.Tail(ctx); err == nil {
+		r.tail.Store(tail)
+	}
+}

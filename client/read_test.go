@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+func (f *fakeCluster) fill(n int) {
+	f.locked(func() {
+		for range n {
+			f.entries = append(f.entries, fmt.Append(nil, len(f.entries)))
+		}
+	})
+}
+
+// wantRange checks that a read yields just [from, to), calling each along the way.
+func wantRange(t *testing.T, log *Log, from, to uint64, each func(position uint64), opts ...ReadOption) {
+	t.Helper()
+	next := from
+	for entry, err := range log.Read(bounded(t), opts...) {
+		must(t, err)
+		if entry.Position != next || string(entry.Data) != fmt.Sprint(next) {
+			t.Fatalf("got %q at %d, want entry %d", entry.Data, entry.Position, next)
+		}
+		if each != nil {
+			each(next)
+		}
+		next++
+	}
+	if next != to {
+		t.Fatalf("the read ended at %d, want %d", next, to)
+	}
+}
+
+func TestReadRanges(t *testing.T) {
+	f := startFake(t, 1)
+	f.fill(20)
+	f.locked(func() { f.trimPoint = 5 })
+	log := f.dial(t).Log("log")
+	wantRange(t, log, 5, 20, nil)
+	wantRange(t, log, 7, 11, nil, From(7), To(11), Borrow())
+	wantRange(t, log, 7, 20, nil, From(7), To(99))
+	wantRange(t, log, 20, 20, nil, From(20))
+	wantRange(t, log, 19, 30, func(uint64) { f.fill(1) }, From(19), To(30), Follow())
+
+	var last error
+	for _, last = range log.Read(bounded(t), From(4)) {
+	}
+	if e, _ := errors.AsType[*api.Error](last); !errors.Is(last, ErrTrimmed) || e.Value != 5 {
+		t.Errorf("a read below the trim point ended with %v", last)
+	}
+}
+
+func TestReaderLeavesAFailedNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		timing func(*timing)
+		fail   func(*fakeNode)
+	}{
+		"killed":  {func(*timing) {}, func(n *fakeNode) { n.server.Stop() }},
+		"frozen":  {bySilence, func(n *fakeNode) { n.frozen.shut() }},
+		"cut off": {byStall, func(n *fakeNode) { n.behind.Store(true) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFake(t, 2)
+			f.fill(10)
+			wantRange(t, f.dial(t, test.timing).Log("log"), 0, 20, func(position uint64) {
+				if position == 9 {
+					test.fail(f.nodes[0])
+					f.fill(10)
+				}
+			}, Follow(), To(20))
+		})
+	}
+}
+
+func TestReaderAcceptsNoGap(t *testing.T) {
+	f := startFake(t, 2, func(f *fakeCluster) {
+		f.nodes[0].onRead = func(response *api.ReadResponse) error {
+			if response.Position == 6 {
+				response.Position, response.Entries = 7, response.Entries[1:]
+			}
+			return nil
+		}
+	})
+	f.fill(20)
+	wantRange(t, f.dial(t).Log("log"), 0, 20, nil)
+}
+
+func TestFollowEndsWithItsContext(t *testing.T) {
+	f := startFake(t, 1)
+	f.fill(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var last error
+	for _, last = range f.dial(t).Log("log").Read(ctx, Follow()) {
+		cancel()
+	}
+	wantError(t, last, context.Canceled)
+}
+
+func TestEntriesOutliveTheLoop(t *testing.T) {
+	f := startFake(t, 1)
+	f.fill(20)
+	var kept [][]byte
+	for entry, err := range f.dial(t).Log("log").Read(bounded(t)) {
+		must(t, err)
+		kept = append(kept, append(entry.Data, "!!!"...))
+	}
+	for i, data := range kept {
+		if string(data) != fmt.Sprint(i, "!!!") {
+			t.Fatalf("entry %d became %q", i, data)
+		}
+	}
+}
+
+func FuzzReadResponse(f *testing.F) {
+	seed, err := proto.Marshal(&api.ReadResponse{Position: 300, Entries: [][]byte{[]byte("a"), {}, make([]byte, 200)}})
+	must(f, err)
+	f.Add(seed)
+	f.Add(appendBytes(seed, 9, []byte("a field from the future")))
+	f.Add(seed[:len(seed)/2])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var (
+			got  readResponse
+			want api.ReadResponse
+		)
+		err := got.decode(mem.BufferSlice{mem.SliceBuffer(data[:len(data)/2]), mem.SliceBuffer(data[len(data)/2:])})
+		if proto.Unmarshal(data, &want) != nil {
+			return
+		}
+		if err != nil || got.Position != want.Position || !slices.EqualFunc(got.Entries, want.Entries, slices.Equal) {
+			t.Fatalf("decoded %v, %v; want %v", got.Chunk, err, &want)
+		}
+	})
+}

@@ -1,0 +1,247 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// The reasons for ending a stream that are no fault of the node.
+var (
+	errMoving = errors.New("moving to the sequencer's node")
+	errSpent  = errors.New("the writer needs a new identity")
+)
+
+// A writer that has heavyBytes answered within heavyWindow is worth moving to
+// the sequencer's node. Light writers stay spread over the cluster.
+const (
+	heavyBytes  = 4 << 20
+	heavyWindow = 500 * time.Millisecond
+)
+
+// An appendStream is one attempt to get a writer's queue answered, by one node.
+// The writer's goroutine receives, and another sends.
+type appendStream struct {
+	w     *Writer
+	conn  *conn
+	retry *retrier
+
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	helpers sync.WaitGroup
+	// Runs while the node owes an answer and the receiver is free to hear it.
+	dog watchdog
+
+	// Guarded by the writer's lock.
+	timeouts   int
+	delivering bool  // the receiver is in the caller's callbacks
+	fromIdle   bool  // the next response is the first since nothing was owed
+	spent      bool  // the log takes nothing more from this identity
+	scouting   bool  // the sequencer's node is being tried
+	better     *conn // where to go next, acquired
+
+	// The receiver's own.
+	resending    bool // an earlier stream carried some of the queue
+	heard        bool
+	waitingSince time.Time // of the first empty response in a row
+	sequencer    string
+	window       time.Time
+	windowBytes  int
+	answered     []*batch
+}
+
+// run returns why the stream ended, with the queue rewound.
+func (s *appendStream) run() error {
+	w := s.w
+	s.ctx, s.cancel = context.WithCancelCause(w.ctx)
+	s.dog.cancel = s.cancel
+	defer func() {
+		s.cancel(nil)
+		s.helpers.Wait()
+		s.dog.stop()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.queue.rewind()
+	}()
+
+	w.mu.Lock()
+	s.timeouts, s.fromIdle = s.retry.timeouts, true
+	s.resending = w.queue.batches[0].attempts > 0
+	s.watch()
+	w.mu.Unlock()
+	stream, err := api.NewLogClient(s.conn).AppendStream(s.ctx)
+	if err != nil {
+		return reason(s.ctx, err)
+	}
+	greeting := encodeGreeting(w.log.name, w.identity)
+	s.helpers.Go(func() { s.send(stream, greeting) })
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return reason(s.ctx, err)
+		}
+		if err := s.receive(response); err != nil {
+			return err
+		}
+	}
+}
+
+// watch starts the watchdog. The writer's lock is held.
+func (s *appendStream) watch() {
+	ns := s.conn.nodes
+	s.dog.start(ns.patience(ns.silence, s.timeouts))
+}
+
+// send stops at the first failure, whose cause the receiver learns.
+func (s *appendStream) send(stream grpc.ClientStream, greeting []byte) {
+	w := s.w
+	for s.ctx.Err() == nil {
+		w.mu.Lock()
+		if !w.queue.ready() || s.spent && w.queue.batches[w.queue.sent].attempts == 0 {
+			w.mu.Unlock()
+			select {
+			case <-w.wake:
+			case <-s.ctx.Done():
+			}
+			continue
+		}
+		if w.queue.sent == 0 && !s.delivering {
+			s.fromIdle = true
+			s.watch()
+		}
+		var settled uint64
+		if !w.named {
+			settled = w.queue.sequence
+		}
+		batches, sequence := w.queue.take()
+		request := encodeRequest(greeting, batches, sequence, settled)
+		w.mu.Unlock()
+
+		if stream.SendMsg(request) != nil {
+			return
+		}
+		greeting = nil
+	}
+}
+
+// receive hands out a response's answers. An error ends the stream.
+func (s *appendStream) receive(response *api.AppendStreamResponse) error {
+	w := s.w
+	s.heard = true
+	if response.SequencerEndpoint != "" {
+		s.sequencer = response.SequencerEndpoint
+	}
+
+	w.mu.Lock()
+	if took := s.dog.stop(); s.fromIdle {
+		s.conn.nodes.observe(took)
+	}
+	s.fromIdle, s.delivering = false, true
+	err := s.match(response.Outcomes)
+	w.wakeIfReady()
+	w.mu.Unlock()
+
+	sends := 0
+	for i, b := range s.answered {
+		if outcome := response.Outcomes[i]; outcome.Error != nil {
+			b.finish(0, outcome.Error)
+		} else {
+			b.finish(outcome.Position, nil)
+		}
+		sends += len(b.sends)
+		s.windowBytes += b.bytes
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s.delivering = false
+	if len(s.answered) > 0 {
+		w.finish(sends)
+		clear(s.answered)
+		s.answered = s.answered[:0]
+		*s.retry, s.timeouts, s.waitingSince = retrier{}, 0, time.Time{}
+		s.followSequencer()
+	} else if err == nil && w.queue.sent > 0 {
+		err = s.checkStall()
+	}
+	if w.queue.sent > 0 {
+		s.watch()
+	}
+	return err
+}
+
+// match moves the batches that the outcomes settle from the queue to s.answered.
+func (s *appendStream) match(outcomes []*api.Outcome) error {
+	q := &s.w.queue
+	if len(outcomes) > q.sent {
+		return errors.New("the node answered batches that it was not sent")
+	}
+	for _, outcome := range outcomes {
+		switch e := outcome.Error; {
+		case e == nil:
+		case e.Retryable():
+			return e
+		case s.w.named:
+		case e.Code == api.Error_EXPIRED && e.Value == 1 && q.batches[0].attempts == 1:
+			// This batch never landed, so none behind it did: all can take new tokens.
+			return errSpent
+		case e.Code == api.Error_EXPIRED || e.Code == api.Error_OUT_OF_SEQUENCE:
+			s.spent = true
+		}
+		s.answered = append(s.answered, q.pop())
+	}
+	if s.spent && (len(q.batches) == 0 || q.batches[0].attempts == 0) {
+		return errSpent // nothing is in doubt under the old identity any more
+	}
+	return nil
+}
+
+// checkStall gives up on a node that only ever says that it is alive: it may be
+// cut off from the others.
+func (s *appendStream) checkStall() error {
+	if s.waitingSince.IsZero() {
+		s.waitingSince = time.Now()
+	} else if time.Since(s.waitingSince) > s.conn.nodes.stall {
+		return errStalled
+	}
+	return nil
+}
+
+// followSequencer moves a heavy writer to the sequencer's node. This stream goes
+// on until that node has answered a probe, and the next sends everything
+// unanswered again, so the move waits neither for a connection nor for answers.
+func (s *appendStream) followSequencer() {
+	if s.windowBytes < heavyBytes {
+		return
+	}
+	heavy := time.Since(s.window) < heavyWindow
+	s.window, s.windowBytes = time.Now(), 0
+	if !heavy || s.scouting || s.sequencer == s.conn.node.endpoint {
+		return
+	}
+	to := s.conn.nodes.acquireAt(s.sequencer)
+	if to == nil {
+		return
+	}
+	s.scouting = true
+	s.helpers.Go(func() {
+		err := to.probe(s.ctx, 0)
+		s.w.mu.Lock()
+		defer s.w.mu.Unlock()
+		if err == nil {
+			s.better = to
+			s.cancel(errMoving)
+			return
+		}
+		if s.ctx.Err() == nil {
+			to.fail(err)
+		}
+		to.release()
+		s.scouting = false
+	})
+}

@@ -1,0 +1,341 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// A Batch is entries that get consecutive positions, all of them or none.
+type Batch struct {
+	// Entries may be empty, to raise the fence or check a condition.
+	Entries [][]byte
+	// ExpectTail, if set, fails the batch with [ErrWrongTail] unless it is the tail.
+	ExpectTail *uint64
+	// Fence fails the batch with [ErrFenced] if it is below the log's fence, and
+	// otherwise raises the log's fence to it.
+	Fence uint64
+}
+
+// A Writer appends to one log, in order and at most once, with many appends in
+// flight. It holds each until it is answered, through swaps and the loss of
+// nodes, for as long as that takes: only Close makes it give up.
+//
+// Batches land in the order in which their Sends returned, perhaps with other
+// writers' between them. One that fails does not stop those behind it.
+type Writer struct {
+	log   *Log
+	named bool
+	limit int
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	wake    chan struct{} // there may be something to send
+	stopped chan struct{}
+
+	// Who the log knows this writer as; nil until an unnamed writer is born.
+	// Only the writer's own goroutine touches it.
+	identity *api.Writer
+
+	mu    sync.Mutex
+	queue queue
+	// Sends accepted, and those whose done has returned.
+	accepted, finished uint64
+	// Closed when either of queue.memory and finished moves; nil if nobody waits.
+	progress chan struct{}
+}
+
+// A WriterOption configures a [Writer].
+type WriterOption func(*Writer)
+
+// Named gives the writer's Sends the tokens (name, firstSequence), (name,
+// firstSequence+1) and so on. A Send that returns an error uses none.
+//
+// A program that restarts can then send the same batches again: those that
+// landed get their old positions. A name starts at sequence 0, and must have
+// one writer at a time. Without this option a writer makes its own tokens,
+// which last as long as it does, and costs the cluster less.
+func Named(name string, firstSequence uint64) WriterOption {
+	return func(w *Writer) {
+		w.named, w.identity = true, &api.Writer{Name: name}
+		w.queue.join, w.queue.sequence = false, firstSequence
+	}
+}
+
+// BufferBytes sets how much the writer holds unanswered before Send blocks, by
+// default 64 MiB. It may go over by one batch. An idle writer holds nothing.
+func BufferBytes(n int) WriterOption {
+	return func(w *Writer) { w.limit = max(n, 1) }
+}
+
+// NewWriter returns a new writer, which must be closed. It does not block.
+func (l *Log) NewWriter(opts ...WriterOption) *Writer {
+	w := &Writer{
+		log: l, limit: 64 << 20, queue: queue{join: true},
+		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+	}
+	for _, opt := range opts {
+		opt(w)
+	}
+	w.ctx, w.cancel = context.WithCancel(l.client.ctx)
+	if !l.client.spawn(w.run) {
+		close(w.stopped)
+	}
+	return w
+}
+
+// Send queues a batch and returns without waiting for its answer. It copies the
+// entries, so the caller may reuse them at once. It blocks while the buffer is
+// full, and ctx bounds only that wait: a queued batch cannot be taken back.
+//
+// If Send returns an error, the batch is not appended and done is not called.
+// Otherwise done, unless nil, is called exactly once, with the position of the
+// first entry or with an error. The calls come one at a time, in order, from
+// the writer's goroutine, so a slow one delays the rest. They may use TrySend,
+// but not the writer's methods that block.
+func (w *Writer) Send(ctx context.Context, b Batch, done func(position uint64, err error)) error {
+	if err := b.checkSize(); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		full, err := w.offer(b, done)
+		if full == nil {
+			return err
+		}
+		select {
+		case <-full:
+		case <-ctx.Done():
+		}
+	}
+	return because(api.Errorf(api.Error_REFUSED, "the batch was not sent: %v", ctx.Err()), ctx.Err())
+}
+
+// TrySend is [Writer.Send], but fails with [ErrRefused] instead of blocking.
+func (w *Writer) TrySend(b Batch, done func(position uint64, err error)) error {
+	if err := b.checkSize(); err != nil {
+		return err
+	}
+	full, err := w.offer(b, done)
+	if full != nil {
+		return errFull
+	}
+	return err
+}
+
+var errFull = api.Errorf(api.Error_REFUSED, "the writer's buffer is full: try again later")
+
+func (b Batch) checkSize() error {
+	size := 0
+	for _, entry := range b.Entries {
+		size += len(entry)
+	}
+	if size > api.MaxBatchBytes || len(b.Entries) > api.MaxBatchEntries {
+		return api.Errorf(api.Error_TOO_LARGE, "a batch of %d entries and %d bytes is over the limit of %d entries and %d bytes",
+			len(b.Entries), size, api.MaxBatchEntries, api.MaxBatchBytes)
+	}
+	return nil
+}
+
+// offer queues the batch, or returns a channel that says when to try again.
+func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{}, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if w.queue.memory() >= w.limit {
+		return w.nextProgress(), nil
+	}
+	w.queue.push(b, done)
+	w.accepted++
+	w.wakeIfReady()
+	return nil, nil
+}
+
+// Append sends a batch and waits for its answer. If ctx ends after the batch is
+// queued, it fails with [ErrUnknown], and the writer goes on trying.
+func (w *Writer) Append(ctx context.Context, b Batch) (uint64, error) {
+	type answer struct {
+		position uint64
+		err      error
+	}
+	answered := make(chan answer, 1)
+	if err := w.Send(ctx, b, func(position uint64, err error) { answered <- answer{position, err} }); err != nil {
+		return 0, err
+	}
+	select {
+	case a := <-answered:
+		return a.position, a.err
+	case <-ctx.Done():
+		return 0, w.log.client.gaveUp(ctx)
+	}
+}
+
+// Flush waits until every batch sent before the call has had its done called.
+// It fails only if ctx ends first: a batch's own error goes to its done.
+func (w *Writer) Flush(ctx context.Context) error {
+	w.mu.Lock()
+	for goal := w.accepted; w.finished < goal; w.mu.Lock() {
+		progress := w.nextProgress()
+		w.mu.Unlock()
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return w.log.client.gaveUp(ctx)
+		}
+	}
+	w.mu.Unlock()
+	return nil
+}
+
+// Close stops the writer without waiting for answers; call Flush first for that.
+// What is unanswered fails with [ErrUnknown] before Close returns.
+func (w *Writer) Close() error {
+	w.cancel()
+	<-w.stopped
+	return nil
+}
+
+func (w *Writer) nextProgress() <-chan struct{} {
+	if w.progress == nil {
+		w.progress = make(chan struct{})
+	}
+	return w.progress
+}
+
+func (w *Writer) wakeIfReady() {
+	if w.queue.ready() {
+		select {
+		case w.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// finish records that n more Sends have had their done called. The lock is held.
+func (w *Writer) finish(n int) {
+	w.finished += uint64(n)
+	if w.progress != nil {
+		close(w.progress)
+		w.progress = nil
+	}
+}
+
+// run is the writer's goroutine. It runs one stream after another, and makes
+// every call of a done.
+func (w *Writer) run() {
+	defer close(w.stopped)
+	defer w.failAll(func(*batch) error { return inDoubt(ErrClosed) })
+	var (
+		retry  retrier
+		chosen *conn // where the last stream asked to go next
+	)
+	defer func() {
+		if chosen != nil {
+			chosen.release()
+		}
+	}()
+	for w.awaitWork() {
+		err := w.ensureBorn()
+		if err == nil && chosen == nil {
+			chosen, err = w.log.client.nodes.acquire()
+		}
+		if err != nil {
+			if w.ctx.Err() == nil {
+				w.failAll(func(*batch) error { return err })
+			}
+			continue
+		}
+		s := &appendStream{w: w, conn: chosen, retry: &retry}
+		err = s.run()
+		chosen = s.better
+		wait := w.afterStream(s, err)
+		s.conn.release()
+		sleep(w.ctx, wait)
+	}
+}
+
+// awaitWork reports whether there is something to send, or else the writer is closed.
+func (w *Writer) awaitWork() bool {
+	for w.ctx.Err() == nil {
+		w.mu.Lock()
+		ready := w.queue.ready()
+		w.mu.Unlock()
+		if ready {
+			return true
+		}
+		select {
+		case <-w.wake:
+		case <-w.ctx.Done():
+		}
+	}
+	return false
+}
+
+// ensureBorn gives the writer a fresh identity if it has none.
+func (w *Writer) ensureBorn() error {
+	if w.identity != nil {
+		return nil
+	}
+	birth, err := w.log.Tail(w.ctx)
+	if err != nil {
+		return err
+	}
+	w.identity = &api.Writer{Name: rand.Text(), Birth: &birth}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.queue.sequence = 0
+	for _, b := range w.queue.batches {
+		b.attempts = 0
+	}
+	return nil
+}
+
+// afterStream acts on why a stream ended, and returns how long to wait before the next.
+func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
+	if w.ctx.Err() != nil || errors.Is(why, errMoving) {
+		return 0
+	}
+	if errors.Is(why, errSpent) {
+		w.identity = nil
+		s.retry.failures++
+		return backoff(s.retry.failures - 1)
+	}
+	e := final(why)
+	if e == nil {
+		return s.retry.failed(s.conn, why)
+	}
+	// The error speaks for a batch only if the stream was turned away at the
+	// door, and no earlier one carried that batch.
+	w.failAll(func(b *batch) error {
+		if b.attempts > 1 || b.attempts == 1 && (s.heard || s.resending) {
+			return inDoubt(e)
+		}
+		return e
+	})
+	if !w.named {
+		w.identity = nil // its sequence now has a gap
+	}
+	return 0
+}
+
+// failAll fails every batch in the queue. No stream is running.
+func (w *Writer) failAll(why func(*batch) error) {
+	w.mu.Lock()
+	var failed []*batch
+	sends := w.queue.sends
+	for len(w.queue.batches) > 0 {
+		failed = append(failed, w.queue.pop())
+	}
+	w.mu.Unlock()
+	for _, b := range failed {
+		b.finish(0, why(b))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.finish(sends)
+}

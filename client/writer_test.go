@@ -1,0 +1,359 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+func one(entry string) Batch { return Batch{Entries: [][]byte{[]byte(entry)}} }
+
+// A ledger sends numbered entries, and keeps their answers in the order given.
+type ledger struct {
+	t         *testing.T
+	w         *Writer
+	sent      []string
+	positions []uint64
+	errs      []error
+}
+
+func (l *ledger) send(n int) {
+	l.t.Helper()
+	for range n {
+		l.sendBatch(one(fmt.Sprint("entry ", len(l.sent))))
+	}
+}
+
+func (l *ledger) sendBatch(b Batch) {
+	l.t.Helper()
+	l.sent = append(l.sent, string(b.Entries[0]))
+	must(l.t, l.w.Send(bounded(l.t), b, func(position uint64, err error) {
+		l.positions, l.errs = append(l.positions, position), append(l.errs, err)
+	}))
+}
+
+func (l *ledger) flush() {
+	l.t.Helper()
+	must(l.t, l.w.Flush(bounded(l.t)))
+}
+
+// wantAllLanded checks that the log holds just what was sent, where the answers say.
+func (l *ledger) wantAllLanded(f *fakeCluster) {
+	l.t.Helper()
+	l.flush()
+	must(l.t, errors.Join(l.errs...))
+	if got := f.contents(); !slices.Equal(got, l.sent) {
+		l.t.Fatalf("the log's %d entries are not the %d sent", len(got), len(l.sent))
+	}
+	if len(l.positions) != len(l.sent) {
+		l.t.Fatalf("%d answers to %d Sends", len(l.positions), len(l.sent))
+	}
+	for i, position := range l.positions {
+		if position != uint64(i) {
+			l.t.Fatalf("entry %d was answered with position %d", i, position)
+		}
+	}
+}
+
+func newLedger(t *testing.T, c *Client, opts ...WriterOption) *ledger {
+	return &ledger{t: t, w: c.Log("log").NewWriter(opts...)}
+}
+
+func wantError(t *testing.T, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Fatalf("got error %v, want %v", err, want)
+	}
+}
+
+func TestSendsThatPileUpShareAToken(t *testing.T) {
+	f := startFake(t, 1)
+	l := newLedger(t, f.dial(t))
+	f.nodes[0].holding.shut()
+	l.send(5000)
+	f.nodes[0].holding.open()
+	l.wantAllLanded(f)
+	tokens := uint64(f.nodes[0].landed.Load())
+	if tokens > fewRequests+1 {
+		t.Errorf("used %d tokens", tokens)
+	}
+
+	l.send(1)
+	l.wantAllLanded(f)
+	requests := f.received()
+	if requests[0].Writer.Birth == nil {
+		t.Error("the writer gave no birth")
+	}
+	if settled := requests[len(requests)-1].Settled; settled != tokens {
+		t.Errorf("settled is %d after %d answers", settled, tokens)
+	}
+}
+
+func TestConditionsAreJudgedOneByOne(t *testing.T) {
+	f := startFake(t, 1)
+	l := newLedger(t, f.dial(t))
+	f.nodes[0].holding.shut()
+	l.send(20)
+	for _, b := range []Batch{
+		{Entries: one("late").Entries, ExpectTail: new(uint64(0))},
+		{Entries: one("on time").Entries, ExpectTail: new(uint64(20))},
+		{Entries: one("new leader").Entries, Fence: 7},
+		{Entries: one("old leader").Entries, Fence: 6},
+		{Entries: one("still leader").Entries, Fence: 7},
+	} {
+		l.sendBatch(b)
+	}
+	f.nodes[0].holding.open()
+	l.flush()
+	for i, want := range []error{ErrWrongTail, nil, nil, ErrFenced, nil} {
+		wantError(t, l.errs[20+i], want)
+	}
+	if e, _ := errors.AsType[*api.Error](l.errs[20]); e.Value != 20 {
+		t.Errorf("the error gives the tail as %d", e.Value)
+	}
+	if got := f.contents()[20:]; !slices.Equal(got, []string{"on time", "new leader", "still leader"}) {
+		t.Errorf("the log ends with %q", got)
+	}
+}
+
+func TestNamedWriterCanReplay(t *testing.T) {
+	f := startFake(t, 1)
+	c := f.dial(t)
+	first := newLedger(t, c, Named("w", 0))
+	first.send(2 * api.MaxUnanswered)
+	tooLarge := Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes+1)}}
+	wantError(t, first.w.TrySend(tooLarge, nil), ErrTooLarge)
+	first.send(1)
+	first.wantAllLanded(f)
+
+	again := newLedger(t, c, Named("w", 0))
+	again.send(len(first.sent) + 10)
+	again.wantAllLanded(f)
+	for _, request := range f.received() {
+		if request.Settled != 0 || request.Writer != nil && request.Writer.Birth != nil {
+			t.Fatal("a named writer let the log forget it")
+		}
+	}
+	_, err := c.Log("log").NewWriter(Named("w", 3)).Append(bounded(t), one("other bytes"))
+	wantError(t, err, ErrTokenReused)
+}
+
+func TestWriterLeavesAFailedNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		timing func(*timing)
+		fail   func(*fakeNode)
+	}{
+		"killed":  {func(*timing) {}, func(n *fakeNode) { n.server.Stop() }},
+		"frozen":  {bySilence, func(n *fakeNode) { n.frozen.shut() }},
+		"cut off": {byStall, func(*fakeNode) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFake(t, 3)
+			l := newLedger(t, f.dial(t, test.timing))
+			first := f.nodes[0]
+			first.mute.Store(true)
+			l.send(100)
+			eventually(t, "something landed unanswered", func() bool { return len(f.contents()) > 0 })
+			test.fail(first)
+			l.send(100)
+			l.wantAllLanded(f)
+
+			first.frozen.open()
+			eventually(t, "the client hung up", func() bool { return first.conns.Load() == 0 })
+		})
+	}
+}
+
+func TestFrozenNodesAreAvoidedByTheWholeClient(t *testing.T) {
+	f := startFake(t, 3)
+	f.nodes[0].frozen.shut()
+	f.nodes[1].frozen.shut()
+	c := f.dial(t, bySilence)
+	l := newLedger(t, c, Named("w", 0))
+	l.send(10)
+	l.wantAllLanded(f)
+	next, err := c.nodes.acquire()
+	must(t, err)
+	if next.node.endpoint != f.nodes[2].endpoint {
+		t.Errorf("the client's next call goes to a frozen node")
+	}
+}
+
+func TestRefusalsAndUnknownsAreRetried(t *testing.T) {
+	var requests atomic.Int64
+	f := startFake(t, 2, func(f *fakeCluster) {
+		for _, n := range f.nodes {
+			n.onRequest = func(*api.AppendStreamRequest) error {
+				switch requests.Add(1) % 8 {
+				case 1, 2, 3:
+					return api.Errorf(api.Error_REFUSED, "busy")
+				case 6:
+					return api.Errorf(api.Error_UNKNOWN, "lost track")
+				}
+				return nil
+			}
+		}
+	})
+	l := newLedger(t, f.dial(t))
+	for range 10 {
+		l.send(50)
+		l.wantAllLanded(f)
+	}
+}
+
+func TestSlowCallbacksAreNotBlamedOnTheNode(t *testing.T) {
+	f := startFake(t, 1)
+	c := f.dial(t, func(t *timing) { t.silence = 5 * defaultTiming.silence })
+	w := c.Log("log").NewWriter()
+	must(t, w.Send(bounded(t), one("a"), func(uint64, error) {
+		if err := w.TrySend(one("b"), nil); err != nil {
+			t.Error(err)
+		}
+		sleep(t.Context(), 2*c.nodes.silence)
+	}))
+	must(t, w.Flush(bounded(t)))
+	must(t, w.Flush(bounded(t)))
+	if streams := f.nodes[0].streams.Load(); streams != 1 {
+		t.Errorf("the writer used %d streams", streams)
+	}
+}
+
+func TestForgottenWriterCarriesOn(t *testing.T) {
+	f := startFake(t, 1)
+	l := newLedger(t, f.dial(t))
+	for range 3 {
+		l.send(100)
+		l.wantAllLanded(f)
+		f.forgetWriters()
+	}
+}
+
+func TestExpiryIsReportedWhenAnEarlierAttemptMayHaveLanded(t *testing.T) {
+	f := startFake(t, 2)
+	l := newLedger(t, f.dial(t))
+	f.nodes[0].mute.Store(true)
+	l.send(1)
+	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
+	f.forgetWriters()
+	f.nodes[0].server.Stop()
+	l.flush()
+	wantError(t, l.errs[0], ErrExpired)
+
+	l.send(1)
+	l.flush()
+	must(t, l.errs[1])
+	if got := f.contents(); !slices.Equal(got, l.sent) {
+		t.Errorf("the log holds %q", got)
+	}
+}
+
+func TestFinalErrorDoesNotSpeakForAnEarlierAttempt(t *testing.T) {
+	f := startFake(t, 2, func(f *fakeCluster) {
+		f.nodes[1].onRequest = func(*api.AppendStreamRequest) error { return api.Errorf(api.Error_FORBIDDEN, "no") }
+	})
+	l := newLedger(t, f.dial(t))
+	f.nodes[0].mute.Store(true)
+	l.send(1)
+	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
+	f.nodes[0].server.Stop()
+	l.flush()
+	wantError(t, l.errs[0], ErrUnknown)
+
+	l.send(1)
+	l.flush()
+	wantError(t, l.errs[1], ErrForbidden)
+	if errors.Is(l.errs[1], ErrUnknown) {
+		t.Error("a batch that was only ever turned away is reported as unknown")
+	}
+}
+
+func TestAppendToAMissingLog(t *testing.T) {
+	_, err := startFake(t, 1).dial(t).Log("missing").Append(bounded(t), []byte("a"))
+	wantError(t, err, ErrNoSuchLog)
+}
+
+func TestFullBufferPushesBack(t *testing.T) {
+	f := startFake(t, 1)
+	l := newLedger(t, f.dial(t), BufferBytes(1))
+	f.nodes[0].holding.shut()
+	l.send(1)
+	wantError(t, l.w.TrySend(one("refused"), nil), ErrRefused)
+	ctx, cancel := context.WithCancel(t.Context())
+	go cancel()
+	err := l.w.Send(ctx, one("refused"), nil)
+	wantError(t, err, ErrRefused)
+	wantError(t, err, context.Canceled)
+
+	f.nodes[0].holding.open()
+	l.send(20)
+	l.wantAllLanded(f)
+}
+
+func TestAbandonedAppendIsUnknownAndKeepsItsBytes(t *testing.T) {
+	f := startFake(t, 2)
+	log := f.dial(t).Log("log")
+	f.nodes[0].holding.shut()
+	ctx, cancel := context.WithCancel(t.Context())
+	entry := []byte("first")
+	failed := make(chan error)
+	go func() {
+		_, err := log.Append(ctx, entry)
+		failed <- err
+	}()
+	eventually(t, "it was sent", func() bool { return len(f.received()) > 0 })
+	cancel()
+	wantError(t, <-failed, ErrUnknown)
+	clear(entry)
+
+	f.nodes[0].server.Stop()
+	_, err := log.Append(bounded(t), []byte("second"))
+	must(t, err)
+	if got := f.contents(); !slices.Equal(got, []string{"first", "second"}) {
+		t.Errorf("the log holds %q", got)
+	}
+}
+
+func TestCloseFailsWhatIsUnanswered(t *testing.T) {
+	f := startFake(t, 1)
+	c := f.dial(t)
+	l := newLedger(t, c)
+	f.nodes[0].holding.shut()
+	l.send(100)
+	must(t, c.Close())
+	if len(l.errs) != 100 {
+		t.Fatalf("%d answers when Close returned", len(l.errs))
+	}
+	for _, err := range l.errs {
+		wantError(t, err, ErrUnknown)
+	}
+	wantError(t, l.w.TrySend(one("late"), nil), ErrClosed)
+	_, err := c.Log("log").Append(bounded(t), nil)
+	wantError(t, err, ErrClosed)
+}
+
+func TestHeavyWriterMovesToTheSequencer(t *testing.T) {
+	f := startFake(t, 3)
+	sequencer := f.nodes[2]
+	f.locked(func() { f.sequencer = sequencer.endpoint })
+	l := newLedger(t, f.dial(t))
+	l.send(1000)
+	l.wantAllLanded(f)
+	if sequencer.conns.Load() != 0 {
+		t.Fatal("a light writer moved")
+	}
+	large := make([]byte, api.MaxBatchBytes)
+	for len(l.sent) < 1200 && sequencer.streams.Load() == 0 {
+		large[0]++
+		l.sendBatch(Batch{Entries: [][]byte{large}})
+	}
+	l.send(1)
+	l.wantAllLanded(f)
+	if sequencer.streams.Load() == 0 {
+		t.Fatal("a heavy writer stayed")
+	}
+}
