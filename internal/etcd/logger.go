@@ -13,12 +13,12 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
-// newLogger passes etcd's warnings and errors to out, each message at most once
-// in ten seconds: one lost peer would otherwise repeat itself at every heartbeat.
+// newLogger passes etcd's warnings and errors to out until ctx ends, each message
+// at most once in ten seconds: a lost peer would repeat itself at every heartbeat.
 //
 // Where etcd would end the process, the logger calls wedge instead.
-func newLogger(out *slog.Logger, wedge func(error)) *zap.Logger {
-	core := zapcore.NewSamplerWithOptions(slogCore{out: out.With("component", "etcd")}, 10*time.Second, 1, 0)
+func newLogger(ctx context.Context, out *slog.Logger, wedge func(error)) *zap.Logger {
+	core := zapcore.NewSamplerWithOptions(slogCore{ctx, out.With("component", "etcd")}, 10*time.Second, 1, 0)
 	return zap.New(core, zap.WithFatalHook(wedgeHook(wedge)), zap.WithPanicHook(wedgeHook(wedge)))
 }
 
@@ -40,19 +40,23 @@ func (wedge wedgeHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Fie
 // expected lists warnings about settings that are chosen here on purpose.
 var expected = []string{
 	"simple token is not cryptographically signed",
+	"Running http and grpc server on single port. This is not recommended for production.",
 	"quota exceeds the maximum value",
 }
 
-type slogCore struct{ out *slog.Logger }
+type slogCore struct {
+	ctx context.Context
+	out *slog.Logger
+}
 
 func (slogCore) Enabled(level zapcore.Level) bool { return level >= zapcore.WarnLevel }
 
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
-	return slogCore{c.out.With(attrs(fields)...)}
+	return slogCore{c.ctx, c.out.With(attrs(fields)...)}
 }
 
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if !c.Enabled(entry.Level) || slices.Contains(expected, entry.Message) {
+	if !c.Enabled(entry.Level) || c.ctx.Err() != nil || slices.Contains(expected, entry.Message) {
 		return checked
 	}
 	return checked.AddCore(entry, c)
@@ -63,7 +67,7 @@ func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	if entry.Level == zapcore.WarnLevel {
 		level = slog.LevelWarn
 	}
-	c.out.Log(context.Background(), level, entry.Message, attrs(fields)...)
+	c.out.Log(c.ctx, level, entry.Message, attrs(fields)...)
 	return nil
 }
 

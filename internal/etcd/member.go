@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
+	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -16,8 +16,6 @@ import (
 
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
-	"google.golang.org/grpc"
 )
 
 // MemberConfig describes one member of an embedded cluster.
@@ -37,10 +35,10 @@ type MemberConfig struct {
 
 // A Member is an etcd server inside this process.
 type Member struct {
-	config  MemberConfig
-	etcd    *embed.Etcd
-	server  *etcdserver.EtcdServer
-	clients *grpc.Server
+	config MemberConfig
+	etcd   *embed.Etcd
+	server *etcdserver.EtcdServer
+	peers  *http.Server
 
 	// stopping ends when Close begins. users counts what must leave the server
 	// before its files close, and grows only under mu and before stopping ends.
@@ -57,12 +55,8 @@ type Member struct {
 	closeOnce sync.Once
 }
 
-const (
-	// handshakeTimeout bounds how long a silent connection can delay Close.
-	handshakeTimeout = 2 * time.Second
-	// farewell is how long a leader that is closing waits for a successor.
-	farewell = 100 * time.Millisecond
-)
+// farewell is how long a leader that is closing waits for a successor.
+const farewell = 100 * time.Millisecond
 
 // StartMember starts a member, and returns without waiting for a quorum.
 func StartMember(config MemberConfig) (*Member, error) {
@@ -73,28 +67,21 @@ func StartMember(config MemberConfig) (*Member, error) {
 	m.stopping, m.stop = context.WithCancel(context.Background())
 	m.wedged, m.wedge = context.WithCancelCause(context.Background())
 
-	// The client port is served here rather than by package embed, which would
-	// add HTTP endpoints and let any open connection hold up a shutdown.
-	listener, err := net.Listen("tcp", config.ListenClient)
-	if err != nil {
-		return nil, fmt.Errorf("starting etcd: %w", err)
-	}
-	err = m.unlessWedged(func() (err error) {
+	err := m.unlessWedged(func() (err error) {
 		m.etcd, err = embed.StartEtcd(m.embedConfig())
 		return err
 	})
 	if err != nil {
-		listener.Close()
 		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, err)
 	}
 	m.server = m.etcd.Server
-	m.clients = v3rpc.Server(m.server, nil, nil, grpc.ConnectionTimeout(handshakeTimeout), grpc.WaitForHandlers(true))
-	m.users.Go(func() { m.fail(m.clients.Serve(listener)) })
+	if err := m.listen(); err != nil {
+		m.Close()
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
 	m.users.Go(m.keepSmall)
 	m.users.Go(func() {
 		select {
-		case err := <-m.etcd.Err():
-			m.fail(err)
 		case <-m.server.StopNotify():
 			m.fail(errors.New("the member has stopped; it may have been removed from its cluster"))
 		case <-m.wedged.Done():
@@ -113,13 +100,13 @@ func (m *Member) embedConfig() *embed.Config {
 	}
 	c := embed.NewConfig()
 	c.Name, c.Dir = m.config.Name, m.config.Dir
-	c.ListenPeerUrls, c.AdvertisePeerUrls = urls(m.config.ListenPeer), urls(m.config.AdvertisePeer)
+	c.ListenPeerUrls, c.AdvertisePeerUrls = nil, urls(m.config.AdvertisePeer)
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, urls(m.config.AdvertiseClient)
 	c.InitialCluster = strings.Join(peers, ",")
 	if m.config.Existing {
 		c.ClusterState = embed.ClusterStateFlagExisting
 	}
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(m.config.Logger, m.wedge))
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(m.stopping, m.config.Logger, m.wedge))
 	m.config.Profile.tune(c)
 	return c
 }
@@ -205,8 +192,10 @@ func (m *Member) Close() {
 		m.mu.Lock()
 		m.stop()
 		m.mu.Unlock()
+		if m.peers != nil {
+			defer m.peers.Close()
+		}
 		_ = m.unlessWedged(func() error {
-			m.clients.Stop()
 			m.users.Wait()
 			m.server.HardStop()
 			m.etcd.Close()
