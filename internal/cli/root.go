@@ -16,6 +16,7 @@ import (
 func commands() []*cobra.Command {
 	return []*cobra.Command{
 		// One to a line, in the order that help shows them.
+		newEtcdCommand(),
 	}
 }
 
