@@ -1,0 +1,208 @@
+package disk
+
+import (
+	"container/list"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A copyFile is one copy. It is small while its file is closed.
+type copyFile struct {
+	store *Store
+	identity
+	busy    bool  // wants a recycled file
+	made    bool  // has a file, or had one
+	size    int64 // of the file, which may reach beyond the index's end
+	refusal error // why it takes no more writes in this run
+	deleted bool  // Delete has been called
+
+	// While the file is open.
+	file  File
+	index index
+	lru   *list.Element
+
+	opening []func(error) // waiting for the file
+	users   int           // operations that need the file to stay as it is
+	changed loop.Signal   // users fell to zero, or there is something to tidy
+
+	writer
+	recent recent
+
+	tidying  bool
+	unsaved  bool // the sidecar is behind the index
+	saving   bool
+	savedEnd int64
+	written  time.Time // or opened
+
+	deleting []func(error)
+}
+
+// withFile opens the file if need be and calls f, during which it stays open.
+func (c *copyFile) withFile(f func(error)) {
+	s := c.store
+	if c.file != nil {
+		s.open.MoveToBack(c.lru)
+		f(nil)
+		return
+	}
+	if c.opening = append(c.opening, f); len(c.opening) > 1 {
+		return
+	}
+	c.users++
+	s.loop.Go(func(t *loop.Task) {
+		var err error
+		if c.made {
+			err = c.load(t)
+		} else {
+			err = c.create(t)
+		}
+		waiting := c.opening
+		c.opening = nil
+		for _, f := range waiting {
+			if c.deleted {
+				err = ErrDeleted
+			}
+			f(err)
+		}
+		c.release()
+	})
+}
+
+// acquire waits for the file and for room in g. Unless it fails, the caller
+// must leave g and release the copy.
+func (c *copyFile) acquire(t *loop.Task, g *gate) error {
+	g.wait(t)
+	if c.deleted {
+		g.leave()
+		return ErrDeleted
+	}
+	c.users++
+	err := t.Wait(c.withFile)
+	if err != nil {
+		g.leave()
+		c.release()
+	}
+	return err
+}
+
+func (c *copyFile) release() {
+	if c.users--; c.users == 0 && c.deleted {
+		c.changed.Broadcast()
+	}
+	c.store.closeIdle()
+}
+
+// create makes the file, and syncs the folder so that it cannot vanish.
+func (c *copyFile) create(t *loop.Task) error {
+	s := c.store
+	s.writes.wait(t)
+	defer s.writes.leave()
+	var (
+		reuse *spare
+		file  File
+		size  int64
+	)
+	if c.busy {
+		reuse = s.takeSpare()
+	}
+	err := s.block(t, func() (err error) {
+		if reuse != nil {
+			if err := s.fs.Rename(reuse.name, c.name(copySuffix)); err != nil {
+				return err
+			}
+			size, reuse = reuse.size, nil
+		}
+		if file, err = s.fs.Create(c.name(copySuffix)); err != nil {
+			return err
+		}
+		if err := s.fs.SyncDir(); err != nil {
+			return errors.Join(err, file.Close())
+		}
+		return nil
+	})
+	c.resize(size)
+	if reuse != nil {
+		s.addSpare(reuse.name, reuse.size)
+		s.reap()
+	}
+	if err != nil {
+		c.refusal = s.fail(c, err)
+		return c.refusal
+	}
+	c.made = true
+	c.adopt(file, index{}, false)
+	return nil
+}
+
+// load opens the file and recovers its index.
+func (c *copyFile) load(t *loop.Task) error {
+	s := c.store
+	s.loads.wait(t)
+	defer s.loads.leave()
+	var r *recovery
+	err := s.block(t, func() (err error) {
+		r, err = recoverFile(s.fs, c.identity, s.opts.FrameBytes)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("opening copy %016x: %w", c.id, err)
+	}
+	c.resize(r.size)
+	r.index.damaged = r.index.damaged || c.index.damaged
+	c.adopt(r.file, r.index, r.changed)
+	return nil
+}
+
+func (c *copyFile) adopt(file File, x index, unsaved bool) {
+	s := c.store
+	c.file, c.lru = file, s.open.PushBack(c)
+	c.index, c.unsaved, c.savedEnd = x, unsaved, x.end
+	s.points += len(x.points)
+	c.written = s.loop.Now()
+	c.tidy()
+}
+
+// edit changes the index, which leaves the sidecar behind.
+func (c *copyFile) edit(change func(*index)) {
+	before := len(c.index.points)
+	change(&c.index)
+	c.store.points += len(c.index.points) - before
+	if !c.unsaved || c.sidecarDue() {
+		c.unsaved = true
+		c.tidy()
+	}
+}
+
+func (c *copyFile) resize(size int64) {
+	c.store.space.used += size - c.size
+	c.size = size
+}
+
+// detach gives up the file, for the caller to close. The copy remembers damage
+// itself, in case the sidecar could not be written.
+func (c *copyFile) detach() File {
+	file := c.file
+	if file != nil {
+		c.store.open.Remove(c.lru)
+		c.store.points -= len(c.index.points)
+		c.file, c.lru, c.index = nil, nil, index{damaged: c.index.damaged}
+	}
+	return file
+}
+
+// maxPoints bounds the indexes of files that are not in use: 16 MiB, for 128 GiB of batches.
+const maxPoints = 512 << 10
+
+// closeIdle closes the least recently used files while too many are open.
+func (s *Store) closeIdle() {
+	for e := s.open.Front(); e != nil && (s.open.Len() > s.opts.OpenFiles || s.points > maxPoints); {
+		c := e.Value.(*copyFile)
+		e = e.Next()
+		if c.users == 0 && !c.tidying && !c.deleted {
+			s.offload(c.detach().Close, func(error) {})
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Delete removes the copy durably. It needs no free space, and may be repeated.
+// Unanswered writes fail with [ErrDeleted], as do new ones until it succeeds;
+// after that the store has forgotten the copy, and a write would make it anew.
+func (s *Store) Delete(id uint64, done func(error)) {
+	c := s.copies[id]
+	if c == nil {
+		done(nil)
+		return
+	}
+	c.deleted, c.refusal, c.recent = true, ErrDeleted, recent{}
+	if c.deleting = append(c.deleting, done); len(c.deleting) == 1 {
+		s.loop.Go(func(t *loop.Task) {
+			err := c.remove(t)
+			waiting := c.deleting
+			c.deleting = nil
+			for _, done := range waiting {
+				done(err)
+			}
+		})
+	}
+	c.changed.Broadcast()
+	c.flush()
+}
+
+func (c *copyFile) remove(t *loop.Task) error {
+	s := c.store
+	for c.users > 0 { // or a late write could land in the file's next life
+		c.changed.Wait(t)
+	}
+	s.deletes.wait(t)
+	defer s.deletes.leave()
+	file, large := c.detach(), c.size > s.opts.FreeStep
+	err := s.block(t, func() error {
+		if file != nil {
+			_ = file.Close() // what it might lose is not wanted
+		}
+		err := errors.Join(ifExists(s.fs.Remove(c.name(newSuffix))), ifExists(s.fs.Remove(c.name(sidecarSuffix))))
+		if err != nil {
+			return err
+		}
+		if large {
+			err = s.fs.Rename(c.name(copySuffix), c.name(spareSuffix))
+		} else {
+			err = s.fs.Remove(c.name(copySuffix))
+		}
+		if err := ifExists(err); err != nil {
+			return err
+		}
+		return s.fs.SyncDir()
+	})
+	if err != nil {
+		return fmt.Errorf("deleting copy %016x: %w", c.id, err)
+	}
+	if large {
+		s.addSpare(c.name(spareSuffix), c.size)
+	}
+	c.resize(0)
+	s.measure(t)
+	delete(s.copies, c.id)
+	return nil
+}
+
+// spares are the large files of deleted copies. Writing over one is faster than
+// growing a new file, and unlinking one whole would stall every sync on the disk.
+type spares struct {
+	kept   []*spare // for reuse, oldest first
+	doomed []*spare // to be freed
+
+	reaping bool
+	changed loop.Signal
+}
+
+type spare struct {
+	name    string
+	size    int64
+	expires time.Time
+}
+
+// freePause leaves the disk to the writers between two steps of freeing space.
+const freePause = 5 * time.Millisecond
+
+func totalSize(spares []*spare) (bytes int64) {
+	for _, f := range spares {
+		bytes += f.size
+	}
+	return bytes
+}
+
+func (s *Store) addSpare(name string, size int64) {
+	s.spares.kept = append(s.spares.kept, &spare{name, size, s.loop.Now().Add(s.opts.SpareFor)})
+}
+
+// takeSpare returns the largest spare, or nil.
+func (s *Store) takeSpare() *spare {
+	if len(s.spares.kept) == 0 {
+		return nil
+	}
+	largest := slices.MaxFunc(s.spares.kept, func(a, b *spare) int { return cmp.Compare(a.size, b.size) })
+	s.spares.kept = slices.DeleteFunc(s.spares.kept, func(f *spare) bool { return f == largest })
+	return largest
+}
+
+// reap frees the spares that are too old or too many, and all when space is short.
+func (s *Store) reap() {
+	p := &s.spares
+	if p.reaping || len(p.kept) == 0 {
+		p.changed.Broadcast()
+		return
+	}
+	p.reaping = true
+	s.loop.Go(func(t *loop.Task) {
+		for !s.closed && len(p.kept)+len(p.doomed) > 0 {
+			switch {
+			case len(p.kept) > 0 && (s.short() || totalSize(p.kept) > s.opts.SpareBytes || s.loop.Since(p.kept[0].expires) >= 0):
+				p.doomed = append(p.doomed, shift(&p.kept))
+			case len(p.doomed) > 0:
+				s.freeStep(t)
+			default:
+				p.changed.WaitFor(t, -s.loop.Since(p.kept[0].expires))
+			}
+		}
+		p.reaping = false
+	})
+}
+
+// freeStep shortens the first doomed file, or removes it.
+func (s *Store) freeStep(t *loop.Task) {
+	f := s.spares.doomed[0]
+	size := roundDown(max(0, f.size-s.opts.FreeStep))
+	err := s.block(t, func() error {
+		if size == 0 {
+			return s.fs.Remove(f.name)
+		}
+		file, err := s.fs.Open(f.name)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Truncate(size), file.Close())
+	})
+	switch {
+	case ifExists(err) != nil:
+		t.Sleep(s.opts.SpareFor) // and let the others go first
+		s.spares.doomed = append(s.spares.doomed[1:], f)
+	case err != nil, size == 0:
+		shift(&s.spares.doomed)
+	default:
+		f.size = size
+	}
+	if s.measure(t); !s.short() {
+		t.Sleep(freePause)
+	}
+}

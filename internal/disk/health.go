@@ -1,0 +1,83 @@
+package disk
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Health is how a store's disk is doing.
+type Health struct {
+	// Free includes the files of deleted copies that are not yet given back.
+	// Used is the size of the others.
+	Free, Used uint64
+	// Stalled is the age of the oldest write that has no answer.
+	Stalled time.Duration
+	// Err is a write or sync that failed recently, or [ErrFull].
+	Err error
+}
+
+const (
+	// failureMemory is how long a failure counts against the disk.
+	failureMemory = 30 * time.Second
+	// measureEvery is how stale the free space may be while anyone asks for it.
+	measureEvery = 250 * time.Millisecond
+)
+
+type space struct {
+	free, used int64 // free is the last measurement, less what files have grown since
+	measured   time.Time
+	measuring  bool
+}
+
+// Health answers from memory, so it works when the disk does not.
+func (s *Store) Health() Health {
+	h := Health{
+		Free: uint64(max(0, s.space.free) + totalSize(s.spares.kept) + totalSize(s.spares.doomed)),
+		Used: uint64(s.space.used),
+	}
+	now := s.loop.Now()
+	for c := range s.writing {
+		h.Stalled = max(h.Stalled, now.Sub(c.queue[0].began))
+	}
+	if s.full() {
+		h.Err = ErrFull
+	} else if s.failure != nil && now.Sub(s.failedAt) < failureMemory {
+		h.Err = s.failure
+	}
+	return h
+}
+
+// full reports whether only the reserve is left. Others use the disk too, so it
+// also has the free space measured again when that is due.
+func (s *Store) full() bool {
+	if !s.space.measuring && s.loop.Since(s.space.measured) >= measureEvery {
+		s.space.measuring = true
+		s.loop.Go(func(t *loop.Task) {
+			s.measure(t)
+			s.space.measuring = false
+		})
+	}
+	if s.short() && len(s.spares.kept) > 0 {
+		s.reap()
+	}
+	return s.space.free < s.opts.Reserve
+}
+
+// short reports whether the disk is too close to full to keep spares.
+func (s *Store) short() bool { return s.space.free < 2*s.opts.Reserve }
+
+// measure asks for the free space, and lets the spares follow. The estimate
+// stands if that fails.
+func (s *Store) measure(t *loop.Task) {
+	var free int64
+	err := s.block(t, func() (err error) {
+		free, err = s.fs.Free()
+		return err
+	})
+	if err == nil {
+		s.space.free = free
+	}
+	s.space.measured = s.loop.Now()
+	s.reap()
+}

@@ -1,0 +1,198 @@
+package disk
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// maxRead bounds one read from the disk, and so how long it can delay a write.
+	maxRead = 4 << 20
+	// A scrub reads at most 100 MiB a second.
+	scrubBytes = 1 << 20
+	scrubPause = 10 * time.Millisecond
+)
+
+// Read returns consecutive batches from offset from on: at least one, none at
+// or beyond to, and no more once they reach limit bytes. It may return batches
+// that are not synced yet. The caller must not modify them.
+//
+// If the first batch is not to be had, the error is [ErrAbsent], or [ErrDamaged]
+// if the copy is damaged anywhere.
+func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, done func([][]byte, error)) {
+	c := s.copies[id]
+	if c == nil || c.deleted || from >= to {
+		done(nil, ErrAbsent)
+		return
+	}
+	batches := c.recent.at(from)
+	if batches == nil {
+		batches = c.unanswered(from)
+	}
+	switch {
+	case batches != nil:
+		done(slices.Clone(prefix(batches, to-from, limit)), nil)
+	case !c.made:
+		done(nil, ErrAbsent)
+	default:
+		s.loop.Go(func(t *loop.Task) { done(c.read(t, Range{from, to}, limit)) })
+	}
+}
+
+// prefix returns up to count batches, stopping at a missing one or once they reach limit bytes.
+func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
+	for n, batch := range batches {
+		if batch == nil || loglet.Offset(n) == count || n > 0 && limit <= 0 {
+			return batches[:n]
+		}
+		limit -= len(batch)
+	}
+	return batches
+}
+
+func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
+	s := c.store
+	if err := c.acquire(t, &s.reads); err != nil {
+		return nil, err
+	}
+	defer c.release()
+	defer s.reads.leave()
+	if points := c.index.locate(want, int64(min(limit, maxRead))); len(points) > 0 && points[0].From == want.From {
+		batches, err := c.fetch(t, points)
+		if err != nil {
+			return nil, err
+		}
+		if batches[0] != nil {
+			return prefix(batches, want.To-want.From, limit), nil
+		}
+	}
+	if c.index.damaged {
+		return nil, ErrDamaged
+	}
+	return nil, ErrAbsent
+}
+
+// Scrub is [Store.Inspect] after reading every batch from the disk, slowly and
+// one copy at a time, so that damage is found before the batches are needed.
+func (s *Store) Scrub(id uint64, done func(Contents, error)) {
+	c := s.copies[id]
+	if c == nil || !c.made || c.deleted {
+		done(Contents{}, nil)
+		return
+	}
+	s.loop.Go(func(t *loop.Task) {
+		s.scrubs.wait(t)
+		var (
+			rest = Range{0, math.MaxUint64}
+			err  error
+		)
+		for rest.From < rest.To && err == nil {
+			t.Sleep(scrubPause)
+			rest, err = c.scrubSome(t, rest)
+		}
+		s.scrubs.leave()
+		if err != nil {
+			done(Contents{}, err)
+			return
+		}
+		s.Inspect(id, done)
+	})
+}
+
+// scrubSome checks the first batches of rest, and returns what remains.
+func (c *copyFile) scrubSome(t *loop.Task, rest Range) (Range, error) {
+	s := c.store
+	if err := c.acquire(t, &s.reads); err != nil {
+		return rest, err
+	}
+	defer c.release()
+	defer s.reads.leave()
+	if n := len(c.index.points); n > 0 {
+		rest.To = min(rest.To, c.index.points[n-1].To) // or it would chase the writer for ever
+	}
+	points := c.index.locate(rest, scrubBytes)
+	if len(points) == 0 {
+		return Range{}, nil
+	}
+	_, err := c.fetch(t, points)
+	return Range{points[len(points)-1].To, rest.To}, err
+}
+
+// fetch is readPoints from the loop. It records any damage before it returns.
+func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, err error) {
+	var lost []point
+	file := c.file
+	err = c.store.block(t, func() (err error) {
+		batches, lost, err = readPoints(file, c.identity, points)
+		return err
+	})
+	if len(lost) > 0 {
+		c.edit(func(x *index) {
+			for _, p := range lost {
+				x.lose(p)
+			}
+		})
+		c.save(t)
+	}
+	return batches, err
+}
+
+// readPoints reads the batches of points that [index.locate] returned. Those
+// that are damaged are nil, and are listed in lost.
+func readPoints(file File, i identity, points []point) (batches [][]byte, lost []point, err error) {
+	first, last := points[0], points[len(points)-1]
+	buf := aligned(last.end() - first.position)
+	if err := salvage(file, buf, first.position); err != nil {
+		return nil, nil, err
+	}
+	batches = make([][]byte, last.To-first.From)
+	for _, p := range points {
+		for position := p.position; position < p.end(); {
+			rest := buf[position-first.position : p.end()-first.position]
+			h, ok, err := i.decodeHeader(rest, position)
+			if err != nil {
+				return nil, nil, err
+			}
+			if !ok || h.end() > p.end() {
+				position += blockSize
+				continue
+			}
+			for offset, batch := range i.intactBatches(rest[:h.size], h, p.Range) {
+				batches[offset-first.From] = batch
+			}
+			position = h.end()
+		}
+		var missing []Range
+		for offset := p.From; offset < p.To; offset++ {
+			if batches[offset-first.From] == nil {
+				missing = appendRange(missing, Range{offset, offset + 1})
+			}
+		}
+		for _, r := range missing {
+			lost = append(lost, point{r, p.position, p.size})
+		}
+	}
+	return batches, lost, nil
+}
+
+// salvage fills buf from position at, with zeros for blocks that the disk cannot read.
+func salvage(file File, buf []byte, at int64) error {
+	if err := readPadded(file, buf, at); !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	for block := range slices.Chunk(buf, blockSize) {
+		if err := readPadded(file, block, at); errors.Is(err, syscall.EIO) {
+			clear(block)
+		} else if err != nil {
+			return err
+		}
+		at += blockSize
+	}
+	return nil
+}

@@ -1,0 +1,234 @@
+// Package disk keeps a node's copies of segments in checksummed files.
+//
+// A copy is a set of batches, each at an offset. It has one file, to which
+// frames are only ever appended (frame.go), and a sidecar that caches where
+// they are (sidecar.go). After a crash, recover.go tells a write that was torn,
+// and so never acknowledged, from damage to one that was.
+//
+// A [Store] lives on the node's loop and reaches the disk only through an [FS],
+// so the simulator runs this same code. Its methods must be called on the loop,
+// except [Open] and [Store.Close]. A callback may run before its method returns.
+package disk
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+var (
+	// ErrAbsent means that the copy never synced the batch.
+	ErrAbsent = errors.New("the copy does not hold the batch")
+	// ErrDamaged means that the copy lacks the batch, and may have lost it.
+	ErrDamaged = errors.New("the copy is damaged")
+	// ErrDeleted means that the copy was deleted meanwhile.
+	ErrDeleted = errors.New("the copy is deleted")
+	// ErrFull means that nothing was written, because only the reserve is free.
+	ErrFull = errors.New("the disk is nearly full: trim a log or add a node")
+	// ErrVersion means that a file is in a format that this program does not know.
+	ErrVersion = errors.New("written by a newer version of Switchyard")
+)
+
+// Options are a store's sizes and delays. Zero means the default, which suits
+// production; tests choose small values to reach every path with little data.
+type Options struct {
+	GroupBytes   int64         // written between two syncs, at most
+	FrameBytes   int64         // covered by one point of the index
+	ZeroAhead    int64         // zeroed ahead of small writes
+	CacheBytes   int64         // of recent batches kept in memory, for all copies
+	SidecarBytes int64         // written before the sidecar is brought up to date
+	SidecarAfter time.Duration // without a write before the same happens
+	SpareBytes   int64         // of deleted files kept for reuse
+	SpareFor     time.Duration // for which space that is not used is kept
+	FreeStep     int64         // freed at a time; smaller files are not reused
+	Reserve      int64         // left free for the metadata store
+	OpenFiles    int           // kept open when not in use
+}
+
+func (o Options) withDefaults() Options {
+	return Options{
+		GroupBytes:   cmp.Or(o.GroupBytes, 8<<20),
+		FrameBytes:   cmp.Or(o.FrameBytes, 256<<10),
+		ZeroAhead:    cmp.Or(o.ZeroAhead, 256<<10),
+		CacheBytes:   cmp.Or(o.CacheBytes, 32<<20),
+		SidecarBytes: cmp.Or(o.SidecarBytes, 64<<20),
+		SidecarAfter: cmp.Or(o.SidecarAfter, 2*time.Second),
+		SpareBytes:   cmp.Or(o.SpareBytes, 2<<30),
+		SpareFor:     cmp.Or(o.SpareFor, 30*time.Second),
+		FreeStep:     cmp.Or(o.FreeStep, 16<<20),
+		Reserve:      cmp.Or(o.Reserve, 256<<20),
+		OpenFiles:    cmp.Or(o.OpenFiles, 2048),
+	}
+}
+
+// A Range is the offsets from From up to, but not including, To.
+type Range struct{ From, To loglet.Offset }
+
+// Contents is what a copy can answer for.
+type Contents struct {
+	// Held is what is synced and not known to be bad, sorted and merged.
+	Held []Range
+	// Commit is the highest hint that was stored with a write.
+	Commit loglet.Offset
+	// Damaged means that the copy may have lost something that it once synced,
+	// so a gap in Held proves nothing. It stays set after the gap is filled.
+	Damaged bool
+}
+
+// A Store holds the copies in one folder.
+type Store struct {
+	loop *loop.Loop
+	fs   FS
+	opts Options
+
+	copies  map[uint64]*copyFile
+	open    list.List              // of *copyFile with an open file, least recently used first
+	points  int                    // in the indexes of those
+	writing map[*copyFile]struct{} // copies with an unanswered write
+
+	cache   cache
+	buffers buffers
+	space   space
+	spares  spares
+
+	// Each kind of blocking work has its own bound, so none waits for another.
+	writes, reads, loads, sidecars, scrubs, deletes gate
+
+	failure  error // the last write or sync that failed
+	failedAt time.Time
+	closed   bool
+}
+
+// Open returns the store in fs. It blocks, but only lists the folder: a copy's
+// file is opened when it is first needed.
+func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
+	// An earlier run may have died between changing the folder and syncing it.
+	if err := fs.SyncDir(); err != nil {
+		return nil, err
+	}
+	found, err := listFolder(fs)
+	if err != nil {
+		return nil, err
+	}
+	free, err := fs.Free()
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		loop:     l,
+		fs:       fs,
+		opts:     o.withDefaults(),
+		copies:   make(map[uint64]*copyFile, len(found.copies)),
+		writing:  make(map[*copyFile]struct{}),
+		space:    space{free: free, measured: l.Now()},
+		writes:   gate{free: 64},
+		reads:    gate{free: 4},
+		loads:    gate{free: 4},
+		sidecars: gate{free: 1},
+		scrubs:   gate{free: 1},
+		deletes:  gate{free: 4},
+	}
+	for _, f := range found.copies {
+		s.copies[f.id] = &copyFile{store: s, identity: f.identity, size: f.size, made: true}
+		s.space.used += f.size
+	}
+	for _, f := range found.spares {
+		s.addSpare(f.Name, f.Size)
+	}
+	l.Soon(s.reap)
+	return s, nil
+}
+
+// Copies lists the copies in the store, in order.
+func (s *Store) Copies() []uint64 { return slices.Sorted(maps.Keys(s.copies)) }
+
+// Prepare makes the copy's file, which its first write would otherwise wait
+// for. A busy copy gets a recycled file if there is one.
+func (s *Store) Prepare(id uint64, busy bool, done func(error)) {
+	if s.copies[id] == nil && s.full() {
+		done(ErrFull)
+		return
+	}
+	c := s.ensure(id, busy)
+	if c.refusal != nil {
+		done(c.refusal)
+		return
+	}
+	c.withFile(done)
+}
+
+// Inspect reports what the copy holds, which includes every write that has been
+// answered. It does not wait for the others. An unknown copy is empty.
+func (s *Store) Inspect(id uint64, done func(Contents, error)) {
+	c := s.copies[id]
+	if c == nil || !c.made || c.deleted {
+		done(Contents{}, nil)
+		return
+	}
+	c.withFile(func(err error) {
+		if err != nil {
+			done(Contents{}, err)
+			return
+		}
+		done(c.index.contents(), nil)
+	})
+}
+
+// Close saves the sidecars and closes the files. It blocks, and is best called
+// once the loop has stopped. What is unanswered stays so.
+func (s *Store) Close() {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	for e := s.open.Front(); e != nil; e = e.Next() {
+		c := e.Value.(*copyFile)
+		// Everything acknowledged is synced already, so no error here loses any of it.
+		if c.unsaved && !c.saving && !c.deleted {
+			_ = writeSidecar(s.fs, c.identity, c.index)
+		}
+		_ = c.file.Close()
+	}
+}
+
+// ensure returns the copy, which need not have a file yet.
+func (s *Store) ensure(id uint64, busy bool) *copyFile {
+	c := s.copies[id]
+	if c == nil {
+		c = &copyFile{store: s, identity: identity{id, s.loop.NewID()}, busy: busy}
+		s.copies[id] = c
+	}
+	return c
+}
+
+// offload runs work away from the loop and then done on it, unless the store closes.
+func (s *Store) offload(work func() error, done func(error)) {
+	if s.closed {
+		return
+	}
+	var err error
+	s.loop.Offload(func(context.Context) { err = work() }, func() {
+		if !s.closed {
+			done(err)
+		}
+	})
+}
+
+// block is offload for a task.
+func (s *Store) block(t *loop.Task, work func() error) error {
+	return t.Wait(func(done func(error)) { s.offload(work, done) })
+}
+
+// fail records a write or a sync that failed, for [Store.Health].
+func (s *Store) fail(c *copyFile, err error) error {
+	s.failure, s.failedAt = fmt.Errorf("copy %016x: %w", c.id, err), s.loop.Now()
+	return s.failure
+}

@@ -1,0 +1,198 @@
+package disk
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A writer is a copy's unanswered writes, oldest first: those whose outcome is
+// known, then those wholly in the group in flight, then the rest.
+type writer struct {
+	queue     []write
+	settled   int  // writes whose outcome is known
+	grouped   int  // writes that are settled or wholly in the group
+	partly    int  // batches of the next write that are in a group already
+	occupied  bool // a group, or a truncation, is under way
+	answering bool // a callback is running
+}
+
+type write struct {
+	from    loglet.Offset
+	batches [][]byte
+	commit  loglet.Offset
+	began   time.Time
+	done    func(error)
+	err     error
+}
+
+// Write stores batches at consecutive offsets, with a hint of how far the
+// segment is committed, and calls done after the sync. A copy's writes are
+// answered in order. They may leave holes, fill them and repeat each other, but
+// an offset must always have the same batch. An empty batch is refused at once.
+//
+// After [ErrFull] a later write may succeed. After a failed write or sync none
+// does in this run, for the system may have dropped what it could not write.
+func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit loglet.Offset, done func(error)) {
+	for _, batch := range batches {
+		if len(batch) == 0 || len(batch) > maxFrameSize/2 {
+			done(fmt.Errorf("a batch cannot have %d bytes", len(batch)))
+			return
+		}
+	}
+	c := s.ensure(id, false)
+	w := write{from: from, batches: slices.Clone(batches), commit: commit, began: s.loop.Now(), done: done}
+	if len(c.queue) == 0 {
+		s.writing[c] = struct{}{}
+	}
+	c.queue = append(c.queue, w)
+	if c.refusal == nil {
+		s.cache.add(&c.recent, from, w.batches, s.opts.CacheBytes)
+	}
+	c.flush()
+}
+
+// flush starts on the writes that wait, unless a group is in flight. That is
+// all the batching there is: a group is whatever arrived during the last sync.
+func (c *copyFile) flush() {
+	s := c.store
+	switch {
+	case c.deleted:
+		c.settle(len(c.queue), ErrDeleted)
+	case c.occupied, c.settled == len(c.queue):
+	case c.refusal != nil:
+		c.settle(len(c.queue), c.refusal)
+	case s.full():
+		c.settle(len(c.queue), ErrFull)
+	default:
+		c.occupied = true
+		c.users++
+		c.withFile(func(err error) {
+			if err != nil {
+				c.settle(len(c.queue), err)
+				c.vacate()
+				return
+			}
+			s.writes.enter(c.writeGroup)
+		})
+	}
+	c.answer()
+}
+
+// vacate ends a group or a truncation, and lets the next group start.
+func (c *copyFile) vacate() {
+	c.occupied = false
+	c.flush()
+	c.release()
+}
+
+func (c *copyFile) writeGroup() {
+	s := c.store
+	if c.deleted {
+		s.writes.leave()
+		c.vacate()
+		return
+	}
+	g := c.nextGroup()
+	size := g.end() - g.start
+	if g.end() > c.size {
+		// A sync that extends the file must write its metadata too. Zeros ahead of a
+		// small group spare the next ones that, and a small file gets few.
+		if size <= s.opts.ZeroAhead/8 {
+			size += roundDown(min(s.opts.ZeroAhead, g.start))
+		}
+		s.space.free -= g.start + size - c.size
+		c.resize(g.start + size)
+	}
+	file, buf := c.file, s.buffers.take(size)
+	s.offload(func() error {
+		if buf == nil {
+			buf = aligned(1 << sizeClass(size))
+		}
+		g.encode(buf[:size], c.identity)
+		return writeAndSync(file, buf[:size], g.start)
+	}, func(err error) {
+		s.buffers.put(buf)
+		s.writes.leave()
+		c.finishGroup(g, err)
+		c.vacate()
+	})
+}
+
+// nextGroup lays out as many of the waiting writes as fit.
+func (c *copyFile) nextGroup() *group {
+	g := &group{start: c.index.end, commit: c.index.commit}
+	for ; c.grouped < len(c.queue); c.grouped, c.partly = c.grouped+1, 0 {
+		w := &c.queue[c.grouped]
+		for ; c.partly < len(w.batches); c.partly++ {
+			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], &c.store.opts) {
+				return g
+			}
+		}
+		g.commit = max(g.commit, w.commit)
+	}
+	if len(g.frames) == 0 {
+		g.startFrame(0) // for the commit hint alone
+	}
+	return g
+}
+
+func (c *copyFile) finishGroup(g *group, err error) {
+	s := c.store
+	if err != nil {
+		c.refusal = s.fail(c, err)
+		return
+	}
+	if c.deleted {
+		return
+	}
+	c.written = s.loop.Now()
+	c.edit(func(x *index) {
+		for _, f := range g.frames {
+			x.add(point{f.Range, f.position, f.size}, s.opts.FrameBytes)
+		}
+		x.end, x.commit = g.end(), g.commit
+	})
+	c.settle(c.grouped, nil)
+}
+
+// settle gives err as the outcome of all that lack one among the first n writes.
+func (c *copyFile) settle(n int, err error) {
+	for ; c.settled < n; c.settled++ {
+		c.queue[c.settled].err = err
+	}
+	if c.grouped < n {
+		c.grouped, c.partly = n, 0
+	}
+}
+
+// answer runs the callbacks of settled writes. They may call the store, so it
+// does not nest: that would answer a later write before an earlier one.
+func (c *copyFile) answer() {
+	if c.answering {
+		return
+	}
+	c.answering = true
+	for c.settled > 0 {
+		w := shift(&c.queue)
+		c.settled--
+		c.grouped--
+		if len(c.queue) == 0 {
+			delete(c.store.writing, c)
+		}
+		w.done(w.err)
+	}
+	c.answering = false
+}
+
+// unanswered returns the batches from offset from on of a write that waits, if any has it.
+func (w *writer) unanswered(from loglet.Offset) [][]byte {
+	for i := range w.queue {
+		if q := &w.queue[i]; from >= q.from && from-q.from < loglet.Offset(len(q.batches)) {
+			return q.batches[from-q.from:]
+		}
+	}
+	return nil
+}
