@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"encoding/json"
-	"io"
 	"os"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,18 +28,4 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to keep trying without progress")
 	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
 	return f
-}
-
-// print writes a command's result: value if --json is set, and otherwise what
-// forPeople writes, with the columns that it separates by tabs aligned.
-func (f *clientFlags) print(cmd *cobra.Command, value any, forPeople func(w io.Writer)) error {
-	if f.json {
-		encoder := json.NewEncoder(cmd.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(value)
-	}
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	forPeople(table)
-	return table.Flush()
 }

@@ -16,6 +16,16 @@ import (
 func commands() []*cobra.Command {
 	return []*cobra.Command{
 		// One to a line, in the order that help shows them.
+		newLogCommand(),
+		newAppendCommand(),
+		newReadCommand(),
+		newTailCommand(),
+		newTrimCommand(),
+		newCursorCommand(),
+		newSwapCommand(),
+		newChainCommand(),
+		newStatusCommand(),
+		newDevCommand(),
 		newEtcdCommand(),
 	}
 }
@@ -68,5 +78,25 @@ func takes(names ...string) cobra.PositionalArgs {
 			return withHelpHint(cmd, fmt.Errorf("unexpected argument %q", args[len(names)]))
 		}
 		return nil
+	}
+}
+
+// newGroup returns a command that only holds others. It is runnable because cobra
+// would otherwise answer a misspelt subcommand with help and success.
+func newGroup(name, short string, members ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   name,
+		Short: short,
+		Args:  takes(),
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(members...)
+	return group
+}
+
+// must is for the errors that cobra returns when code names a flag that it has not defined.
+func must(err error) {
+	if err != nil {
+		panic(err)
 	}
 }

@@ -95,6 +95,15 @@ func (p *Process) latest() *run {
 	return p.run
 }
 
+// Addresses returns each host:port that the process listens on.
+func (p *Process) Addresses() []string {
+	addresses := make([]string, p.ports)
+	for i := range addresses {
+		addresses[i] = loopback(p.port + i)
+	}
+	return addresses
+}
+
 // PID returns the id of the latest run.
 func (p *Process) PID() int { return p.latest().cmd.Process.Pid }
 

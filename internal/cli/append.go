@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newAppendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "append LOG",
+		Short: "Append each line of standard input",
+		Long: `Append each line of standard input as one entry of up to 1 MiB, pipelined and in
+order, and print each one's position as it is acknowledged. The command stops at
+the first line that fails; lines that were in flight behind it may still land.
+
+With --writer, the same command can safely be run again after any failure: a line
+that has landed gets its old position, or a dash if the log has forgotten that.
+
+With --expect-tail, each line must land right after the one before, so lines are
+sent one at a time. Add --atomic to send them together.`,
+		Example: `  echo hello | switchyard append orders
+  switchyard append orders --writer import-7 < orders.txt
+  printf 'debit\ncredit\n' | switchyard append ledger --atomic --expect-tail 42
+  switchyard append ledger --atomic --fence 3 < /dev/null   # only raise the fence`,
+		Args: takes("LOG"),
+	}
+	var a appender
+	name := cmd.Flags().String("writer", "", "give the lines tokens under this `name`, so that none lands twice")
+	sequence := cmd.Flags().Uint64("sequence", 0, "the `number` of the first token; a writer's tokens count from 0")
+	expectTail := cmd.Flags().Uint64("expect-tail", 0, "append only if the tail is this `position`")
+	cmd.Flags().Uint64Var(&a.fence, "fence", 0, "append only if the log's fence is at most this `value`, and raise it to that")
+	cmd.Flags().BoolVar(&a.atomic, "atomic", false, "append all the lines or none, as one batch of up to 1 MiB with one token")
+	a.flags = addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var options []client.WriterOption
+		if *name != "" {
+			options = append(options, client.Named(*name, *sequence))
+		} else if cmd.Flags().Changed("sequence") {
+			return withHelpHint(cmd, errors.New("--sequence needs --writer"))
+		}
+		if cmd.Flags().Changed("expect-tail") {
+			a.expectTail = expectTail
+		}
+		c, err := a.flags.dial()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		a.writer = c.Log(args[0]).NewWriter(options...)
+		defer a.writer.Close()
+		return a.run(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+	}
+	return cmd
+}
+
+type appender struct {
+	flags      *clientFlags
+	writer     *client.Writer
+	expectTail *uint64 // of the first line
+	fence      uint64
+	atomic     bool
+}
+
+// A receipt is the answer to one batch, once done is closed.
+type receipt struct {
+	entries  int
+	done     chan struct{}
+	position uint64
+	err      error
+}
+
+func (r *receipt) answer(position uint64, err error) {
+	r.position, r.err = position, err
+	close(r.done)
+}
+
+func (a *appender) run(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	// A read of stdin cannot be interrupted, so the sender is not waited for.
+	receipts := make(chan *receipt, api.MaxUnanswered)
+	var sendErr error
+	go func() {
+		defer close(receipts)
+		sendErr = a.send(ctx, stdin, receipts)
+	}()
+
+	out := bufio.NewWriter(stdout)
+	defer out.Flush()
+	for line := 1; ; {
+		if len(receipts) == 0 {
+			if err := out.Flush(); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return a.blame(line, errInterrupted)
+		case r, more := <-receipts:
+			if !more {
+				return sendErr
+			}
+			if err := a.await(ctx, r, out); err != nil {
+				return a.blame(line, err)
+			}
+			line += r.entries
+		}
+	}
+}
+
+// await prints a batch's answer when it comes. Only this wait counts towards
+// --timeout: neither a quiet stdin nor a slow stdout is the cluster's failure.
+func (a *appender) await(ctx context.Context, r *receipt, out *bufio.Writer) error {
+	select {
+	case <-r.done:
+	default:
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, a.flags.timeout, errNoProgress)
+		defer cancel()
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			// Flush fails at once, and knows what has been going wrong.
+			return a.flags.explain(ctx, cmp.Or(a.writer.Flush(ctx), context.Cause(ctx)))
+		}
+	}
+	return a.flags.explain(ctx, a.print(out, r))
+}
+
+// send sends the input, and queues a receipt for each batch before it does, so
+// that a writer that is too full to take the batch counts as a lack of progress.
+func (a *appender) send(ctx context.Context, stdin io.Reader, receipts chan<- *receipt) error {
+	batches := eachLine
+	if a.atomic {
+		batches = allLines
+	}
+	var sent uint64
+	for entries, err := range batches(stdin) {
+		if err != nil {
+			return err
+		}
+		batch := client.Batch{Entries: entries, Fence: a.fence}
+		if a.expectTail != nil {
+			batch.ExpectTail = new(*a.expectTail + sent)
+		}
+		sent += uint64(len(entries))
+
+		r := &receipt{entries: len(entries), done: make(chan struct{})}
+		select {
+		case receipts <- r:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if err := a.writer.Send(ctx, batch, r.answer); err != nil {
+			r.answer(0, err)
+			return err
+		}
+		if a.expectTail != nil {
+			// Were the next line sent now, it would land in just the case that must
+			// stop it: when another writer has taken this line's position.
+			if <-r.done; r.err != nil {
+				return r.err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *appender) print(out io.Writer, r *receipt) error {
+	// A forgotten answer to a batch with conditions may have been a refusal.
+	forgotten := errors.Is(r.err, client.ErrAlreadyLanded) && a.expectTail == nil && a.fence == 0
+	if r.err != nil && !forgotten {
+		return r.err
+	}
+	for position := r.position; position < r.position+uint64(r.entries); position++ {
+		switch {
+		case forgotten && a.flags.json:
+			fmt.Fprintln(out, `{"position":null}`)
+		case forgotten:
+			fmt.Fprintln(out, "-")
+		case a.flags.json:
+			fmt.Fprintf(out, "{\"position\":%d}\n", position)
+		default:
+			fmt.Fprintln(out, position)
+		}
+	}
+	return nil
+}
+
+// blame says which line failed, and what is known of it and of those behind it.
+func (a *appender) blame(line int, err error) error {
+	if api.AsError(err).Retryable() {
+		return fmt.Errorf("lines from %d on may or may not have landed: %w", line, err)
+	}
+	if a.atomic {
+		return err
+	}
+	return fmt.Errorf("line %d: %w", line, err)
+}

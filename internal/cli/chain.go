@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newChainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "chain LOG",
+		Short: "Show a log's segments, and why each was opened",
+		Long: `Show a log's segments: the positions from START to before END, where they are
+stored, when and why each was opened, and how long appends paused for it.`,
+		Example: `  switchyard chain orders
+  switchyard chain orders --json | jq -r '.segments[-1].sequencer'`,
+		Args: takes("LOG"),
+	}
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			chain, err := c.Log(args[0]).Chain(ctx)
+			if err != nil {
+				return err
+			}
+			return flags.print(cmd, chain, func(w io.Writer) { printChain(w, chain) })
+		})
+	}
+	return cmd
+}
+
+func printChain(w io.Writer, chain *api.GetChainResponse) {
+	row(w, "SEGMENT", "START", "END", "PROTOCOL", "SEQUENCER", "NODES", "SIZE", "OPENED", "PAUSE", "BY", "REASON")
+	for _, s := range chain.Segments {
+		end, size, opened, pause, nodes := "open", "", "", "", strings.Join(s.Nodes, ",")
+		if s.End != nil {
+			end, size = fmt.Sprint(*s.End), humanize.IBytes(s.Bytes)
+		}
+		if s.Opened != nil {
+			opened = s.Opened.AsTime().Local().Format(time.DateTime)
+		}
+		if s.Pause != nil {
+			pause = s.Pause.AsDuration().Round(100 * time.Microsecond).String()
+		}
+		if s.UnderReplicated {
+			nodes += " (under-replicated)"
+		}
+		row(w, s.Number, s.Start, end, s.Protocol, s.Sequencer, nodes, size, opened, pause, s.By, s.Reason)
+	}
+	if chain.SwappingTo != "" {
+		fmt.Fprintf(w, "\nA swap to %s is under way.\n", chain.SwappingTo)
+	}
+	if chain.TrimPoint > 0 {
+		fmt.Fprintf(w, "\nTrimmed before %d.\n", chain.TrimPoint)
+	}
+	if len(chain.Cursors) > 0 {
+		fmt.Fprintln(w)
+		row(w, "CURSOR", "POSITION")
+		for _, name := range slices.Sorted(maps.Keys(chain.Cursors)) {
+			row(w, name, chain.Cursors[name])
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+var (
+	// errNoProgress is the cause of a context that ended because --timeout passed.
+	errNoProgress  = errors.New("no answer in time")
+	errInterrupted = errors.New("interrupted")
+)
+
+// dial returns a client of the cluster. The caller closes it.
+func (f *clientFlags) dial() (*client.Client, error) {
+	if f.timeout <= 0 {
+		return nil, errors.New("--timeout must be above zero")
+	}
+	return client.Dial(f.endpoints)
+}
+
+// call dials the cluster and runs do, which has --timeout in all.
+func (f *clientFlags) call(cmd *cobra.Command, do func(context.Context, *client.Client) error) error {
+	c, err := f.dial()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeoutCause(cmd.Context(), f.timeout, errNoProgress)
+	defer cancel()
+	return f.explain(ctx, do(ctx, c))
+}
+
+// explain adds what to do next to the error of a call that was made with ctx.
+func (f *clientFlags) explain(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := api.AsError(err)
+	switch {
+	case failure.Retryable() && errors.Is(context.Cause(ctx), errNoProgress):
+		return fmt.Errorf("gave up after %s: %w; check that a cluster runs at %s, and its 'switchyard status'", f.timeout, err, strings.Join(f.endpoints, ","))
+	case failure.Retryable() && ctx.Err() != nil:
+		return errInterrupted
+	case failure.Code == api.Error_NO_SUCH_LOG:
+		return fmt.Errorf("%w; see 'switchyard log list'", err)
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// addLayoutFlags adds the flags that say how segments are stored. What is left
+// unset stays zero, for the cluster to fill in.
+func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
+	layout := new(api.Layout)
+	cmd.Flags().StringVar(&layout.Protocol, protocolFlag, "", "the `name` of the replication protocol, such as quorum or etcd")
+	cmd.Flags().Uint32Var(&layout.Replicas, "replicas", 0, "how many copies to keep: 3 or 5")
+	cmd.Flags().Uint32Var(&layout.Stripes, "stripes", 0, "how many stripes the striped protocol deals batches over")
+	cmd.Flags().StringSliceVar(&layout.Nodes, "nodes", nil, "the `names` of the nodes to prefer, separated by commas; the first is the sequencer")
+	cmd.Flags().Var((*byteSize)(&layout.SegmentBytes), "segment-bytes", "the size at which a segment rolls, such as 64MiB")
+	must(cmd.RegisterFlagCompletionFunc(protocolFlag, completeProtocol))
+	return layout
+}
+
+// byteSize is a flag that takes 1048576, 1MiB or 1MB.
+type byteSize uint64
+
+func (*byteSize) Type() string { return "size" }
+
+func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*s))
+}
+
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	*s = byteSize(size)
+	return err
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newLogCommand() *cobra.Command {
+	return newGroup("log", "Create, list and delete logs", newLogCreateCommand(), newLogListCommand(), newLogDeleteCommand())
+}
+
+func newLogCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create LOG",
+		Short: "Create a log",
+		Long: `Create a log, and return once it takes appends. By default it uses the quorum
+protocol with three replicas, and its segments roll at 512 MiB.`,
+		Example: `  switchyard log create orders
+  switchyard log create config --protocol etcd
+  switchyard log create ledger --replicas 5 --segment-bytes 64MiB`,
+		Args:              takes("LOG"),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	layout := addLayoutFlags(cmd, "protocol")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			if err := c.CreateLog(ctx, args[0], layout); err != nil {
+				return err
+			}
+			return flags.print(cmd, map[string]any{"created": args[0]}, func(w io.Writer) {
+				fmt.Fprintln(w, "created", args[0])
+			})
+		})
+	}
+	return cmd
+}
+
+func newLogListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the logs",
+		Example: `  switchyard log list
+  switchyard log list --json | jq -r '.logs[].name'`,
+		Args:              takes(),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			logs, err := c.ListLogs(ctx)
+			if err != nil {
+				return err
+			}
+			return flags.print(cmd, map[string]any{"logs": jsonList(logs)}, func(w io.Writer) { printLogs(w, logs) })
+		})
+	}
+	return cmd
+}
+
+func printLogs(w io.Writer, logs []*api.LogSummary) {
+	row(w, "LOG", "PROTOCOL", "SEQUENCER", "TRIM POINT", "SEGMENTS", "SEALED")
+	for _, log := range logs {
+		protocol := log.Protocol
+		if log.SwappingTo != "" {
+			protocol += " -> " + log.SwappingTo
+		}
+		row(w, log.Name, protocol, log.Sequencer, log.TrimPoint, log.Segments, humanize.IBytes(log.SealedBytes))
+	}
+}
+
+func newLogDeleteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "delete LOG",
+		Short:   "Delete a log and all its entries, for good",
+		Example: `  switchyard log delete orders`,
+		Args:    takes("LOG"),
+	}
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			if err := c.DeleteLog(ctx, args[0]); err != nil {
+				return err
+			}
+			return flags.print(cmd, map[string]any{"deleted": args[0]}, func(w io.Writer) {
+				fmt.Fprintln(w, "deleted", args[0])
+			})
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, the logs, and what is stuck and why",
+		Long: `Show the cluster as one node sees it: nodes, logs, redundancy, and what is stuck
+and why. The command succeeds whenever a node answers, healthy or not.`,
+		Example: `  switchyard status
+  switchyard status --json | jq -e .healthy`,
+		Args:              takes(),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			status, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
+			return flags.print(cmd, status, func(w io.Writer) { printStatus(w, status) })
+		})
+	}
+	return cmd
+}
+
+func printStatus(w io.Writer, status *api.StatusResponse) {
+	if status.Healthy {
+		fmt.Fprintln(w, "The cluster is healthy.")
+	} else {
+		fmt.Fprintln(w, "The cluster is NOT healthy:")
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintln(w, "  -", problem)
+	}
+	if status.UnderReplicatedSegments > 0 {
+		fmt.Fprintln(w, "Under-replicated segments:", status.UnderReplicatedSegments)
+	}
+
+	fmt.Fprintln(w)
+	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "USED", "FREE")
+	for _, node := range status.Nodes {
+		var role string
+		switch {
+		case node.Name == status.MetadataLeader:
+			role = "leader"
+		case node.MetadataMember:
+			role = "member"
+		}
+		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes))
+	}
+	if len(status.Logs) > 0 {
+		fmt.Fprintln(w)
+		printLogs(w, status.Logs)
+	}
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newSwapCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "swap LOG --to PROTOCOL",
+		Short: "Move a log to another protocol or other nodes, while it takes writes",
+		Long: `Seal a log's open segment and open the next, and return once that takes appends.
+Whatever the flags leave out stays as it is. Appends wait through the swap, and
+none is lost. The cluster finishes a swap even if this command is interrupted.`,
+		Example: `  switchyard swap orders --to quorum
+  switchyard swap orders --nodes n4,n5,n1   # n4 becomes the sequencer`,
+		Args: takes("LOG"),
+	}
+	layout := addLayoutFlags(cmd, "to")
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			segment, err := c.Log(args[0]).Swap(ctx, layout)
+			if err != nil {
+				return err
+			}
+			return flags.print(cmd, segment, func(w io.Writer) {
+				fmt.Fprintf(w, "%s uses %s from position %d, with sequencer %s", args[0], segment.GetProtocol(), segment.GetStart(), segment.GetSequencer())
+				if nodes := segment.GetNodes(); len(nodes) > 0 {
+					fmt.Fprint(w, " and nodes ", strings.Join(nodes, ","))
+				}
+				fmt.Fprintln(w)
+			})
+		})
+	}
+	return cmd
+}

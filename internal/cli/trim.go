@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newTrimCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trim LOG --before POSITION",
+		Short: "Discard the entries before a position",
+		Long: `Discard the entries before a position, for good. If a cursor holds the trim back,
+the rest of it follows as the cursor moves.`,
+		Example: `  switchyard trim orders --before 1000000`,
+		Args:    takes("LOG"),
+	}
+	before := cmd.Flags().Uint64("before", 0, "the first `position` to keep")
+	must(cmd.MarkFlagRequired("before"))
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			trimPoint, err := c.Log(args[0]).Trim(ctx, *before)
+			if err != nil {
+				return err
+			}
+			return flags.print(cmd, map[string]any{"trim_point": trimPoint}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s now starts at %d\n", args[0], trimPoint)
+				if trimPoint < *before {
+					fmt.Fprintf(w, "a cursor holds back the rest; see 'switchyard chain %s'\n", args[0])
+				}
+			})
+		})
+	}
+	return cmd
+}
