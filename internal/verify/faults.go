@@ -1,0 +1,159 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/local"
+)
+
+// A faultKind is one way to hurt a cluster. To add one, list it in faultKinds.
+type faultKind struct {
+	name string
+	// weight is how often it is drawn, against the others.
+	weight int
+	// survivable is set if a healthy cluster must go on working while it lasts.
+	survivable bool
+	// inject does the harm and says what it did. It may find other faults in force.
+	inject func(n *nemesis, rng *rand.Rand) (what string, undo func())
+}
+
+var killAll = faultKind{name: "kill-all", weight: 1, inject: func(n *nemesis, _ *rand.Rand) (string, func()) {
+	return "everything", n.kill(n.cluster.Processes())
+}}
+
+var faultKinds = []faultKind{
+	{name: "kill", weight: 4, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		p, role := n.victim(rng)
+		return p.Name + role, n.kill([]*local.Process{p})
+	}},
+	{name: "kill-several", weight: 2, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		victims, _ := n.split(rng, 2+rng.IntN(2))
+		return names(victims), n.kill(victims)
+	}},
+	killAll,
+	{name: "restart", weight: 2, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		p, role := n.victim(rng)
+		n.kill([]*local.Process{p})()
+		return p.Name + role, func() {}
+	}},
+	{name: "terminate", weight: 1, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		p, role := n.victim(rng)
+		return p.Name + role, n.end([]*local.Process{p}, (*local.Process).Stop)
+	}},
+	{name: "freeze", weight: 4, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		p, role := n.victim(rng)
+		return p.Name + role, freeze(p)
+	}},
+	{name: "isolate", weight: 4, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		one, rest := n.split(rng, 1)
+		return n.cut(rng, one, rest, true)
+	}},
+	{name: "partition", weight: 2, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		some, rest := n.split(rng, 2)
+		return n.cut(rng, some, rest, true)
+	}},
+	{name: "one-way", weight: 3, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		from, to := n.split(rng, 1)
+		if oneIn(rng, 2) {
+			from, to = to, from
+		}
+		return n.cut(rng, from, to, false)
+	}},
+	{name: "cut-some", weight: 2, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		one, rest := n.split(rng, 1)
+		return n.cut(rng, one, rest[:1+rng.IntN(len(rest)-1)], oneIn(rng, 2))
+	}},
+	{name: "flicker", weight: 2, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		// Loopback is too quick for most races. This delays, reorders and loses messages.
+		return "random links, for milliseconds each", repeat(rng, 3, func(ctx context.Context, rng *rand.Rand) {
+			nodes := shuffled(rng, n.cluster.Nodes())
+			heal := n.network.cut(links(nodes[:1], nodes[1:2+rng.IntN(len(nodes)-1)]))
+			sleep(ctx, between(rng, time.Millisecond, 100*time.Millisecond))
+			heal(oneIn(rng, 8))
+		})
+	}},
+	{name: "etcd-member", weight: 1, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		if len(n.cluster.Etcd()) == 0 {
+			return "", nil
+		}
+		p := oneOf(rng, n.cluster.Etcd())
+		if oneIn(rng, 2) {
+			return p.Name + " frozen", freeze(p)
+		}
+		return p.Name + " killed", n.kill([]*local.Process{p})
+	}},
+	{name: "swap-storm", weight: 12, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		swappers := 1 + rng.IntN(3)
+		return fmt.Sprint(swappers, " at a time"), repeat(rng, swappers, func(ctx context.Context, rng *rand.Rand) {
+			n.workload.swapAtRandom(ctx, rng)
+			sleep(ctx, between(rng, time.Millisecond, 50*time.Millisecond))
+		})
+	}},
+}
+
+// FaultKinds returns the name of every kind of fault.
+func FaultKinds() []string {
+	var all []string
+	for _, kind := range faultKinds {
+		all = append(all, kind.name)
+	}
+	return all
+}
+
+// freeze ignores errors, which mean that another fault has killed the process.
+func freeze(p *local.Process) (wake func()) {
+	_ = p.Signal(syscall.SIGSTOP)
+	return func() { _ = p.Signal(syscall.SIGCONT) }
+}
+
+func (n *nemesis) cut(rng *rand.Rand, from, to []*local.Process, bothWays bool) (string, func()) {
+	cut, arrow := links(from, to), " to "
+	if bothWays {
+		cut, arrow = slices.Concat(cut, links(to, from)), " to and from "
+	}
+	heal, reset := n.network.cut(cut), oneIn(rng, 3)
+	return names(from) + arrow + names(to), func() { heal(reset) }
+}
+
+func links(from, to []*local.Process) (all []link) {
+	for _, a := range from {
+		for _, b := range to {
+			all = append(all, link{a.Name, b.Name})
+		}
+	}
+	return all
+}
+
+// repeat runs step over and over in some goroutines, until it is stopped.
+func repeat(rng *rand.Rand, goroutines int, step func(context.Context, *rand.Rand)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	for range goroutines {
+		rng := fork(rng)
+		group.Go(func() {
+			for ctx.Err() == nil {
+				step(ctx, rng)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func names(processes []*local.Process) string {
+	var all []string
+	for _, p := range processes {
+		all = append(all, p.Name)
+	}
+	slices.Sort(all)
+	return strings.Join(all, ",")
+}

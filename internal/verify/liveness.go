@@ -1,0 +1,156 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/history"
+)
+
+// patiently runs something that must finish. If it does not, that is a violation,
+// and what the nodes have to say for themselves is shown.
+func (w *workload) patiently(p history.Promise, what string, do func(context.Context) error) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), w.Patience)
+	defer cancel()
+	err := do(ctx)
+	if err != nil {
+		w.violate(p, "%s: %v", what, err)
+		for name, status := range w.status() {
+			w.sayf("  %s reports %q", name, status.GetProblems())
+		}
+	}
+	return err == nil
+}
+
+// retry calls f until it succeeds, fails for good, or ctx ends.
+func retry(ctx context.Context, f func() error) error {
+	for {
+		if err := f(); !api.AsError(err).Retryable() || !sleep(ctx, 10*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// probe reports whether an ordinary client can append to each log, and check its tail.
+func (w *workload) probe(when string) bool {
+	return w.patiently(history.ServiceResumes, "no service "+when, func(ctx context.Context) error {
+		for _, t := range w.targets() {
+			log := w.gateways[0].client.Log(t.name)
+			id := t.BeginAppend(w.now(), history.Batch{Entries: 1})
+			position, err := log.Append(ctx, t.Entries(id, 1, 0)...)
+			t.EndAppend(id, w.now(), position, err)
+			if err != nil && !failedCondition(err) {
+				return fmt.Errorf("appending to %s: %w", t.name, err)
+			}
+			check := t.BeginTail(w.now())
+			bounds, err := log.Bounds(ctx)
+			if t.EndTail(check, w.now(), bounds, err); err != nil {
+				return fmt.Errorf("checking the tail of %s: %w", t.name, err)
+			}
+		}
+		return nil
+	})
+}
+
+// settle brings a healed cluster to where it can lose any one node: all are up,
+// and each log has a new segment. Half the time the metadata leader is made the
+// sequencer, which is the worst machine to lose.
+func (w *workload) settle(rng *rand.Rand) bool {
+	return w.patiently(history.ServiceResumes, "the healed cluster did not settle", func(ctx context.Context) error {
+		if err := errors.Join(w.cluster.WaitReady(ctx), retry(ctx, w.allUp)); err != nil {
+			return err
+		}
+		for _, t := range w.targets() {
+			layout, began := w.randomLayout(t, rng), w.now()
+			if leader := w.metadataLeader(); oneIn(rng, 2) && leader != "" {
+				layout.Nodes = []string{leader}
+			}
+			opened, err := oneOf(rng, w.gateways).client.Log(t.name).Swap(ctx, layout)
+			if err != nil {
+				return fmt.Errorf("swapping %s: %w", t.name, err)
+			}
+			w.noteSwap(t, began, opened)
+		}
+		return nil
+	})
+}
+
+func (w *workload) allUp() error {
+	all := w.status()
+	for _, g := range w.gateways {
+		if all[g.name] == nil {
+			return fmt.Errorf("%s does not answer", g.name)
+		}
+		for _, node := range all[g.name].GetNodes() {
+			if node.GetState() != "up" {
+				return fmt.Errorf("%s takes %s to be %s", g.name, node.GetName(), node.GetState())
+			}
+		}
+	}
+	return nil
+}
+
+// finish ends the load on a healed cluster, and reports whether every call
+// ended, every follower caught up and every node could read everything.
+func (w *workload) finish() bool {
+	w.stopLoading()
+	timer := time.AfterFunc(w.Patience, w.stopWaiting)
+	w.clients.Wait()
+	finished := timer.Stop() && w.patiently(history.ReadsFinish, "a follower fell behind for good", w.awaitFollowers)
+	w.stopFollowing()
+	w.followers.Wait()
+	// A hang has been recorded by now, and what can still be read is evidence.
+	w.waiting, w.stopWaiting = context.WithCancel(context.Background())
+	return w.readBack() && finished
+}
+
+func (w *workload) awaitFollowers(ctx context.Context) error {
+	for _, t := range w.targets() {
+		var tail uint64
+		err := retry(ctx, func() (err error) {
+			tail, err = w.checkTail(ctx, w.gateways[0], t)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("checking the tail of %s: %w", t.name, err)
+		}
+		for name, reached := range t.followed {
+			for reached.Load() < tail {
+				if !sleep(ctx, 10*time.Millisecond) {
+					return fmt.Errorf("that of %s at %s is at position %d of %d", t.name, name, reached.Load(), tail)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// readBack reads all that has not been trimmed, through each node.
+func (w *workload) readBack() bool {
+	return w.patiently(history.StaysReadable, "the logs could not be read back", func(ctx context.Context) error {
+		var group errgroup.Group
+		for _, t := range w.targets() {
+			for _, g := range w.gateways {
+				group.Go(func() error {
+					var reached atomic.Uint64
+					reached.Store(t.trimmed.Load())
+					err := retry(ctx, func() error {
+						return w.read(ctx, t, g.readHere, &api.ReadRequest{From: new(reached.Load())}, &reached)
+					})
+					if err != nil {
+						return fmt.Errorf("%s at %s stopped at position %d: %w", t.name, g.name, reached.Load(), err)
+					}
+					return nil
+				})
+			}
+		}
+		return group.Wait()
+	})
+}

@@ -1,0 +1,213 @@
+package verify
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/switchyard-log/switchyard/internal/local"
+)
+
+const (
+	portsPerNode = 5
+	// outsider is the origin of a connection that a client made. It is never cut.
+	outsider = "client"
+)
+
+// A link is one direction between two nodes.
+type link struct{ from, to string }
+
+// A network is a TCP proxy in front of every port of every node.
+//
+// A cut link is silent. What is sent on it, a close included, is held back until
+// the sender's buffers fill, and arrives late when the link heals: all that TCP
+// shows of lost packets. Unlike a real cut, it lets a new connection open.
+type network struct {
+	ports     *local.Ports
+	listeners []net.Listener
+	workers   sync.WaitGroup
+	tracing   sync.Mutex // one search of /proc at a time
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	cuts    map[link]int // how many faults hold each link cut
+	pids    map[string]int
+	relays  map[*relay]bool
+	closed  bool
+}
+
+// A relay is one proxied connection.
+type relay struct {
+	caller, callee net.Conn
+	link           link // from is empty until it has been traced
+}
+
+func newNetwork() (*network, error) {
+	if _, err := socketInodes(); err != nil {
+		return nil, fmt.Errorf("cutting links needs Linux's /proc: %w", err)
+	}
+	ports, err := local.ReservePorts()
+	if err != nil {
+		return nil, err
+	}
+	n := &network{ports: ports, cuts: map[link]int{}, pids: map[string]int{}, relays: map[*relay]bool{}}
+	n.changed = sync.NewCond(&n.mu)
+	return n, nil
+}
+
+// front starts to proxy the ports of a node, and returns the first of the proxy's.
+func (n *network) front(name string, port int) (int, error) {
+	first := n.ports.First + len(n.listeners)
+	for i := range portsPerNode {
+		listener, err := net.Listen("tcp4", fmt.Sprint("127.0.0.1:", first+i))
+		if err != nil {
+			return 0, err
+		}
+		n.listeners = append(n.listeners, listener)
+		n.workers.Go(func() {
+			for {
+				caller, err := listener.Accept()
+				if err != nil {
+					return
+				}
+				n.workers.Go(func() { n.relay(caller, name, port+i) })
+			}
+		})
+	}
+	return first, nil
+}
+
+// know says which process is a node now.
+func (n *network) know(name string, pid int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.pids[name] = pid
+}
+
+func (n *network) relay(caller net.Conn, to string, port int) {
+	callee, err := net.Dial("tcp4", fmt.Sprint("127.0.0.1:", port))
+	if err != nil {
+		caller.Close()
+		return
+	}
+	r := &relay{caller: caller, callee: callee, link: link{to: to}}
+	n.mu.Lock()
+	n.relays[r] = true
+	if n.closed {
+		n.drop(r)
+	}
+	n.mu.Unlock()
+	n.workers.Go(func() { n.pump(r, callee, caller) })
+	n.pump(r, caller, callee)
+}
+
+func (n *network) pump(r *relay, from, to net.Conn) {
+	buffer := make([]byte, 128<<10)
+	for {
+		size, err := from.Read(buffer)
+		if n.pass(r, from == r.caller) && err == nil {
+			if _, err := to.Write(buffer[:size]); err == nil {
+				continue
+			}
+			// The other pump has met the same end, and passes it on if its link allows.
+			return
+		}
+		n.mu.Lock()
+		n.drop(r)
+		n.mu.Unlock()
+		return
+	}
+}
+
+// pass waits until one direction of a relay is whole, and reports whether the relay still exists.
+func (n *network) pass(r *relay, fromCaller bool) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.cuts) > 0 && r.link.from == "" && n.relays[r] {
+		n.mu.Unlock()
+		n.trace()
+		n.mu.Lock()
+	}
+	l := r.link
+	if !fromCaller {
+		l = link{from: l.to, to: l.from}
+	}
+	for n.cuts[l] > 0 && n.relays[r] {
+		n.changed.Wait()
+	}
+	return n.relays[r]
+}
+
+func (n *network) drop(r *relay) {
+	r.caller.Close()
+	r.callee.Close()
+	delete(n.relays, r)
+	n.changed.Broadcast()
+}
+
+// trace finds the origin of every relay that lacks one. That is slow, so it is
+// left until a cut needs it. A relay whose origin is gone is dropped, so that
+// none gets around a cut.
+func (n *network) trace() {
+	n.tracing.Lock()
+	defer n.tracing.Unlock()
+	n.mu.Lock()
+	untraced := slices.DeleteFunc(slices.Collect(maps.Keys(n.relays)), func(r *relay) bool { return r.link.from != "" })
+	pids := maps.Clone(n.pids)
+	n.mu.Unlock()
+	if len(untraced) == 0 {
+		return
+	}
+
+	origin := origins(pids)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range untraced {
+		if r.link.from = origin[portsOf(r.caller)]; r.link.from == "" {
+			n.drop(r)
+		}
+	}
+}
+
+// cut cuts links until the function that it returns is called. If that is told
+// to reset, what was held back is lost with its connections, as when a cut
+// outlasts TCP's patience.
+func (n *network) cut(links []link) (heal func(reset bool)) {
+	n.trace()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, l := range links {
+		n.cuts[l]++
+	}
+	return func(reset bool) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for _, l := range links {
+			if n.cuts[l]--; n.cuts[l] == 0 {
+				delete(n.cuts, l)
+			}
+		}
+		for r := range n.relays {
+			if reset && (slices.Contains(links, r.link) || slices.Contains(links, link{from: r.link.to, to: r.link.from})) {
+				n.drop(r)
+			}
+		}
+		n.changed.Broadcast()
+	}
+}
+
+func (n *network) close() {
+	for _, listener := range n.listeners {
+		listener.Close()
+	}
+	n.mu.Lock()
+	n.closed = true
+	for r := range n.relays {
+		n.drop(r)
+	}
+	n.mu.Unlock()
+	n.workers.Wait()
+	n.ports.Release()
+}

@@ -1,0 +1,94 @@
+package verify
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/history"
+)
+
+// A token is an append that can be sent again.
+type token struct {
+	id      history.AppendID
+	request *api.AppendRequest
+}
+
+// repeatTokens is a writer that retries far more than it needs to: through two
+// nodes at once, long after swaps and trims, and with other bytes.
+func (w *workload) repeatTokens(t *target, withBirth bool, rng *rand.Rand) {
+	number := w.writers.Add(1)
+	writer := &api.Writer{Name: fmt.Sprint("repeater-", number)}
+	if withBirth {
+		writer.Birth = new(uint64(0))
+	}
+	var used []token
+	var fence uint64
+	for sleep(w.loading, between(rng, time.Millisecond, 50*time.Millisecond)) {
+		b := history.Batch{Writer: number, Entries: 1 + rng.IntN(2), Fence: fence}
+		if t == w.leaders && oneIn(rng, 2) {
+			b.ExpectTail = new(t.tail.Load())
+		}
+		id := t.BeginAppend(w.now(), b)
+		next := token{id, &api.AppendRequest{Log: t.name, Writer: writer, Batch: &api.Batch{
+			Entries: t.Entries(id, b.Entries, 0), Sequence: uint64(len(used)), ExpectTail: b.ExpectTail, Fence: b.Fence,
+		}}}
+		err := w.useToken(t, next, rng)
+		if e := api.AsError(err); e.GetCode() == api.Error_FENCED {
+			fence = e.GetValue()
+		} else if !failedCondition(err) && !w.insist(err, "append %d to %s, with its token", id, t.name) {
+			return
+		}
+		used = append(used, next)
+
+		// Recent tokens have answers to compare, and old ones have been through more.
+		old := oneOf(rng, used)
+		if oneIn(rng, 2) {
+			old = oneOf(rng, used[max(0, len(used)-20):])
+		}
+		if oneIn(rng, 8) {
+			w.reuseToken(t, old, rng)
+		} else if err := w.resend(t, old, rng); api.AsError(err).GetCode() == api.Error_EXPIRED {
+			w.insist(err, "a retry by a writer in constant use")
+		}
+	}
+}
+
+// useToken sends an append until it has an answer that is not worth retrying.
+func (w *workload) useToken(t *target, next token, rng *rand.Rand) error {
+	var race sync.WaitGroup
+	defer race.Wait()
+	if rng := fork(rng); oneIn(rng, 2) {
+		race.Go(func() { _ = w.resend(t, next, rng) })
+	}
+	position, err := w.send(next.request, rng)
+	t.EndAppend(next.id, w.now(), position, err)
+	for api.AsError(err).Retryable() && sleep(w.waiting, time.Millisecond) {
+		err = w.resend(t, next, rng)
+	}
+	return err
+}
+
+func (w *workload) resend(t *target, old token, rng *rand.Rand) error {
+	began := w.now()
+	position, err := w.send(old.request, rng)
+	t.Retried(old.id, began, w.now(), position, err)
+	return err
+}
+
+func (w *workload) reuseToken(t *target, old token, rng *rand.Rand) {
+	was, began := old.request.GetBatch(), w.now()
+	position, err := w.send(&api.AppendRequest{Log: t.name, Writer: old.request.GetWriter(), Batch: &api.Batch{
+		Entries: [][]byte{[]byte("other bytes!")}, Sequence: was.GetSequence(), ExpectTail: was.ExpectTail, Fence: was.GetFence(),
+	}}, rng)
+	t.Reused(old.id, began, w.now(), position, err)
+}
+
+func (w *workload) send(request *api.AppendRequest, rng *rand.Rand) (uint64, error) {
+	ctx, cancel := w.briefly(rng)
+	defer cancel()
+	answer, err := oneOf(rng, w.gateways).Append(ctx, request)
+	return answer.GetPosition(), err
+}
