@@ -57,6 +57,9 @@ func recoverFile(fs FS, i identity, frameBytes int64) (*recovery, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	if r.changed && r.index.damaged { // before a write can hide that the file was cut short
+		r.changed = writeSidecar(fs, i, r.index) != nil
+	}
 	return r, nil
 }
 
