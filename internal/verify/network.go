@@ -45,7 +45,7 @@ type relay struct {
 }
 
 func newNetwork() (*network, error) {
-	if _, err := socketInodes(); err != nil {
+	if _, err := listSockets(); err != nil {
 		return nil, fmt.Errorf("cutting links needs Linux's /proc: %w", err)
 	}
 	ports, err := local.ReservePorts()
