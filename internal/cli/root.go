@@ -27,6 +27,7 @@ func commands() []*cobra.Command {
 		newStatusCommand(),
 		newDevCommand(),
 		newEtcdCommand(),
+		newBenchCommand(),
 		newVerifyCommand(),
 	}
 }

@@ -1,0 +1,87 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// Config describes a load. Only Endpoints and Log are required.
+type Config struct {
+	Endpoints []string
+	Options   []client.Option
+	// Sources are local addresses that the writers' connections take in turn.
+	Sources []netip.Addr
+	// Timeout bounds every wait for progress before and after the load; by default 30 s.
+	Timeout time.Duration
+
+	// Log is created with Layout if it is missing. If Logs is more than one, the
+	// logs are Log-0, Log-1 and so on, and the clients are dealt over them.
+	Log    string
+	Logs   int
+	Layout *api.Layout
+
+	// Rate is appends a second, in all. Zero is as fast as they are answered.
+	Rate float64
+	// Burst makes all the appends of each such period due at its start.
+	Burst time.Duration
+	// Size is that of an entry, by default 1,024. With Mixed it is the median, by
+	// default 500, of sizes whose tail reaches the limit.
+	Size  int
+	Mixed bool
+	// Clients each have their own connection and writer. The nth has a share of
+	// the rate in proportion to 1/n^Skew.
+	Clients int
+	Skew    float64
+
+	// The load runs for Warmup, which the result leaves out, and then for
+	// Duration, or if that is zero until it is stopped.
+	Warmup, Duration time.Duration
+
+	// Readers follow each log, and each checks all that it reads. With none, the
+	// check comes after the load, or beside it if the log is being trimmed.
+	Readers int
+	// TailRate is tail checks a second.
+	TailRate float64
+	// Retain, if set, trims what every reader checked at least this long ago.
+	// Other loads on the same log must then keep within this of the tail.
+	Retain time.Duration
+
+	// Progress, if set, is given each second's figures, by one goroutine.
+	Progress func(Figures)
+}
+
+func (c Config) withDefaults() (Config, error) {
+	if c.Mixed {
+		c.Size = cmp.Or(c.Size, 500)
+	}
+	c.Size = cmp.Or(c.Size, 1024)
+	c.Logs = cmp.Or(c.Logs, 1)
+	c.Clients = cmp.Or(c.Clients, c.Logs)
+	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
+	switch {
+	case c.Log == "":
+		return c, errors.New("name the log to load")
+	case c.Size < headerBytes || c.Size > api.MaxBatchBytes:
+		return c, fmt.Errorf("the size must be from %d to %d bytes", headerBytes, api.MaxBatchBytes)
+	case min(c.Rate, c.TailRate, c.Skew) < 0 || min(c.Logs, c.Readers) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Retain, c.Timeout) < 0:
+		return c, errors.New("rates, counts and durations cannot be negative")
+	case c.Clients < c.Logs:
+		return c, fmt.Errorf("%d logs need at least as many clients", c.Logs)
+	case c.Rate == 0 && (c.Burst != 0 || c.Skew != 0):
+		return c, errors.New("bursts and skew need a rate")
+	}
+	return c, nil
+}
+
+func (c Config) logName(i int) string {
+	if c.Logs == 1 {
+		return c.Log
+	}
+	return fmt.Sprintf("%s-%d", c.Log, i)
+}

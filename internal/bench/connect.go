@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// tailClients is how many connections the tail checks are spread over. Checks
+// that share a connection share requests too.
+const tailClients = 12
+
+// connect makes the logs and every connection, so that the load pays for none of it.
+func (l *Load) connect(ctx context.Context) error {
+	c := l.config
+	admin, err := l.dial()
+	if err != nil {
+		return err
+	}
+	l.logs = make([]*loadedLog, c.Logs)
+	err = l.each(ctx, c.Logs, func(ctx context.Context, i int) (err error) {
+		l.logs[i], err = l.openLog(ctx, admin, c.logName(i))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	for i, share := range shares(c.Clients, c.Skew) {
+		var opts []client.Option
+		if len(c.Sources) > 0 {
+			opts = append(opts, from(c.Sources[i%len(c.Sources)]))
+		}
+		own, err := l.dial(opts...)
+		if err != nil {
+			return err
+		}
+		log := l.logs[i%c.Logs]
+		w := &writer{
+			Writer: own.Log(log.Name()).NewWriter(client.BufferBytes(c.bufferBytes(share))),
+			load:   l, log: log, index: i, number: uint32(len(log.told)), share: share,
+		}
+		l.writers, log.told = append(l.writers, w), append(log.told, &w.told)
+	}
+	err = l.each(ctx, c.Clients, func(ctx context.Context, i int) error {
+		// An empty batch opens the writer's stream, and takes no position.
+		if _, err := l.writers[i].Append(ctx, client.Batch{}); err != nil {
+			return fmt.Errorf("connect client %d: %w", i, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+
+	readClients, err := l.dialReady(ctx, max(c.Readers, 1))
+	if err != nil {
+		return err
+	}
+	for _, log := range l.logs {
+		for _, through := range readClients {
+			r := &reader{log: through.Log(log.Name()), checker: newChecker(log.Name(), l.id, log.told, &l.found)}
+			r.next.Store(log.start)
+			log.readers = append(log.readers, r)
+		}
+	}
+	if c.TailRate > 0 {
+		l.tailClients, err = l.dialReady(ctx, tailClients)
+	}
+	return err
+}
+
+func (l *Load) openLog(ctx context.Context, admin *client.Client, name string) (*loadedLog, error) {
+	log := admin.Log(name)
+	tail, err := log.Tail(ctx)
+	if errors.Is(err, client.ErrNoSuchLog) {
+		if err = admin.CreateLog(ctx, name, l.config.Layout); err == nil || errors.Is(err, client.ErrLogExists) {
+			tail, err = log.Tail(ctx)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open log %s: %w", name, err)
+	}
+	return &loadedLog{Log: log, start: tail}, nil
+}
+
+// dial returns a client that the load closes when it ends.
+func (l *Load) dial(opts ...client.Option) (*client.Client, error) {
+	c, err := client.Dial(l.config.Endpoints, slices.Concat(l.config.Options, opts)...)
+	if err == nil {
+		l.clients = append(l.clients, c)
+	}
+	return c, err
+}
+
+// dialReady returns n clients that are already connected.
+func (l *Load) dialReady(ctx context.Context, n int) (clients []*client.Client, err error) {
+	clients = make([]*client.Client, n)
+	for i := range clients {
+		if clients[i], err = l.dial(); err != nil {
+			return nil, err
+		}
+	}
+	return clients, l.each(ctx, n, func(ctx context.Context, i int) error {
+		_, err := clients[i].Log(l.logs[0].Name()).Tail(ctx)
+		return err
+	})
+}
+
+func from(source netip.Addr) client.Option {
+	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), Control: deferPortChoice}
+	return client.WithDialOptions(grpc.WithContextDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", endpoint)
+	}))
+}
+
+// each calls f for 0 to n, some at a time, and returns the first error.
+func (l *Load) each(ctx context.Context, n int, f func(context.Context, int) error) error {
+	var done atomic.Uint64
+	ctx, cancel := whileProgress(ctx, l.config.Timeout, done.Load)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(64)
+	for i := range n {
+		group.Go(func() error {
+			defer done.Add(1)
+			return f(ctx, i)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,144 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// A loadedLog is one of the logs under load.
+type loadedLog struct {
+	*client.Log
+	start   uint64 // the tail before the load
+	told    []*answers
+	readers []*reader
+	covered atomic.Uint64 // what a tail check that begins now must reach
+}
+
+func (l *loadedLog) acknowledged(position uint64) {
+	for old := l.covered.Load(); old <= position && !l.covered.CompareAndSwap(old, position+1); {
+		old = l.covered.Load()
+	}
+}
+
+// A reader reads one log from where the load began, and checks it.
+type reader struct {
+	log     *client.Log
+	checker *checker
+	checked uint64
+	next    atomic.Uint64
+}
+
+// read measures the lag if it is given a meter.
+func (r *reader) read(ctx context.Context, m *meter, opts ...client.ReadOption) error {
+	var dues []time.Duration
+	for chunk, err := range r.log.ReadChunks(ctx, append(opts, client.From(r.next.Load()), client.Borrow())...) {
+		if err != nil {
+			return fmt.Errorf("read %s back at %d: %w", r.log.Name(), r.next.Load(), err)
+		}
+		var arrived time.Duration
+		if m != nil {
+			arrived = m.now()
+		}
+		dues = dues[:0]
+		for i, entry := range chunk.Entries {
+			if h, ours := r.checker.see(chunk.Position+uint64(i), entry); ours {
+				dues = append(dues, h.due)
+			}
+		}
+		if m != nil {
+			m.since(m.lag, arrived, dues...)
+		}
+		r.checked += uint64(len(dues))
+		r.next.Store(chunk.Position + uint64(len(chunk.Entries)))
+	}
+	return nil
+}
+
+// keepUp follows the log until following ends, and then reads what is left. By
+// then every append has its answer, so the tail covers all that must be there.
+func (l *Load) keepUp(ctx, following context.Context, r *reader, turns chan struct{}) error {
+	var lag *meter
+	if l.config.Readers > 0 {
+		lag = l.meter
+	}
+	if l.config.Readers > 0 || l.config.Retain > 0 {
+		if err := r.read(following, lag, client.Follow()); following.Err() == nil {
+			return err
+		}
+	}
+	<-following.Done()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	turns <- struct{}{}
+	defer func() { <-turns }()
+	ctx, cancel := whileProgress(ctx, l.config.Timeout, r.next.Load)
+	defer cancel()
+	if err := r.read(ctx, lag); err != nil {
+		return err
+	}
+	r.checker.finish()
+	return nil
+}
+
+// trim keeps trimming the log to where its slowest reader was a while ago.
+func (l *Load) trim(ctx context.Context, log *loadedLog) error {
+	type mark struct {
+		at       time.Time
+		position uint64
+	}
+	var marks []mark
+	for every := min(l.config.Retain, time.Second); sleep(ctx, every); {
+		slowest := log.readers[0].next.Load()
+		for _, r := range log.readers {
+			slowest = min(slowest, r.next.Load())
+		}
+		marks = append(marks, mark{time.Now(), slowest})
+		var before uint64
+		for len(marks) > 0 && time.Since(marks[0].at) >= l.config.Retain {
+			before, marks = marks[0].position, marks[1:]
+		}
+		if before == 0 {
+			continue
+		}
+		if _, err := log.Trim(ctx, before); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("trim %s: %w", log.Name(), err)
+		}
+	}
+	return nil
+}
+
+// maxTailChecks bounds those in progress. The pacer waits beyond that, which
+// the waits then show.
+const maxTailChecks = 50_000
+
+// checkTails checks that each tail covers what was acknowledged before its check began.
+func (l *Load) checkTails(ctx context.Context) error {
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	room := make(chan struct{}, maxTailChecks)
+	n := 0
+	return schedule{rate: l.config.TailRate, end: l.end}.pace(ctx, l.meter, func(due time.Duration) {
+		log := l.logs[n%len(l.logs)]
+		through := l.tailClients[n/len(l.logs)%len(l.tailClients)].Log(log.Name())
+		n++
+		room <- struct{}{}
+		checks.Go(func() {
+			defer func() { <-room }()
+			covered := log.covered.Load()
+			tail, err := through.Tail(ctx)
+			if err != nil {
+				return
+			}
+			l.meter.since(l.meter.tailWait, l.meter.now(), due)
+			if tail < covered {
+				l.found.add(1, "%s: a tail check gave %d after position %d was acknowledged", log.Name(), tail, covered-1)
+			}
+		})
+	})
+}

@@ -1,0 +1,158 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// What all the writers may hold unanswered. At a set rate that is a few seconds
+// of a heavy load, beyond which appends are refused. Without one it is the
+// depth of the pipeline, and so sets the wait.
+const (
+	pacedBufferBytes   = 512 << 20
+	unpacedBufferBytes = 32 << 20
+)
+
+// A writer is one client's stream of appends.
+type writer struct {
+	*client.Writer
+	load   *Load
+	log    *loadedLog
+	index  int     // among the load's writers
+	number uint32  // among the log's
+	share  float64 // of the rate
+	sent   uint64
+	told   answers
+}
+
+// shares deals 1 over n writers, in proportion to 1/rank^skew.
+func shares(n int, skew float64) []float64 {
+	weights, total := make([]float64, n), 0.0
+	for i := range weights {
+		weights[i] = math.Pow(float64(i+1), -skew)
+		total += weights[i]
+	}
+	for i := range weights {
+		weights[i] /= total
+	}
+	return weights
+}
+
+func (c Config) bufferBytes(share float64) int {
+	if c.Rate == 0 {
+		return int(share * unpacedBufferBytes)
+	}
+	return max(int(share*pacedBufferBytes), 128<<10)
+}
+
+// prepare returns the writer's next append, and what to do with its answer.
+func (w *writer) prepare(from *source, due time.Duration) (client.Batch, func(uint64, error)) {
+	entries := from.next(header{load: w.load.id, writer: w.number, sequence: w.sent, due: due})
+	size := len(entries[0])
+	return client.Batch{Entries: entries}, func(position uint64, err error) {
+		if err != nil {
+			w.failed(due, err)
+			return
+		}
+		w.load.meter.answer(w.index, due, size)
+		w.told.acknowledge(position)
+		if w.load.config.TailRate > 0 {
+			w.log.acknowledged(position)
+		}
+	}
+}
+
+func (w *writer) failed(due time.Duration, err error) {
+	w.load.meter.answer(w.index, due, 0)
+	w.told.fail(errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrAlreadyLanded))
+	if w.load.unacknowledged.Add(1) == 1 {
+		w.load.failure = err.Error()
+	}
+}
+
+// write sends appends until the load's time is up, or ctx ends.
+func (l *Load) write(ctx context.Context) error {
+	var group errgroup.Group
+	if l.config.Rate == 0 {
+		ctx, cancel := context.WithTimeout(ctx, l.end-l.meter.now())
+		defer cancel()
+		for _, w := range l.writers {
+			group.Go(func() error { return w.flood(ctx) })
+		}
+		return group.Wait()
+	}
+	// One pacer serves many writers, so an idle writer has no timer.
+	pacers := min(int(l.config.Rate/50_000)+1, len(l.writers), runtime.GOMAXPROCS(0))
+	for first := range pacers {
+		var writers []*writer
+		for i := first; i < len(l.writers); i += pacers {
+			writers = append(writers, l.writers[i])
+		}
+		group.Go(func() error { return l.pace(ctx, writers) })
+	}
+	return group.Wait()
+}
+
+// pace sends the writers' share of the rate, each append from one drawn by its share.
+func (l *Load) pace(ctx context.Context, writers []*writer) error {
+	var share float64
+	upTo := make([]float64, len(writers))
+	for i, w := range writers {
+		share += w.share
+		upTo[i] = share
+	}
+	from := newSource(l.config.Size, l.config.Mixed)
+	return schedule{rate: share * l.config.Rate, burst: l.config.Burst, end: l.end}.pace(ctx, l.meter, func(due time.Duration) {
+		i, _ := slices.BinarySearch(upTo, rand.Float64()*share)
+		w := writers[i]
+		// A refused append's sequence number is used again, so it would show as a
+		// duplicate if it landed.
+		if w.TrySend(w.prepare(from, due)) == nil {
+			w.sent++
+		} else {
+			l.meter.refuse(due)
+		}
+	})
+}
+
+// flood sends whenever there is room.
+func (w *writer) flood(ctx context.Context) error {
+	from := newSource(w.load.config.Size, w.load.config.Mixed)
+	for ; ; w.sent++ {
+		batch, done := w.prepare(from, w.load.meter.now())
+		if err := w.Send(ctx, batch, done); err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+	}
+}
+
+// drain waits for the answers for as long as they keep coming.
+func (l *Load) drain(ctx context.Context) {
+	ctx, cancel := whileProgress(ctx, l.config.Timeout, func() (answers uint64) {
+		for _, w := range l.writers {
+			w.told.mu.Lock()
+			answers += w.told.count
+			w.told.mu.Unlock()
+		}
+		return answers
+	})
+	defer cancel()
+	for _, w := range l.writers {
+		_ = w.Flush(ctx) // what is left is reported as unacknowledged
+	}
+	for _, w := range l.writers {
+		w.Close()
+	}
+}

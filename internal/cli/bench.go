@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/internal/bench"
+)
+
+func newBenchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Load a log, measure the waits, and check what was written",
+		Long: `Append incompressible entries at a set rate, and read them all back to check that
+each is intact, at its acknowledged position, once, and in its writer's order.
+
+The load is open loop: an append's wait, and a reader's lag, count from when the
+append was due, however late it was sent. An append is refused, and counted apart,
+when its writer already holds too much unanswered.
+
+The log is created if it is missing. Several benches may share one. An interrupt
+ends the load early, and the check still runs. The exit code is non-zero if the
+check found a violation or could not finish.`,
+		Example: `  switchyard bench --rate 150000 --duration 1m --readers 12 --retain 10s
+  switchyard bench --rate 0 --clients 4 --json
+  switchyard bench --rate 40000 --clients 15000 --skew 1 --mixed`,
+		Args: takes(),
+	}
+	config := bench.Config{Layout: addLayoutFlags(cmd, "protocol")}
+	var (
+		size    byteSize
+		sources []string
+	)
+	f := cmd.Flags()
+	f.StringVar(&config.Log, "log", "bench", "the `name` of the log")
+	f.IntVar(&config.Logs, "logs", 1, "deal the clients over this many logs, named LOG-0, LOG-1 and so on")
+	f.Float64Var(&config.Rate, "rate", 10_000, "appends a second, in all; 0 is as fast as they are answered")
+	f.DurationVar(&config.Burst, "burst", 0, "send each such period's appends all at its start")
+	f.Var(&size, "size", "the size of an entry (default 1024, or 500 with --mixed)")
+	f.BoolVar(&config.Mixed, "mixed", false, "mix sizes, with --size as the median and a tail to 1 MiB")
+	f.DurationVar(&config.Duration, "duration", 10*time.Second, "how long to measure; 0 is until interrupted")
+	f.DurationVar(&config.Warmup, "warmup", 0, "how long to run before measuring")
+	f.IntVar(&config.Clients, "clients", 0, "how many writers, each with its own connection (default one for each log)")
+	f.Float64Var(&config.Skew, "skew", 0, "give the nth client a share of the rate in proportion to 1/n^skew")
+	f.StringSliceVar(&sources, "sources", nil, "local `addresses` that the clients connect from, in turn")
+	f.IntVar(&config.Readers, "readers", 0, "how many readers follow each log")
+	f.Float64Var(&config.TailRate, "tail-rate", 0, "tail checks a second")
+	f.DurationVar(&config.Retain, "retain", 0, "trim what was checked this long ago, and all before it; 0 keeps everything")
+	flags := addClientFlags(cmd)
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config.Endpoints, config.Timeout, config.Size = flags.endpoints, flags.timeout, int(size)
+		for _, text := range sources {
+			source, err := netip.ParseAddr(text)
+			if err != nil {
+				return withHelpHint(cmd, fmt.Errorf("--sources: %w", err))
+			}
+			config.Sources = append(config.Sources, source)
+		}
+		config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
+
+		// An interrupt abandons the setting up, but only stops the load.
+		ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
+		defer cancel()
+		settingUp := context.AfterFunc(cmd.Context(), cancel)
+		load, err := bench.Start(ctx, config)
+		settingUp()
+		if err != nil {
+			return flags.explain(ctx, err)
+		}
+		defer context.AfterFunc(cmd.Context(), load.Stop)()
+
+		result, err := load.Wait()
+		if err != nil {
+			err = fmt.Errorf("the check is incomplete: %w", err)
+		} else if result.Violations > 0 {
+			err = fmt.Errorf("%d violations, such as: %s", result.Violations, result.Examples[0])
+		}
+		return errors.Join(err, flags.print(cmd, result, func(w io.Writer) { printBench(w, config, result) }))
+	}
+	return cmd
+}
+
+func printProgress(w io.Writer, f bench.Figures) {
+	line := fmt.Sprintf("%4.0fs %8.0f/s  wait %s", f.From+f.Seconds, f.AppendsPerSecond, f.Wait)
+	if f.ReaderLag.Max > 0 {
+		line += fmt.Sprintf("  lag p99 %.2f ms", f.ReaderLag.P99)
+	}
+	if f.Refused > 0 {
+		line += fmt.Sprintf("  refused %d", f.Refused)
+	}
+	fmt.Fprintln(w, line)
+}
+
+func printBench(w io.Writer, config bench.Config, r *bench.Result) {
+	fmt.Fprintf(w, "appends\t%.0f/s, %.1f MB/s: %d in %.1f s\n", r.AppendsPerSecond, r.MegabytesPerSecond, r.Appends, r.Seconds)
+	row(w, "wait", r.Wait)
+	if config.Rate > 0 {
+		row(w, "of which send delay", r.SendDelay)
+	}
+	fmt.Fprintf(w, "longest pause\t%.2f ms\n", r.LongestPause)
+	if config.Readers > 0 {
+		row(w, "reader lag", r.ReaderLag)
+	}
+	if config.TailRate > 0 {
+		fmt.Fprintf(w, "tail checks\t%.0f/s  %s\n", r.TailChecksPerSecond, r.TailWait)
+	}
+	row(w, "refused", r.Refused)
+	row(w, "unacknowledged", r.Unacknowledged)
+	if r.Failure != "" {
+		row(w, "first failure", r.Failure)
+	}
+	row(w, "read back", r.Checked)
+	row(w, "violations", r.Violations)
+	for _, example := range r.Examples {
+		fmt.Fprintf(w, "\t%s\n", example)
+	}
+}
