@@ -57,7 +57,7 @@ func (o Options) withDefaults() Options {
 	return Options{
 		GroupBytes:   cmp.Or(o.GroupBytes, 8<<20),
 		FrameBytes:   cmp.Or(o.FrameBytes, 256<<10),
-		ZeroAhead:    cmp.Or(o.ZeroAhead, 256<<10),
+		ZeroAhead:    cmp.Or(o.ZeroAhead, 64<<10),
 		CacheBytes:   cmp.Or(o.CacheBytes, 32<<20),
 		SidecarBytes: cmp.Or(o.SidecarBytes, 64<<20),
 		SidecarAfter: cmp.Or(o.SidecarAfter, 2*time.Second),

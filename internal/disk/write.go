@@ -100,7 +100,7 @@ func (c *copyFile) writeGroup() {
 	if g.end() > c.size {
 		// A sync that extends the file must write its metadata too. Zeros ahead of a
 		// small group spare the next ones that, and a small file gets few.
-		if size <= s.opts.ZeroAhead/8 {
+		if size <= s.opts.ZeroAhead/4 {
 			size += roundDown(min(s.opts.ZeroAhead, g.start))
 		}
 		s.space.free -= g.start + size - c.size

@@ -21,7 +21,7 @@ func SmallOptions() disk.Options {
 	return disk.Options{
 		GroupBytes:   32 << 10,
 		FrameBytes:   8 << 10,
-		ZeroAhead:    32 << 10,
+		ZeroAhead:    16 << 10,
 		CacheBytes:   4 << 10,
 		SidecarBytes: 64 << 10,
 		SidecarAfter: 100 * time.Millisecond,
