@@ -88,8 +88,12 @@ type spare struct {
 	expires time.Time
 }
 
-// freePause leaves the disk to the writers between two steps of freeing space.
-const freePause = 5 * time.Millisecond
+const (
+	// freePause leaves the disk to the writers between two steps of freeing space.
+	freePause = 2 * time.Millisecond
+	// hurriedSteps are taken at once, with no pause, when the space is needed.
+	hurriedSteps = 16
+)
 
 func totalSize(spares []*spare) (bytes int64) {
 	for _, f := range spares {
@@ -137,8 +141,12 @@ func (s *Store) reap() {
 
 // freeStep shortens the first doomed file, or removes it.
 func (s *Store) freeStep(t *loop.Task) {
-	f := s.spares.doomed[0]
-	size := roundDown(max(0, f.size-s.opts.FreeStep))
+	f, step := s.spares.doomed[0], s.opts.FreeStep
+	hurry := s.short() || totalSize(s.spares.doomed) > s.space.free/4
+	if hurry {
+		step *= hurriedSteps
+	}
+	size := roundDown(max(0, f.size-step))
 	err := s.block(t, func() error {
 		if size == 0 {
 			return s.fs.Remove(f.name)
@@ -158,7 +166,7 @@ func (s *Store) freeStep(t *loop.Task) {
 	default:
 		f.size = size
 	}
-	if s.measure(t); !s.short() {
+	if s.measure(t); !hurry {
 		t.Sleep(freePause)
 	}
 }

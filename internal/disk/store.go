@@ -63,7 +63,7 @@ func (o Options) withDefaults() Options {
 		SidecarAfter: cmp.Or(o.SidecarAfter, 2*time.Second),
 		SpareBytes:   cmp.Or(o.SpareBytes, 2<<30),
 		SpareFor:     cmp.Or(o.SpareFor, 30*time.Second),
-		FreeStep:     cmp.Or(o.FreeStep, 16<<20),
+		FreeStep:     cmp.Or(o.FreeStep, 1<<20),
 		Reserve:      cmp.Or(o.Reserve, 256<<20),
 		OpenFiles:    cmp.Or(o.OpenFiles, 2048),
 	}
