@@ -29,9 +29,8 @@ func (m *Member) keepSmall() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(m.stopping, history)
-		if m.server.Leader() == m.server.MemberID() && previous > max(1, m.server.KV().FirstRev()) {
-			// If this one is lost, the next covers it.
-			_, _ = m.server.Compact(ctx, &pb.CompactionRequest{Revision: previous})
+		if m.server.Leader() == m.server.MemberID() {
+			m.compact(ctx, previous)
 		}
 		m.clearAlarm(ctx)
 		cancel()
@@ -46,6 +45,16 @@ func (m *Member) keepSmall() {
 				m.config.Logger.Warn("etcd could not defragment its database", "error", err)
 			}
 		}
+	}
+}
+
+// compact drops the revisions before the given one. If it fails, the next covers it.
+func (m *Member) compact(ctx context.Context, revision int64) {
+	if revision > max(1, m.server.KV().FirstRev()) {
+		_, _ = m.server.Compact(ctx, &pb.CompactionRequest{Revision: revision})
+	} else if revision == m.server.KV().Rev() && m.server.Backend().Size() > worthFreeing {
+		// bbolt counts a page as free only after later commits, which an idle cluster lacks.
+		_, _ = m.server.Put(ctx, &pb.PutRequest{Key: []byte("/switchyard-upkeep")})
 	}
 }
 
