@@ -68,7 +68,7 @@ func query[T any](ctx context.Context, c *Client, call func(context.Context, *co
 			if err != nil {
 				return none, err
 			}
-			limit := ns.patience(ns.stall, retry.timeouts)
+			limit := min(ns.patience(ns.stall, retry.timeouts), 4*ns.stall)
 			go func() {
 				attempt, cancel := context.WithCancelCause(attempts)
 				defer cancel(nil)

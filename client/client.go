@@ -76,7 +76,7 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 		// more than a node can send over a round trip of a few milliseconds.
 		grpc.WithStaticStreamWindowSize(8 << 20),
 		grpc.WithStaticConnWindowSize(64 << 20),
-		grpc.WithWriteBufferSize(128 << 10),
+		grpc.WithWriteBufferSize(256 << 10),
 		grpc.WithDisableRetry(),
 	}}
 	for _, opt := range opts {

@@ -79,7 +79,7 @@ type queue struct {
 
 	// What the current stream has been sent: always a prefix.
 	sent, sentBytes, requests int
-	// The size of the last batch sent, as a guess at the next.
+	// The size of the newest batch, which may have been answered since.
 	lastBytes, lastSends int
 }
 
@@ -91,13 +91,13 @@ func (q *queue) push(in Batch, done func(uint64, error)) {
 	b := q.joinable(in, size)
 	if b == nil {
 		b = &batch{fence: in.Fence, conditional: in.ExpectTail != nil}
-		room, sends := size, 1
 		if b.conditional {
 			b.expectTail = *in.ExpectTail
-		} else if q.join && q.lastSends > 1 && q.sent == len(q.batches) {
+		}
+		// A batch is likely to grow as large as the one before it did.
+		room, sends := size, 1
+		if q.lastSends > 1 {
 			room, sends = max(size, q.lastBytes), q.lastSends
-		} else if last := q.last(); q.join && last != nil && last.bytes+size > fullBytes && len(last.sends) > 1 {
-			room, sends = max(size, fullBytes), len(last.sends)
 		}
 		b.encoded, b.sends = buffers.Get(room), make([]send, 0, sends)
 		q.batches = append(q.batches, b)
@@ -115,19 +115,16 @@ func (q *queue) push(in Batch, done func(uint64, error)) {
 	b.bytes += size
 	q.bytes += size
 	q.sends++
-}
-
-func (q *queue) last() *batch {
-	if len(q.batches) == 0 {
-		return nil
-	}
-	return q.batches[len(q.batches)-1]
+	q.lastBytes, q.lastSends = b.bytes, len(b.sends)
 }
 
 // joinable returns the last batch if in can share its token, and so its fate.
 func (q *queue) joinable(in Batch, size int) *batch {
-	b := q.last()
-	if !q.join || b == nil || b.shared != nil || b.conditional || in.ExpectTail != nil || b.fence != in.Fence ||
+	if !q.join || len(q.batches) == 0 {
+		return nil
+	}
+	b := q.batches[len(q.batches)-1]
+	if b.shared != nil || b.conditional || in.ExpectTail != nil || b.fence != in.Fence ||
 		b.bytes+size > fullBytes || b.entries+len(in.Entries) > api.MaxBatchEntries {
 		return nil
 	}
@@ -155,9 +152,7 @@ func (q *queue) take() ([]*batch, uint64) {
 		size += b.bytes
 		q.sent++
 	}
-	last := q.batches[q.sent-1]
-	last.endsRequest = true
-	q.lastBytes, q.lastSends = last.bytes, len(last.sends)
+	q.batches[q.sent-1].endsRequest = true
 	q.sentBytes += size
 	q.requests++
 	return q.batches[from:q.sent], q.sequence + uint64(from)

@@ -207,6 +207,7 @@ func (s *appendStream) checkStall() error {
 	if s.waitingSince.IsZero() {
 		s.waitingSince = time.Now()
 	} else if time.Since(s.waitingSince) > s.conn.nodes.stall {
+		s.retry.timeouts = 0 // the node was heard, so silence needs no more patience
 		return errStalled
 	}
 	return nil

@@ -9,6 +9,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		l.hangUp()
 		return nil, err
 	}
+	runtime.GC() // of what connecting left behind
 	l.stopped, l.stop = context.WithCancel(context.Background())
 	l.meter = newMeter(time.Now(), config.Warmup, l.end)
 	go func() {

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,6 +67,7 @@ check found a violation or could not finish.`,
 			config.Sources = append(config.Sources, source)
 		}
 		config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
+		defer collectRarely()()
 
 		// An interrupt abandons the setting up, but only stops the load.
 		ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
@@ -85,6 +89,20 @@ check found a violation or could not finish.`,
 		return errors.Join(err, flags.print(cmd, result, func(w io.Writer) { printBench(w, config, result) }))
 	}
 	return cmd
+}
+
+// collectRarely spends memory to keep this process's garbage collections out of
+// the waits that it measures, until undo is called. GOGC overrides it.
+func collectRarely() (undo func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	percent := debug.SetGCPercent(400)
+	floor := make([]byte, 32<<20) // without it a small heap is collected many times a second
+	return func() {
+		runtime.KeepAlive(floor)
+		debug.SetGCPercent(percent)
+	}
 }
 
 func printProgress(w io.Writer, f bench.Figures) {
