@@ -1,0 +1,99 @@
+package mvcc
+
+import (
+	"runtime"
+	"slices"
+	"sort"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// step is how many versions a long job handles before it lets a write through.
+const step = 512
+
+// Compact puts the revisions before the given one out of reach. [Store.Prune] frees them.
+func (s *Store) Compact(revision int64) (*pb.CompactionResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case revision <= s.compacted:
+		return nil, rpctypes.ErrGRPCCompacted
+	case revision > s.revision:
+		return nil, rpctypes.ErrGRPCFutureRev
+	}
+	s.compacted = revision
+	return &pb.CompactionResponse{Header: s.header()}, nil
+}
+
+// CompactionFor reports whether history is over its budget in bytes, and to which
+// revision to compact it. That leaves a tenth free, so that it is not due again at once.
+func (s *Store) CompactionFor(budget int64) (revision int64, due bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.costFrom(s.historyFrom(s.compacted)) <= budget {
+		return 0, false
+	}
+	revision = s.oldestWithin(budget - budget/10)
+	return revision, revision > s.compacted
+}
+
+// oldestWithin is about the oldest revision from which history fits a budget.
+func (s *state) oldestWithin(budget int64) int64 {
+	i := sort.Search(len(s.history), func(i int) bool { return s.costFrom(i) <= budget })
+	if i == len(s.history) {
+		return s.revision
+	}
+	return s.history[i].modified
+}
+
+// Prune frees what has been compacted. It spares what a watch has yet to be sent,
+// for as long as all of history fits in limit bytes.
+func (s *Store) Prune(limit int64) {
+	s.mu.RLock()
+	before := s.compacted
+	if len(s.history) > 0 && s.history[0].modified < before {
+		before = min(before, max(s.watches.oldestUnsent(), s.oldestWithin(limit)))
+	}
+	s.mu.RUnlock()
+	for s.pruneSome(before) {
+		runtime.Gosched()
+	}
+}
+
+func (s *Store) pruneSome(before int64) (more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.pins) > 0 {
+		before = min(before, slices.Min(s.pins))
+	}
+	for range step {
+		if len(s.history) == 0 || s.history[0].modified >= before {
+			return false
+		}
+		v := s.history[0].version
+		s.history = dropFirst(s.history)
+		s.pruned = v.modified
+
+		r := v.record
+		if r.versions[0] != v {
+			r.versions = dropFirst(r.versions)
+		}
+		if v.deletion() {
+			r.versions = dropFirst(r.versions)
+		}
+		switch len(r.versions) {
+		case 0:
+			delete(s.records, r.key)
+			s.ordered.Delete(r.key)
+		case 1: // A key that was once busy must not keep its long array.
+			r.versions = []*version{r.versions[0]}
+		}
+	}
+	return true
+}
+
+func dropFirst[T any](list []T) []T {
+	clear(list[:1])
+	return list[1:]
+}

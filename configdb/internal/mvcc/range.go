@@ -1,0 +1,151 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// A span is etcd's way to name keys: one key if end is empty, all from key on if
+// end is unbounded, and otherwise the half-open range.
+type span struct{ key, end string }
+
+const unbounded = "\x00"
+
+func spanOf(key, end []byte) span { return span{string(key), string(end)} }
+
+func (sp span) single() bool { return sp.end == "" }
+
+func (sp span) contains(key string) bool {
+	if sp.single() {
+		return key == sp.key
+	}
+	return key >= sp.key && (sp.end == unbounded || key < sp.end)
+}
+
+// scan yields the versions in a span that were live at a revision, in key order.
+func (s *state) scan(sp span, revision int64) iter.Seq[*version] {
+	return func(yield func(*version) bool) {
+		visit := func(key string, r *record) bool {
+			if !sp.contains(key) {
+				return false
+			}
+			v := r.at(revision)
+			return v == nil || yield(v)
+		}
+		if sp.single() {
+			visit(sp.key, s.records[sp.key])
+		} else {
+			s.ordered.Ascend(sp.key, visit)
+		}
+	}
+}
+
+// Range answers a range request.
+func (s *Store) Range(req *pb.RangeRequest) (*pb.RangeResponse, error) {
+	s.mu.RLock()
+	if err := s.checkRevision(max(req.Revision, 0)); err != nil {
+		s.mu.RUnlock()
+		return nil, err
+	}
+	found := s.find(req)
+	s.mu.RUnlock()
+	return found.response(req), nil
+}
+
+// Hash summarizes the keys that were live at a revision, or now if that is 0, by
+// visiting them all.
+func (s *Store) Hash(revision int64) (*pb.HashKVResponse, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if err := s.checkRevision(revision); err != nil {
+		return nil, err
+	}
+	resp := &pb.HashKVResponse{Header: s.header(), HashRevision: cmp.Or(revision, s.revision), CompactRevision: s.compacted}
+	for v := range s.scan(span{end: unbounded}, resp.HashRevision) {
+		resp.Hash += uint32(v.hash)
+	}
+	return resp, nil
+}
+
+func (s *state) header() *pb.ResponseHeader { return &pb.ResponseHeader{Revision: s.revision} }
+
+func (s *state) checkRevision(revision int64) error {
+	switch {
+	case revision > s.revision:
+		return rpctypes.ErrGRPCFutureRev
+	case revision != 0 && revision < s.compacted:
+		return rpctypes.ErrGRPCCompacted
+	}
+	return nil
+}
+
+// found is the part of a range that needs the lock.
+type found struct {
+	versions        []*version
+	count, revision int64
+}
+
+func (s *state) find(req *pb.RangeRequest) found {
+	revision := s.revision
+	if req.Revision > 0 {
+		revision = req.Revision
+	}
+	// As in etcd, the limit comes before the sort unless an order or a filter is given.
+	filtered := req.MinModRevision|req.MaxModRevision|req.MinCreateRevision|req.MaxCreateRevision != 0
+	reordered := req.SortOrder == pb.RangeRequest_DESCEND || req.SortOrder == pb.RangeRequest_ASCEND && req.SortTarget != pb.RangeRequest_KEY
+	wantsAll := req.Limit <= 0 || filtered || reordered
+
+	f := found{revision: s.revision}
+	for v := range s.scan(spanOf(req.Key, req.RangeEnd), revision) {
+		f.count++
+		if !req.CountOnly && (wantsAll || int64(len(f.versions)) <= req.Limit) &&
+			within(v.modified, req.MinModRevision, req.MaxModRevision) &&
+			within(v.created, req.MinCreateRevision, req.MaxCreateRevision) {
+			f.versions = append(f.versions, v)
+		}
+	}
+	return f
+}
+
+func within(revision, least, most int64) bool {
+	return revision >= least && (most == 0 || revision <= most)
+}
+
+var sortOrders = map[pb.RangeRequest_SortTarget]func(a, b *version) int{
+	pb.RangeRequest_KEY:     func(a, b *version) int { return strings.Compare(a.record.key, b.record.key) },
+	pb.RangeRequest_VERSION: func(a, b *version) int { return cmp.Compare(a.count, b.count) },
+	pb.RangeRequest_CREATE:  func(a, b *version) int { return cmp.Compare(a.created, b.created) },
+	pb.RangeRequest_MOD:     func(a, b *version) int { return cmp.Compare(a.modified, b.modified) },
+	pb.RangeRequest_VALUE:   func(a, b *version) int { return bytes.Compare(a.value, b.value) },
+}
+
+func (f found) response(req *pb.RangeRequest) *pb.RangeResponse {
+	if order := sortOrders[req.SortTarget]; req.SortOrder == pb.RangeRequest_DESCEND {
+		slices.SortStableFunc(f.versions, func(a, b *version) int { return order(b, a) })
+	} else if req.SortTarget != pb.RangeRequest_KEY {
+		slices.SortStableFunc(f.versions, order)
+	}
+	resp := &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: f.revision}, Count: f.count}
+	if req.Limit > 0 && int64(len(f.versions)) > req.Limit {
+		f.versions, resp.More = f.versions[:req.Limit], true
+	}
+	resp.Kvs = make([]*mvccpb.KeyValue, len(f.versions))
+	for i, v := range f.versions {
+		kv := v.keyValue()
+		if req.KeysOnly {
+			kv.Value = nil
+			if req.SortTarget != pb.RangeRequest_VALUE {
+				kv.Lease = 0 // etcd answers these from its index, which has no leases.
+			}
+		}
+		resp.Kvs[i] = kv
+	}
+	return resp
+}

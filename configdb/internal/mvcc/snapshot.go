@@ -1,0 +1,164 @@
+package mvcc
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+)
+
+// A snapshot is signed varints, and strings that follow their length:
+//
+//	format revision compacted
+//	number of leases,   each: id ttl since
+//	number of versions, each: key value created modified count lease
+//
+// First come the versions that were live just before the compacted revision, in
+// key order, and then history.
+const snapshotFormat = 1
+
+// An image is the content of a snapshot.
+type image struct {
+	revision, compacted int64
+	leases              []lease
+	versions            []*version
+}
+
+// Snapshot captures the store as it is, and returns a function that writes that
+// out while the store moves on. The function must be called, once.
+//
+// Nothing is copied: versions are immutable, and stay in place until pruned.
+func (s *Store) Snapshot() func(io.Writer) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	im := &image{revision: s.revision, compacted: s.compacted, leases: make([]lease, 0, len(s.leases.byID))}
+	for _, l := range s.leases.byID {
+		im.leases = append(im.leases, lease{Term: l.Term, ttl: l.ttl})
+	}
+	s.pins = append(s.pins, s.compacted)
+	// While the pin holds, this part of history is not written to, and no record
+	// loses a version that the image needs. A restore leaves both alone as well.
+	ordered, history := s.ordered, s.history[s.historyFrom(s.compacted):]
+
+	return func(w io.Writer) error {
+		for next, more := "", true; more; runtime.Gosched() {
+			visited := 0
+			more = false
+			s.mu.RLock()
+			ordered.Ascend(next, func(key string, r *record) bool {
+				if visited++; visited > step {
+					next, more = key, true
+				} else if v := r.at(im.compacted - 1); v != nil {
+					im.versions = append(im.versions, v)
+				}
+				return !more
+			})
+			s.mu.RUnlock()
+		}
+		for _, c := range history {
+			im.versions = append(im.versions, c.version)
+		}
+		s.unpin(im.compacted)
+		return im.write(w)
+	}
+}
+
+func (s *Store) unpin(revision int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.Index(s.pins, revision)
+	s.pins = slices.Delete(s.pins, i, i+1)
+}
+
+func (im *image) write(to io.Writer) error {
+	w := bufio.NewWriterSize(to, 64<<10)
+	numbers := func(numbers ...int64) {
+		for _, n := range numbers {
+			w.Write(binary.AppendVarint(w.AvailableBuffer(), n))
+		}
+	}
+	numbers(snapshotFormat, im.revision, im.compacted, int64(len(im.leases)))
+	for _, l := range im.leases {
+		numbers(l.Lease, l.ttl, int64(l.Since))
+	}
+	numbers(int64(len(im.versions)))
+	for i, v := range im.versions {
+		numbers(int64(len(v.record.key)))
+		w.WriteString(v.record.key)
+		numbers(int64(len(v.value)))
+		w.Write(v.value)
+		numbers(v.created, v.modified, v.count, v.lease)
+		im.versions[i] = nil
+	}
+	return w.Flush() // It reports the first error of any write.
+}
+
+// Restore replaces the store's content with a snapshot's, or fails and changes
+// nothing. Watches go on from where they were, if the snapshot's history reaches
+// that far back. Every lease gets its whole TTL again.
+func (s *Store) Restore(from io.Reader) error {
+	restored, err := readState(&decoder{r: bufio.NewReaderSize(from, 64<<10)})
+	if err != nil {
+		return fmt.Errorf("read the snapshot: %w", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.watches.groups {
+		s.watches.rouseGroup(g, s.revision+1)
+	}
+	s.state = restored
+	return nil
+}
+
+func readState(d *decoder) (state, error) {
+	s := newState()
+	if format := d.number(); d.err == nil && format != snapshotFormat {
+		return s, fmt.Errorf("its format is %d, and this version knows only %d", format, snapshotFormat)
+	}
+	s.revision, s.compacted = d.number(), d.number()
+	s.pruned = max(0, s.compacted-1)
+	for n := d.number(); n > 0 && d.err == nil; n-- {
+		id, ttl, since := d.number(), d.number(), d.number()
+		s.leases.add(&lease{Term: Term{id, uint64(since)}, ttl: ttl})
+	}
+	for n := d.number(); n > 0 && d.err == nil; n-- {
+		v := &version{record: s.recordOf(d.bytes()), value: d.bytes()}
+		v.created, v.modified, v.count, v.lease = d.number(), d.number(), d.number(), d.number()
+		if v.modified < s.compacted {
+			s.install(v)
+		} else {
+			s.add(v)
+		}
+	}
+	return s, d.err
+}
+
+// A decoder returns zeros after its first error.
+type decoder struct {
+	r   *bufio.Reader
+	err error
+}
+
+func (d *decoder) number() (n int64) {
+	if d.err == nil {
+		n, d.err = binary.ReadVarint(d.r)
+	}
+	return n
+}
+
+func (d *decoder) bytes() []byte {
+	const longest = 16 << 20 // far beyond any request
+	n := d.number()
+	if d.err == nil && (n < 0 || n > longest) {
+		d.err = errors.New("a string has an impossible length")
+	}
+	if d.err != nil || n == 0 {
+		return nil
+	}
+	data := make([]byte, n)
+	_, d.err = io.ReadFull(d.r, data)
+	return data
+}

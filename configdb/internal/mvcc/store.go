@@ -1,0 +1,216 @@
+// Package mvcc is the state of the config database: keys with their history,
+// leases, and the watches on them, all in memory and with etcd's semantics.
+//
+// Whatever a write does or answers is a function of the writes before it, so
+// replicas that make the same calls hold the same state. Only lease deadlines,
+// watches and the pace of pruning are a replica's own.
+package mvcc
+
+import (
+	"encoding/binary"
+	"math"
+	"sort"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// overhead is about what a version costs in memory beyond its key and value.
+const overhead = 128
+
+// A Store is safe for concurrent use. Requests must be valid, and the values in
+// requests and responses are shared with the store: nobody may modify them.
+type Store struct {
+	mu sync.RWMutex
+	state
+	watches watches
+	// pins has the compacted revision of each snapshot that is still gathering
+	// versions. Pruning stays below them all.
+	pins []int64
+}
+
+// state is what a restore replaces.
+type state struct {
+	revision int64
+	// compacted is the oldest revision that a request may name.
+	compacted int64
+	// pruned is the newest revision of which history has lost anything. It trails
+	// compacted, so that a compaction costs nothing where it is applied.
+	pruned int64
+
+	// Every key is in both. A put to a key that exists touches only the map.
+	records map[string]*record
+	ordered *btree.Map[string, *record]
+	// history holds every change after pruned, oldest first.
+	history []change
+	// spent is the cost of every change ever added to history.
+	spent int64
+
+	leases leases
+
+	liveKeys, liveBytes int64
+	liveHash            uint64 // the sum over the live versions
+}
+
+// A record is one key's versions, oldest first: those in history, and the one
+// before them unless that is a deletion. It has at least one.
+type record struct {
+	key      string
+	versions []*version
+}
+
+// A version is immutable. A deletion has only record and modified.
+type version struct {
+	record                   *record
+	value                    []byte
+	created, modified, count int64
+	lease                    int64
+	hash                     uint64
+}
+
+// A change costs the memory that pruning it frees: the version that it replaced.
+type change struct {
+	*version
+	spentBefore int64
+}
+
+// New returns an empty store, at revision 1.
+func New() *Store {
+	return &Store{state: newState(), watches: newWatches()}
+}
+
+func newState() state {
+	return state{
+		revision:  1,
+		compacted: -1,
+		records:   map[string]*record{},
+		ordered:   new(btree.Map[string, *record]),
+		leases:    newLeases(),
+	}
+}
+
+// Stats describes a store at one moment.
+type Stats struct {
+	Revision, Compacted int64
+	Keys                int64
+	// LiveBytes and HistoryBytes estimate the memory of the newest versions, and of the rest.
+	LiveBytes, HistoryBytes int64
+}
+
+// Stats describes the store.
+func (s *Store) Stats() Stats {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return Stats{s.revision, s.compacted, s.liveKeys, s.liveBytes, s.costFrom(0)}
+}
+
+// Digest summarizes the revisions, the live keys and the leases, in constant
+// time. A restore works it out afresh from what it reads.
+func (s *Store) Digest() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return hashOf(s.revision, s.compacted, int64(s.liveHash), int64(s.leases.hash))
+}
+
+// add makes v the newest version of its key, and appends it to history.
+func (s *state) add(v *version) {
+	s.history = append(s.history, change{v, s.spent})
+	s.spent += overhead + s.install(v).size()
+}
+
+// install makes v the newest version of its key, and returns the live one that it replaced.
+func (s *state) install(v *version) *version {
+	r := v.record
+	old := r.at(math.MaxInt64)
+	r.versions = append(r.versions, v)
+	if old != nil {
+		s.liveKeys--
+		s.liveBytes -= old.size()
+		s.liveHash -= old.hash
+		s.leases.detach(old)
+	}
+	if !v.deletion() {
+		v.hash = hashOf(int64(xxhash.Sum64String(r.key)), int64(xxhash.Sum64(v.value)), v.created, v.modified, v.count, v.lease)
+		s.liveKeys++
+		s.liveBytes += v.size()
+		s.liveHash += v.hash
+		s.leases.attach(v)
+	}
+	return old
+}
+
+// recordOf finds or makes a key's record. The caller gives a new one its first version.
+func (s *state) recordOf(key []byte) *record {
+	r := s.records[string(key)]
+	if r == nil {
+		r = &record{key: string(key)}
+		s.records[r.key] = r
+		s.ordered.Set(r.key, r)
+	}
+	return r
+}
+
+// historyFrom is the index of the first change at or after a revision.
+func (s *state) historyFrom(revision int64) int {
+	return sort.Search(len(s.history), func(i int) bool { return s.history[i].modified >= revision })
+}
+
+// costFrom is the cost of history from index i on.
+func (s *state) costFrom(i int) int64 {
+	if i == len(s.history) {
+		return 0
+	}
+	return s.spent - s.history[i].spentBefore
+}
+
+// after is the index of the first version newer than a revision.
+func (r *record) after(revision int64) int {
+	if n := len(r.versions); n == 0 || r.versions[n-1].modified <= revision {
+		return n
+	}
+	return sort.Search(len(r.versions), func(i int) bool { return r.versions[i].modified > revision })
+}
+
+// at returns the version that was live at a revision, or nil. So does a nil record.
+func (r *record) at(revision int64) *version {
+	if r == nil {
+		return nil
+	}
+	if i := r.after(revision); i > 0 && !r.versions[i-1].deletion() {
+		return r.versions[i-1]
+	}
+	return nil
+}
+
+func (v *version) deletion() bool { return v.count == 0 }
+
+func (v *version) size() int64 {
+	if v == nil {
+		return 0
+	}
+	return int64(overhead + len(v.record.key) + len(v.value))
+}
+
+func (v *version) keyValue() *mvccpb.KeyValue {
+	if v == nil {
+		return nil
+	}
+	return &mvccpb.KeyValue{
+		Key:            []byte(v.record.key),
+		Value:          v.value,
+		CreateRevision: v.created,
+		ModRevision:    v.modified,
+		Version:        v.count,
+		Lease:          v.lease,
+	}
+}
+
+func hashOf(numbers ...int64) uint64 {
+	data := make([]byte, 0, 64)
+	for _, n := range numbers {
+		data = binary.LittleEndian.AppendUint64(data, uint64(n))
+	}
+	return xxhash.Sum64(data)
+}
