@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// MaxCommand is the size in bytes of the largest command.
+const MaxCommand = api.MaxBatchBytes - headerSize
+
+// ErrResultLost means that a command has been applied, but that this replica
+// passed over it by restoring a snapshot, and so never saw its result.
+var ErrResultLost = errors.New("the command was applied, but its result is lost")
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// Propose appends a command to the log, and returns its result once this replica
+// has applied it. However many nodes fail meanwhile, it is applied only once.
+//
+// After [client.ErrTooLarge] or [client.ErrRefused] it is not applied. After
+// another error it may be, now or later, but still no more than once.
+func (r *Replica[R]) Propose(ctx context.Context, command []byte) (result R, err error) {
+	if err := r.Err(); err != nil {
+		return result, err
+	}
+	sequence, p := r.proposals.add()
+	buffer := scratch.Get().(*[]byte)
+	*buffer = entry{kindCommand, r.proposals.proposer, sequence, command}.appendTo((*buffer)[:0])
+	err = r.writer.Send(ctx, client.Batch{Entries: [][]byte{*buffer}}, func(position uint64, err error) {
+		r.proposals.landed(sequence, position, err)
+	})
+	scratch.Put(buffer)
+
+	if err == nil {
+		select {
+		case <-p.done:
+			return p.result, p.err
+		case <-ctx.Done():
+			err = fmt.Errorf("%w: %w", client.ErrUnknown, ctx.Err())
+		case <-r.ctx.Done():
+			err = r.Err()
+		}
+	}
+	r.proposals.take(sequence)
+	return result, err
+}
+
+// proposals are the commands whose results callers wait for. An entry names its
+// proposal, because the replica may read it before the append is answered.
+type proposals[R any] struct {
+	proposer uint64 // random, and so this replica's alone
+
+	mu      sync.Mutex
+	next    uint64
+	waiting map[uint64]*proposal[R]
+	// restored is the position of the last snapshot restored.
+	restored uint64
+}
+
+// A proposal is finished by whoever takes it from waiting.
+type proposal[R any] struct {
+	end    uint64 // its position + 1, once known
+	result R
+	err    error
+	done   chan struct{}
+}
+
+func (p *proposal[R]) fail(err error) {
+	p.err = err
+	close(p.done)
+}
+
+func (ps *proposals[R]) init() {
+	ps.proposer, ps.waiting = rand.Uint64(), map[uint64]*proposal[R]{}
+}
+
+func (ps *proposals[R]) add() (sequence uint64, p *proposal[R]) {
+	p = &proposal[R]{done: make(chan struct{})}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.next++
+	ps.waiting[ps.next] = p
+	return ps.next, p
+}
+
+// take returns nil if nobody waits any longer.
+func (ps *proposals[R]) take(sequence uint64) *proposal[R] {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.waiting[sequence]
+	delete(ps.waiting, sequence)
+	return p
+}
+
+// landed records the answer to a proposal's append.
+func (ps *proposals[R]) landed(sequence, position uint64, err error) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.waiting[sequence]
+	if p == nil {
+		return
+	}
+	if err == nil && position < ps.restored {
+		err = ErrResultLost
+	}
+	if p.end = position + 1; err != nil {
+		delete(ps.waiting, sequence)
+		p.fail(err)
+	}
+}
+
+// skipTo fails the proposals that a restore has passed over.
+func (ps *proposals[R]) skipTo(position uint64) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.restored = position
+	for sequence, p := range ps.waiting {
+		if p.end != 0 && p.end <= position {
+			delete(ps.waiting, sequence)
+			p.fail(ErrResultLost)
+		}
+	}
+}

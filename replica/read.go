@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Read runs read on a state that has every command whose result anyone had seen
+// before the call. It is linearizable. Reads run side by side, and hold up
+// commands while they do.
+func (r *Replica[R]) Read(ctx context.Context, read func()) error {
+	if err := r.Sync(ctx); err != nil {
+		return err
+	}
+	r.ReadStale(read)
+	return nil
+}
+
+// ReadStale runs read on the state as it is. That needs no network, so it works
+// while the log is out of reach. The state is one that the database has been in,
+// and never older than what this replica showed before.
+func (r *Replica[R]) ReadStale(read func()) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	read()
+}
+
+// Sync is the wait in [Replica.Read], for a state machine that has its own locks.
+// Calls that wait together share one tail check.
+func (r *Replica[R]) Sync(ctx context.Context) error {
+	if err := r.Err(); err != nil {
+		return err
+	}
+	tail, err := r.config.Log.Tail(ctx)
+	if err != nil {
+		return err
+	}
+	return r.await(ctx, tail)
+}
+
+// await waits until everything before a position is applied.
+func (r *Replica[R]) await(ctx context.Context, position uint64) error {
+	select {
+	case <-r.progress.reached(position):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.ctx.Done():
+		return r.Err()
+	}
+}
+
+// progress wakes those who wait for positions. There are few distinct ones: a
+// position is the answer to a tail check.
+type progress struct {
+	position atomic.Uint64
+
+	mu      sync.Mutex
+	waiting map[uint64]chan struct{}
+}
+
+var closed = make(chan struct{})
+
+func init() { close(closed) }
+
+func (p *progress) reached(position uint64) <-chan struct{} {
+	if p.position.Load() >= position {
+		return closed
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.position.Load() >= position {
+		return closed
+	}
+	if p.waiting == nil {
+		p.waiting = map[uint64]chan struct{}{}
+	}
+	if p.waiting[position] == nil {
+		p.waiting[position] = make(chan struct{})
+	}
+	return p.waiting[position]
+}
+
+func (p *progress) advance(to uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.position.Store(to)
+	for position, reached := range p.waiting {
+		if position <= to {
+			close(reached)
+			delete(p.waiting, position)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// Replicas that share a store take turns to write snapshots. Each that finds one
+// due appends a claim, and the first claim in the log wins. Nothing but effort
+// rests on that: if the winner dies, the next turn comes all the same.
+type turn struct {
+	// bytes counts the commands since the last claim, which was at since.
+	bytes int64
+	since time.Time
+	// winner is the position + 1 of the first claim since this replica made its own.
+	winner uint64
+}
+
+const turnCheckInterval = 50 * time.Millisecond
+
+func (t *turn) due(c *Config) bool {
+	return t.bytes >= c.SnapshotBytes || t.bytes > 0 && time.Since(t.since) >= c.SnapshotInterval
+}
+
+func (t *turn) claimed(position uint64) {
+	t.bytes, t.since = 0, time.Now()
+	if t.winner == 0 {
+		t.winner = position + 1
+	}
+}
+
+func (r *Replica[R]) takeTurns() {
+	for r.pause(turnCheckInterval) {
+		r.mu.RLock()
+		due := r.turn.due(&r.config)
+		r.mu.RUnlock()
+		if !due {
+			continue
+		}
+		won, err := r.claim()
+		if won {
+			_, err = r.Snapshot(r.ctx)
+		}
+		if err != nil && r.ctx.Err() == nil {
+			r.config.Logger.Error("cannot take a snapshot; the log grows until one succeeds", "error", err)
+			r.pause(time.Second)
+		}
+	}
+}
+
+func (r *Replica[R]) claim() (won bool, err error) {
+	// A replica that is behind would spoil the turn that the others have begun.
+	if err := r.Sync(r.ctx); err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	r.turn.winner = 0
+	due := r.turn.due(&r.config)
+	r.mu.Unlock()
+	if !due {
+		return false, nil
+	}
+	claim := entry{kind: kindClaim, data: []byte(r.config.Cursor)}
+	position, err := r.writer.Append(r.ctx, client.Batch{Entries: [][]byte{claim.appendTo(nil)}})
+	if err == nil {
+		err = r.await(r.ctx, position+1)
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return err == nil && r.turn.winner == position+1, err
+}
