@@ -145,9 +145,9 @@ func (st *Stream) remove(w *watch) {
 	st.store.watches.leave(w)
 }
 
-// Poll returns the next events. Once they are sent, every watch of the stream has
-// been sent all of its events up to and including the revision through.
-func (st *Stream) Poll() (responses []*pb.WatchResponse, through int64) {
+// Poll returns the next events. If that leaves no watch behind, it also returns
+// the store's revision, and otherwise 0.
+func (st *Stream) Poll() (responses []*pb.WatchResponse, revision int64) {
 	st.lock()
 	defer st.unlock()
 	s := st.store
@@ -171,14 +171,11 @@ func (st *Stream) Poll() (responses []*pb.WatchResponse, through int64) {
 			st.awake = append(st.awake, w)
 		}
 	}
-	through = s.revision
-	for _, w := range st.awake {
-		through = min(through, w.unsent-1)
-	}
 	if len(st.awake) > 0 {
 		st.signal()
+		return responses, 0
 	}
-	return responses, through
+	return responses, s.revision
 }
 
 type allowance struct{ bytes, versions int64 }

@@ -1,0 +1,130 @@
+package configdb
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// This file refuses the requests that etcd refuses whatever its state, with the
+// same errors. Those never reach the log.
+
+// maxTxnOps bounds each list in a transaction, and is shared with those nested in it.
+const maxTxnOps = 128
+
+func checkKey(key []byte) error {
+	if len(key) == 0 {
+		return rpctypes.ErrGRPCEmptyKey
+	}
+	return nil
+}
+
+func checkRange(req *pb.RangeRequest) error {
+	if len(req.Key) > 0 && (pb.RangeRequest_SortOrder_name[int32(req.SortOrder)] == "" || pb.RangeRequest_SortTarget_name[int32(req.SortTarget)] == "") {
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	return checkKey(req.Key)
+}
+
+func checkPut(req *pb.PutRequest) error {
+	switch {
+	case len(req.Key) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case req.IgnoreValue && len(req.Value) > 0:
+		return rpctypes.ErrGRPCValueProvided
+	case req.IgnoreLease && req.Lease != 0:
+		return rpctypes.ErrGRPCLeaseProvided
+	}
+	return nil
+}
+
+func checkTxn(req *pb.TxnRequest) error {
+	if err := checkOps(req, maxTxnOps); err != nil {
+		return err
+	}
+	if _, ok := writesOfTxn(req); !ok {
+		return rpctypes.ErrGRPCDuplicateKey
+	}
+	return nil
+}
+
+func checkOps(req *pb.TxnRequest, allowed int) (err error) {
+	if allowed -= max(len(req.Compare), len(req.Success), len(req.Failure)); allowed < 0 {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	for _, c := range req.Compare {
+		err = cmp.Or(err, checkKey(c.Key))
+	}
+	for _, op := range slices.Concat(req.Success, req.Failure) {
+		switch op := op.Request.(type) {
+		case *pb.RequestOp_RequestRange:
+			err = cmp.Or(err, checkRange(op.RequestRange))
+		case *pb.RequestOp_RequestPut:
+			err = cmp.Or(err, checkPut(op.RequestPut))
+		case *pb.RequestOp_RequestDeleteRange:
+			err = cmp.Or(err, checkKey(op.RequestDeleteRange.Key))
+		case *pb.RequestOp_RequestTxn:
+			err = cmp.Or(err, checkOps(op.RequestTxn, allowed))
+		default:
+			err = cmp.Or(err, rpctypes.ErrGRPCKeyNotFound)
+		}
+	}
+	return err
+}
+
+// writes is what some operations may write.
+type writes struct {
+	puts    map[string]bool
+	deletes []*pb.DeleteRangeRequest
+}
+
+func (w *writes) include(other writes) {
+	maps.Copy(w.puts, other.puts)
+	w.deletes = append(w.deletes, other.deletes...)
+}
+
+// touches reads a range's end literally, as etcd does here. So a transaction may
+// delete everything from a key on, and put later keys back.
+func (w *writes) touches(key string) bool {
+	return w.puts[key] || slices.ContainsFunc(w.deletes, func(d *pb.DeleteRangeRequest) bool {
+		return key == string(d.Key) || key > string(d.Key) && key < string(d.RangeEnd)
+	})
+}
+
+// writesOfTxn is not ok if either branch may put a key that it also writes otherwise.
+func writesOfTxn(req *pb.TxnRequest) (w writes, ok bool) {
+	w, ok = writesOfBranch(req.Success)
+	other, otherOK := writesOfBranch(req.Failure)
+	w.include(other)
+	return w, ok && otherOK
+}
+
+func writesOfBranch(ops []*pb.RequestOp) (w writes, ok bool) {
+	w.puts = map[string]bool{}
+	for _, op := range ops {
+		if d := op.GetRequestDeleteRange(); d != nil {
+			w.deletes = append(w.deletes, d)
+		}
+	}
+	for _, op := range ops {
+		if txn := op.GetRequestTxn(); txn != nil {
+			nested, ok := writesOfTxn(txn)
+			if !ok || slices.ContainsFunc(slices.Collect(maps.Keys(nested.puts)), w.touches) {
+				return w, false
+			}
+			w.include(nested)
+		}
+	}
+	for _, op := range ops {
+		if put := op.GetRequestPut(); put != nil {
+			if w.touches(string(put.Key)) {
+				return w, false
+			}
+			w.puts[string(put.Key)] = true
+		}
+	}
+	return w, true
+}

@@ -1,0 +1,146 @@
+// Package configdb is a key-value store that speaks etcd's v3 gRPC API, built on
+// package replica. It is Switchyard's reference database.
+//
+// Each replica holds all the data in memory. Writes go through the log, reads
+// cost at most a share in a tail check, and watches are served locally.
+package configdb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/configdb/internal/mvcc"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+// The defaults of a [Config].
+const (
+	DefaultHistoryBytes     = 256 << 20
+	DefaultProgressInterval = 5 * time.Second
+)
+
+// Config configures one replica of the database.
+type Config struct {
+	Replica replica.Config
+	// HistoryBytes is about how much memory past revisions may take before the
+	// replica compacts them. A compaction holds for all replicas, so the smallest
+	// setting among them decides.
+	HistoryBytes int64
+	// ProgressInterval is how often a quiet watch hears of progress, if it asks to.
+	ProgressInterval time.Duration
+}
+
+// A DB is one running replica of the database.
+type DB struct {
+	config              Config
+	store               *mvcc.Store
+	replica             *replica.Replica[result]
+	clusterID, memberID uint64
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start starts a replica, and returns once it has caught up with the log. The
+// context bounds only that wait.
+func Start(ctx context.Context, config Config) (*DB, error) {
+	config.HistoryBytes = cmp.Or(config.HistoryBytes, DefaultHistoryBytes)
+	config.ProgressInterval = cmp.Or(config.ProgressInterval, DefaultProgressInterval)
+	db := &DB{config: config, store: mvcc.New(), clusterID: xxhash.Sum64String(config.Replica.Log.Name()), memberID: rand.Uint64() | 1}
+
+	var background context.Context
+	background, db.stop = context.WithCancel(context.Background())
+	db.running.Go(func() { db.prune(background) }) // A long replay needs it too.
+	var err error
+	if db.replica, err = replica.Start(ctx, machine{db.store}, config.Replica); err != nil {
+		db.stop()
+		db.running.Wait()
+		return nil, err
+	}
+	db.running.Go(func() { db.compact(background) })
+	db.running.Go(func() { db.expire(background) })
+	return db, nil
+}
+
+// Close stops the replica. Stop its servers first.
+func (db *DB) Close() error {
+	db.stop()
+	db.running.Wait()
+	return db.replica.Close()
+}
+
+// Done is closed once the replica has stopped, by Close or because it cannot go on.
+func (db *DB) Done() <-chan struct{} { return db.replica.Done() }
+
+// Err says why Done is closed.
+func (db *DB) Err() error { return db.replica.Err() }
+
+// Status describes the replica underneath.
+func (db *DB) Status() replica.Status { return db.replica.Status() }
+
+// NewServer returns a gRPC server for etcd's API. It lets in whoever reaches it:
+// TLS and access control go in opts, as credentials and interceptors.
+func (db *DB) NewServer(opts ...grpc.ServerOption) *grpc.Server {
+	server := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.MaxRecvMsgSize(2 << 20),
+		grpc.MaxSendMsgSize(math.MaxInt32),
+		// Without static windows, gRPC pings the client after every request to size them.
+		grpc.StaticStreamWindowSize(1 << 20),
+		grpc.StaticConnWindowSize(4 << 20),
+		// A write waits in its handler, and a worker's stack has already grown.
+		grpc.NumStreamWorkers(512),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+	}, opts...)...)
+	pb.RegisterKVServer(server, kvServer{db: db})
+	pb.RegisterWatchServer(server, watchServer{db: db})
+	pb.RegisterLeaseServer(server, leaseServer{db: db})
+	pb.RegisterMaintenanceServer(server, maintenanceServer{db: db})
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	return server
+}
+
+type response interface{ GetHeader() *pb.ResponseHeader }
+
+// sign completes a response's header. There are no elections, so the term is always 1.
+func (db *DB) sign(resp response) {
+	if h := resp.GetHeader(); h != nil {
+		h.ClusterId, h.MemberId, h.RaftTerm = db.clusterID, db.memberID, 1
+	}
+}
+
+// sync makes the next look at the store linearizable.
+func (db *DB) sync(ctx context.Context) error { return etcdError(db.replica.Sync(ctx)) }
+
+// etcdError gives a failure of the replica the form that etcd's clients know.
+func etcdError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return status.FromContextError(err).Err()
+	case errors.Is(err, client.ErrTooLarge):
+		return rpctypes.ErrGRPCRequestTooLarge
+	case errors.Is(err, replica.ErrStopped):
+		return rpctypes.ErrGRPCStopped
+	case errors.Is(err, replica.ErrResultLost):
+		return rpctypes.ErrGRPCTimeout // which, as in etcd, leaves the outcome open
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}

@@ -1,0 +1,113 @@
+package configdb
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/configdb/internal/mvcc"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+// A command is one of these bytes, and then etcd's own request, already validated.
+// That of opExpire is a list of terms: a lease and a position, 8 bytes each.
+type op byte
+
+const (
+	opPut op = iota + 1
+	opDeleteRange
+	opTxn
+	opCompact
+	opGrant
+	opRevoke
+	opRenew
+	opExpire
+)
+
+type result struct {
+	response response
+	err      error
+}
+
+var errMalformed = status.Error(codes.Internal, "the command is malformed")
+
+// machine is the store as a [replica.StateMachine].
+type machine struct{ *mvcc.Store }
+
+func (m machine) Apply(c replica.Command) result {
+	if len(c.Data) == 0 {
+		return result{err: errMalformed}
+	}
+	switch body := c.Data[1:]; op(c.Data[0]) {
+	case opPut:
+		return run(body, func(req *pb.PutRequest) (response, error) { return m.Put(req, c.Awaited) })
+	case opDeleteRange:
+		return run(body, func(req *pb.DeleteRangeRequest) (response, error) { return m.DeleteRange(req, c.Awaited), nil })
+	case opTxn:
+		return run(body, func(req *pb.TxnRequest) (response, error) { return m.Txn(req, c.Awaited) })
+	case opCompact:
+		return run(body, func(req *pb.CompactionRequest) (response, error) { return m.Compact(req.Revision) })
+	case opGrant:
+		return run(body, func(req *pb.LeaseGrantRequest) (response, error) {
+			return m.Grant(mvcc.Term{Lease: req.ID, Since: c.Position}, req.TTL)
+		})
+	case opRevoke:
+		return run(body, func(req *pb.LeaseRevokeRequest) (response, error) { return m.Revoke(req.ID) })
+	case opRenew:
+		return run(body, func(req *pb.LeaseKeepAliveRequest) (response, error) {
+			return m.Renew(mvcc.Term{Lease: req.ID, Since: c.Position}), nil
+		})
+	case opExpire:
+		for ; len(body) >= 16; body = body[16:] {
+			m.Expire(mvcc.Term{Lease: int64(binary.LittleEndian.Uint64(body)), Since: binary.LittleEndian.Uint64(body[8:])})
+		}
+		return result{}
+	}
+	return result{err: errMalformed}
+}
+
+func run[T any, Request interface {
+	*T
+	proto.Message
+}](body []byte, apply func(Request) (response, error)) result {
+	req := Request(new(T))
+	if proto.Unmarshal(body, req) != nil {
+		return result{err: errMalformed}
+	}
+	resp, err := apply(req)
+	return result{resp, err}
+}
+
+func expiryOf(terms []mvcc.Term) []byte {
+	command := []byte{byte(opExpire)}
+	for _, term := range terms {
+		command = binary.LittleEndian.AppendUint64(command, uint64(term.Lease))
+		command = binary.LittleEndian.AppendUint64(command, term.Since)
+	}
+	return command
+}
+
+var commands = sync.Pool{New: func() any { return new([]byte) }}
+
+// propose sends a request through the log, and returns its response.
+func propose[Response response](ctx context.Context, db *DB, op op, req proto.Message) (resp Response, err error) {
+	command := commands.Get().(*[]byte)
+	defer commands.Put(command)
+	if *command, err = (proto.MarshalOptions{}).MarshalAppend(append((*command)[:0], byte(op)), req); err != nil {
+		return resp, err
+	}
+	result, err := db.replica.Propose(ctx, *command)
+	if err != nil {
+		return resp, etcdError(err)
+	}
+	if result.err != nil {
+		return resp, result.err
+	}
+	db.sign(result.response)
+	return result.response.(Response), nil
+}

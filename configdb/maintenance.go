@@ -1,0 +1,64 @@
+package configdb
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+)
+
+type maintenanceServer struct {
+	pb.UnimplementedMaintenanceServer
+	db *DB
+}
+
+func (s maintenanceServer) header() *pb.ResponseHeader {
+	return &pb.ResponseHeader{ClusterId: s.db.clusterID, MemberId: s.db.memberID, RaftTerm: 1, Revision: s.db.store.Stats().Revision}
+}
+
+// Status calls every replica the leader, since each takes writes, and gives its
+// position in the log as the Raft index.
+func (s maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	stats, status := s.db.store.Stats(), s.db.Status()
+	resp := &pb.StatusResponse{
+		Header:           s.header(),
+		Version:          version.Version,
+		DbSize:           stats.LiveBytes + stats.HistoryBytes,
+		DbSizeInUse:      stats.LiveBytes,
+		Leader:           s.db.memberID,
+		RaftTerm:         1,
+		RaftIndex:        status.Position,
+		RaftAppliedIndex: status.Position,
+	}
+	for _, name := range slices.Sorted(maps.Keys(status.Diverged)) {
+		resp.Errors = append(resp.Errors, fmt.Sprintf("differs from replica %s at position %d", name, status.Diverged[name]))
+	}
+	return resp, nil
+}
+
+// Alarm lists CORRUPT once this replica and another have been found to differ.
+func (s maintenanceServer) Alarm(ctx context.Context, req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if req.Action != pb.AlarmRequest_GET {
+		return s.UnimplementedMaintenanceServer.Alarm(ctx, req)
+	}
+	resp := &pb.AlarmResponse{Header: s.header()}
+	if len(s.db.Status().Diverged) > 0 {
+		resp.Alarms = []*pb.AlarmMember{{MemberID: s.db.memberID, Alarm: pb.AlarmType_CORRUPT}}
+	}
+	return resp, nil
+}
+
+// Hash gives the low half of the replica's rolling checksum.
+func (s maintenanceServer) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
+	return read(ctx, s.db, false, func() (*pb.HashResponse, error) {
+		return &pb.HashResponse{Header: s.header(), Hash: uint32(s.db.Status().Checksum)}, nil
+	})
+}
+
+// HashKV hashes the keys that were live at a revision.
+func (s maintenanceServer) HashKV(ctx context.Context, req *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	return read(ctx, s.db, false, func() (*pb.HashKVResponse, error) { return s.db.store.Hash(req.Revision) })
+}

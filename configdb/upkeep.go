@@ -1,0 +1,66 @@
+package configdb
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// Every replica does this upkeep, with no leader among them. What it proposes is
+// harmless if another has proposed it first, and the replicas tick at different
+// moments, so that is rare. What fails is due again at the next tick.
+const upkeepInterval = 50 * time.Millisecond
+
+const (
+	// maxExpiries is how many leases expire in one command.
+	maxExpiries = 1000
+	// After a tail check as slow as outage, holders may have been unable to renew,
+	// so they get a grace in which to.
+	outage = 500 * time.Millisecond
+	grace  = minTTL * time.Second
+)
+
+func every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			f()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// prune frees compacted history, but lends slow watches half as much again.
+func (db *DB) prune(ctx context.Context) {
+	every(ctx, upkeepInterval, func() { db.store.Prune(db.config.HistoryBytes * 3 / 2) })
+}
+
+// compact keeps history within its budget.
+func (db *DB) compact(ctx context.Context) {
+	every(ctx, upkeepInterval, func() {
+		if revision, due := db.store.CompactionFor(db.config.HistoryBytes); due {
+			propose[*pb.CompactionResponse](ctx, db, opCompact, &pb.CompactionRequest{Revision: revision})
+		}
+	})
+}
+
+// expire proposes the end of the lease terms that have run out. The log decides:
+// a renewal that lands first has begun a new term, and the proposal does nothing.
+func (db *DB) expire(ctx context.Context) {
+	var graceEnds time.Time
+	every(ctx, upkeepInterval, func() {
+		began := time.Now()
+		if began.Before(graceEnds) || len(db.store.Due(1)) == 0 {
+			return
+		}
+		if err := db.replica.Sync(ctx); err != nil || time.Since(began) >= outage {
+			graceEnds = time.Now().Add(grace)
+		} else if due := db.store.Due(maxExpiries); len(due) > 0 {
+			db.replica.Propose(ctx, expiryOf(due))
+		}
+	})
+}

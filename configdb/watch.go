@@ -1,0 +1,175 @@
+package configdb
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/configdb/internal/mvcc"
+)
+
+// fragmentBytes is about the most that one response holds, for a watch that
+// allows a revision to be split.
+const fragmentBytes = 1 << 20
+
+type watchServer struct {
+	pb.UnimplementedWatchServer
+	db *DB
+}
+
+// A session is one client's stream of watches. One goroutine sends everything on
+// it, so that a notice of progress cannot pass the events that it covers.
+type session struct {
+	db      *DB
+	client  pb.Watch_WatchServer
+	stream  *mvcc.Stream
+	watches map[int64]*watchOptions
+	ticks   <-chan time.Time // nil until a watch asks for progress
+
+	// progressAsked holds until a poll leaves no watch behind.
+	progressAsked bool
+}
+
+type watchOptions struct {
+	start              int64
+	progress, fragment bool
+	quiet              bool // no event since the last tick
+}
+
+func (s watchServer) Watch(client pb.Watch_WatchServer) error {
+	ss := &session{db: s.db, client: client, stream: s.db.store.NewStream(), watches: map[int64]*watchOptions{}}
+	defer ss.stream.Close()
+	requests, ended := receive(client)
+	for {
+		var err error
+		select {
+		case <-ss.stream.Ready():
+			_, err = ss.poll()
+		case req := <-requests:
+			err = ss.handle(req)
+		case <-ss.ticks:
+			err = ss.tick()
+		case err = <-ended:
+			if errors.Is(err, io.EOF) { // The client has no more requests, but still listens.
+				err = nil
+			}
+		case <-client.Context().Done():
+			err = rpctypes.ErrGRPCWatchCanceled
+		case <-s.db.Done():
+			err = rpctypes.ErrGRPCStopped
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// receive reads a stream until its handler returns.
+func receive[Request, Response any](stream grpc.BidiStreamingServer[Request, Response]) (<-chan *Request, <-chan error) {
+	requests, ended := make(chan *Request), make(chan error, 1)
+	go func() {
+		for {
+			req, err := stream.Recv()
+			if err != nil {
+				ended <- err
+				return
+			}
+			select {
+			case requests <- req:
+			case <-stream.Context().Done():
+				return
+			}
+		}
+	}()
+	return requests, ended
+}
+
+func (ss *session) handle(req *pb.WatchRequest) error {
+	switch req := req.RequestUnion.(type) {
+	case *pb.WatchRequest_CreateRequest:
+		create := req.CreateRequest
+		responses := ss.stream.Watch(create)
+		ss.watches[responses[0].WatchId] = &watchOptions{start: create.StartRevision, progress: create.ProgressNotify, fragment: create.Fragment, quiet: true}
+		if create.ProgressNotify && ss.ticks == nil {
+			ss.ticks = time.Tick(ss.db.config.ProgressInterval)
+		}
+		return ss.send(responses...)
+	case *pb.WatchRequest_CancelRequest:
+		return ss.send(ss.stream.Cancel(req.CancelRequest.GetWatchId())...)
+	case *pb.WatchRequest_ProgressRequest:
+		ss.progressAsked = true
+		_, err := ss.poll()
+		return err
+	}
+	return nil
+}
+
+// poll sends the next events. It returns the revision that every watch has now
+// reached, or 0 if some are still behind.
+func (ss *session) poll() (reached int64, err error) {
+	responses, reached := ss.stream.Poll()
+	if err := ss.send(responses...); err != nil {
+		return 0, err
+	}
+	if !ss.progressAsked || reached == 0 || len(ss.watches) == 0 {
+		return reached, nil
+	}
+	for _, w := range ss.watches {
+		if w.start > reached+1 {
+			return reached, nil
+		}
+	}
+	ss.progressAsked = false
+	return reached, ss.send(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: reached}, WatchId: mvcc.NoWatch})
+}
+
+func (ss *session) tick() error {
+	reached, err := ss.poll()
+	for id, w := range ss.watches {
+		if err == nil && w.progress && w.quiet && reached > 0 && w.start <= reached+1 {
+			err = ss.send(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: reached}, WatchId: id})
+		}
+		w.quiet = true
+	}
+	return err
+}
+
+func (ss *session) send(responses ...*pb.WatchResponse) error {
+	for _, resp := range responses {
+		ss.db.sign(resp)
+		if resp.Canceled {
+			delete(ss.watches, resp.WatchId)
+		} else if len(resp.Events) > 0 {
+			w := ss.watches[resp.WatchId]
+			if w.quiet = false; w.fragment {
+				if err := ss.sendFragments(resp); err != nil {
+					return err
+				}
+			}
+		}
+		if err := ss.client.Send(resp); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendFragments sends events from the front of resp until the rest fit in one response.
+func (ss *session) sendFragments(resp *pb.WatchResponse) error {
+	events, from, size := resp.Events, 0, 0
+	for i, event := range events {
+		if size += proto.Size(event); size > fragmentBytes && i > from {
+			if err := ss.client.Send(&pb.WatchResponse{Header: resp.Header, WatchId: resp.WatchId, Events: events[from:i], Fragment: true}); err != nil {
+				return err
+			}
+			from, size = i, proto.Size(event)
+		}
+	}
+	resp.Events = events[from:]
+	return nil
+}
