@@ -87,10 +87,10 @@ func (w *writes) include(other writes) {
 }
 
 // touches reads a range's end literally, as etcd does here. So a transaction may
-// delete everything from a key on, and put later keys back.
+// delete everything from a key on, and put some keys back.
 func (w *writes) touches(key string) bool {
 	return w.puts[key] || slices.ContainsFunc(w.deletes, func(d *pb.DeleteRangeRequest) bool {
-		return key == string(d.Key) || key > string(d.Key) && key < string(d.RangeEnd)
+		return len(d.RangeEnd) == 0 && key == string(d.Key) || key >= string(d.Key) && key < string(d.RangeEnd)
 	})
 }
 
