@@ -29,6 +29,7 @@ func commands() []*cobra.Command {
 		newEtcdCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),
+		newDBCommand(),
 	}
 }
 

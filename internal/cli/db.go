@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+type dbFlags struct {
+	*clientFlags
+	log, dir, listen, snapshots string
+	history, snapshotEvery      string
+}
+
+func newDBCommand() *cobra.Command {
+	var f dbFlags
+	cmd := &cobra.Command{
+		Use:   "db",
+		Short: "Run one replica of the config database, which speaks etcd's v3 API",
+		Long: `Run one replica of the config database, which speaks etcd's v3 API.
+
+Run as many as you like on one log. Each listens once it has caught up.
+
+With --snapshots, replicas share their snapshots and trim the log behind them.
+Without it, each keeps its own in --dir and the log is not trimmed, so that a new
+replica can still replay it.`,
+		Example: `  switchyard log create config
+  switchyard db --log config --dir /tmp/db1 --listen 127.0.0.1:2379 &
+  etcdctl put greeting hello`,
+		Args: takes(),
+		RunE: f.run,
+	}
+	cmd.Flags().StringVar(&f.log, "log", "", "the log that holds the database")
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` for this replica's own snapshots; unused with --snapshots")
+	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:2379", "the `host:port` for etcd's clients")
+	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
+	cmd.Flags().StringVar(&f.snapshotEvery, "snapshot-every", "1GiB", "the `size` of the writes between two snapshots")
+	cmd.Flags().StringVar(&f.history, "history", humanize.IBytes(configdb.DefaultHistoryBytes), "the `size` of the past revisions to keep")
+	f.clientFlags = addClientFlags(cmd)
+	cobra.CheckErr(cmd.MarkFlagRequired("log"))
+	cobra.CheckErr(cmd.Flags().MarkHidden("json"))
+	takeSettings(cmd)
+	return cmd
+}
+
+func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
+	ctx := cmd.Context()
+	config, err := f.config(ctx)
+	if err != nil {
+		return withHelpHint(cmd, err)
+	}
+	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	cluster, err := client.Dial(f.endpoints)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	config.Replica.Log, config.Replica.Logger = cluster.Log(f.log), logger
+
+	// Catching up takes as long as it takes, but a wrong address should not.
+	reach, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	if _, err := config.Replica.Log.Tail(reach); err != nil {
+		return err
+	}
+	db, err := configdb.Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+
+	listener, err := net.Listen("tcp", f.listen)
+	if err != nil {
+		return err
+	}
+	server := db.NewServer()
+	defer server.Stop()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	logger.Info("serving", "listen", listener.Addr(), "position", db.Status().Position)
+	select {
+	case err := <-failed:
+		return err
+	case <-db.Done():
+		return db.Err()
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {
+	history, err := humanize.ParseBytes(f.history)
+	if err != nil {
+		return config, fmt.Errorf("--history: %w", err)
+	}
+	snapshotEvery, err := humanize.ParseBytes(f.snapshotEvery)
+	if err != nil {
+		return config, fmt.Errorf("--snapshot-every: %w", err)
+	}
+	host, _ := os.Hostname()
+	config.HistoryBytes = int64(history)
+	config.Replica = replica.Config{Name: host + "/" + f.listen, SnapshotBytes: int64(snapshotEvery)}
+
+	switch {
+	case f.snapshots != "":
+		config.Replica.Trim = true
+		config.Replica.Snapshots, err = blob.Open(ctx, f.snapshots)
+	case f.dir != "":
+		config.Replica.Snapshots = blob.Folder(f.dir)
+		config.Replica.Cursor, err = ownCursor(ctx, config.Replica.Snapshots)
+	default:
+		err = errors.New("give --dir or --snapshots")
+	}
+	return config, err
+}
+
+// ownCursor names the cursor of a replica's own folder, the same at every start.
+func ownCursor(ctx context.Context, folder blob.Store) (string, error) {
+	file, err := folder.Get(ctx, "cursor")
+	if errors.Is(err, blob.ErrNotFound) {
+		name := "db-" + strings.ToLower(rand.Text()[:12])
+		return name, folder.Put(ctx, "cursor", strings.NewReader(name))
+	}
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	name, err := io.ReadAll(file)
+	return string(name), err
+}
