@@ -4,7 +4,7 @@
 #   check.sh                           every line of checks.txt
 #   check.sh VERDICT MODEL SWITCH...   one line; with TRACE=1, print its counterexample
 #
-# JOBS is how many checks run at once. Each takes up to 1.5 GB.
+# JOBS is how many checks run at once. Each takes up to 1.9 GB.
 set -euo pipefail
 spec=$(cd "$(dirname "$0")" && pwd)
 
@@ -33,7 +33,7 @@ check() {
 	cp "$spec"/*.pml "$work"
 	cd "$work"
 	spin "${switches[@]}" -a "$model.pml"
-	gcc "$optimize" -w -DSAFETY -DNOREDUCE -DMEMLIM=1500 -o pan pan.c
+	gcc "$optimize" -w -DSAFETY -DNOREDUCE -DMEMLIM=1900 -o pan pan.c
 	./pan -n -w24 >report || true
 
 	# A search that ran out of depth or memory also reports no errors.

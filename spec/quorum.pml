@@ -27,6 +27,9 @@
 #ifndef DAMAGED_DISKS
 #define DAMAGED_DISKS 0 /* how many may lose data and know it */
 #endif
+#ifndef FAILED_WRITES
+#define FAILED_WRITES 0 /* whether a write may fail, as on a full disk, and a later one succeed */
+#endif
 #ifndef BORN_SEALED
 #define BORN_SEALED 0 /* whether the last member was down when the segment was placed */
 #endif
@@ -42,13 +45,14 @@ typedef Replica {
 	/* In memory. */
 	bool stranger; /* not the run that the segment names */
 	bool sealed;
-	byte streamed; /* batches of the stream that this run has synced */
+	bool failed;   /* a write of the stream has failed */
+	byte streamed; /* batches of the stream that this run is done with */
 	/* On disk. */
 	byte holds;    /* the set of synced offsets */
 	byte commit;   /* the highest commit mark that was synced with one */
 	mtype disk = Intact;
 	/* On the wire. */
-	byte acked     /* the set of acknowledged offsets */
+	byte acked     /* an acknowledgement stands for every offset before it too */
 };
 
 Replica replica[REPLICAS];
@@ -84,7 +88,7 @@ inline check_promises() {
 active proctype Appender() {
 end:	do
 	:: d_step {
-		contains(in_most(replica[0].acked, replica[1].acked, replica[2].acked), mark) ->
+		(replica[0].acked > mark) + (replica[1].acked > mark) + (replica[2].acked > mark) >= MAJORITY ->
 		mark++;
 		check_promises()
 	}
@@ -109,23 +113,30 @@ end:	do
 		d_step {
 			replica[r].holds = replica[r].holds | only(replica[r].streamed);
 			replica[r].commit = carried;
+			replica[r].streamed++;
 			if
-#ifdef BUG_SEAL_CHECKED_ON_RECEIPT
-			:: true ->
-#else
+#if defined(BUG_SEAL_CHECKED_ON_RECEIPT)
+			:: !replica[r].failed ->
+#elif defined(BUG_ACK_AFTER_FAILED_WRITE)
 			:: open(r) ->
+#else
+			:: open(r) && !replica[r].failed ->
 #endif
-				replica[r].acked = replica[r].acked | only(replica[r].streamed)
+				replica[r].acked = max(replica[r].acked, replica[r].streamed)
 			:: else
 			fi;
-			replica[r].streamed++;
 			carried = 0
 		}
+	}
+	:: d_step {
+		FAILED_WRITES && replica[r].streamed < BATCHES && !replica[r].stranger ->
+		replica[r].failed = true;
+		replica[r].streamed++
 	}
 #ifdef BUG_ACK_BEFORE_SYNC
 	:: d_step {
 		open(r) && replica[r].streamed < BATCHES ->
-		replica[r].acked = replica[r].acked | only(replica[r].streamed)
+		replica[r].acked = replica[r].streamed + 1
 	}
 #endif
 	od
@@ -135,6 +146,7 @@ end:	do
 inline restart(r) {
 	replica[r].stranger = true;
 	replica[r].sealed = false;
+	replica[r].failed = false;
 	replica[r].streamed = 0
 }
 
@@ -193,15 +205,12 @@ inline ask(r) {
 	od;
 
 	floor = max(floor, replica[r].commit);
-	if
 #ifdef BUG_LOWEST_TAIL
-	:: answered == 0 || own < tail -> tail = own; whole = answered | only(r)
+	tail = (answered == 0 -> own : min(tail, own));
 #else
-	:: own > tail -> tail = own; whole = only(r)
+	tail = max(tail, own);
 #endif
-	:: own == tail -> whole = whole | only(r)
-	:: else
-	fi;
+	next[r] = (replica[r].disk == Damaged -> 0 : own);
 	answered = answered | only(r);
 	sure = sure + is_sure(r);
 	undamaged = undamaged + (replica[r].disk != Damaged)
@@ -218,7 +227,7 @@ inline repair(r) {
 	replica[r].commit = max(replica[r].commit, floor);
 #endif
 #ifdef BUG_REPAIR_ACKED
-	replica[r].acked = replica[r].acked | only(next[r]);
+	replica[r].acked = max(replica[r].acked, next[r] + 1);
 #endif
 	next[r]++
 }
@@ -226,7 +235,7 @@ inline repair(r) {
 #ifdef BUG_NO_REPAIR
 #define repaired true
 #else
-#define repaired ((next[0] == tail) + (next[1] == tail) + (next[2] == tail) >= MAJORITY)
+#define repaired ((next[0] >= tail) + (next[1] >= tail) + (next[2] >= tail) >= MAJORITY)
 #endif
 
 /*
@@ -237,7 +246,6 @@ inline repair(r) {
 proctype Sealer() {
 	byte answered, sure, undamaged;
 	byte tail, floor;    /* the highest tail and commit in any answer */
-	byte whole;          /* the set of replicas that answered with that tail */
 	byte fetched;        /* [floor, fetched) has been read */
 	byte next[REPLICAS]; /* each replica has synced [floor, next) */
 
@@ -249,9 +257,9 @@ proctype Sealer() {
 		decided ->
 		fetched = floor;
 		for (own : 0 .. REPLICAS - 1) {
-			next[own] = (contains(whole, own) -> tail : floor)
+			next[own] = max(next[own], floor)
 		}
-		answered = 0; sure = 0; undamaged = 0; whole = 0
+		answered = 0; sure = 0; undamaged = 0
 	}; break
 	:: disks(Damaged) >= MAJORITY -> goto failed
 	od;
