@@ -165,6 +165,32 @@ func BenchmarkSlowWrite(b *testing.B) {
 	}
 }
 
+// BenchmarkManyCopies opens a store of 10,000 copies, and then each of them.
+func BenchmarkManyCopies(b *testing.B) {
+	const copies = 10_000
+	fs, err := disk.OS(b.TempDir())
+	if err != nil {
+		b.Fatal(err)
+	}
+	r := startWith(b, fs, disk.Options{}, 1)
+	for id := range uint64(copies) {
+		r.must(r.write(id, 0, 1))
+	}
+	r.store.Close()
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			startWith(b, fs, disk.Options{}, 1).store.Close()
+		}
+	})
+	b.Run("inspect", func(b *testing.B) {
+		r := startWith(b, fs, disk.Options{}, 1)
+		defer r.store.Close()
+		for id := uint64(0); b.Loop(); id++ {
+			r.inspect(id % copies)
+		}
+	})
+}
+
 // BenchmarkRead reads a segment of 512 MiB, a mebibyte at a time.
 func BenchmarkRead(b *testing.B) {
 	const (

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"math/bits"
+	"syscall"
 	"unsafe"
 )
 
@@ -31,6 +32,22 @@ type buffers struct {
 
 func sizeClass(n int64) int { return bits.Len64(uint64(n - 1)) }
 
+// hugePage is the size from which buffers are mapped apart from the heap. The
+// device takes a write from a few huge pages much faster than from many small ones.
+const hugePage = 2 << 20
+
+// newBuffer returns a buffer for n bytes, to be given to [buffers.put] after use.
+func newBuffer(n int64) []byte {
+	size := 1 << sizeClass(n)
+	if size >= hugePage {
+		if buf, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE); err == nil {
+			preferHugePages(buf)
+			return buf
+		}
+	}
+	return aligned(int64(size))
+}
+
 // take returns an idle buffer for n bytes, or nil.
 func (b *buffers) take(n int64) []byte {
 	idle := &b.idle[sizeClass(n)]
@@ -45,15 +62,20 @@ func (b *buffers) take(n int64) []byte {
 }
 
 func (b *buffers) put(buf []byte) {
-	// Make room at the expense of the largest, which a burst leaves behind.
-	for class := len(b.idle) - 1; class >= 0 && b.bytes+len(buf) > maxIdleBuffers; {
-		if len(b.idle[class]) == 0 {
-			class--
-		} else {
-			b.take(1 << class)
-		}
-	}
+	b.shrink(maxIdleBuffers - len(buf))
 	idle := &b.idle[sizeClass(int64(len(buf)))]
 	*idle = append(*idle, buf)
 	b.bytes += len(buf)
+}
+
+// shrink frees idle buffers until at most keep bytes are left. The largest go
+// first: a burst leaves them behind.
+func (b *buffers) shrink(keep int) {
+	for class := len(b.idle) - 1; class >= 0 && b.bytes > keep; {
+		if len(b.idle[class]) == 0 {
+			class--
+		} else if buf := b.take(1 << class); len(buf) >= hugePage {
+			_ = syscall.Munmap(buf) // fails, harmlessly, for one that came from the heap
+		}
+	}
 }

@@ -8,6 +8,8 @@ import (
 
 const directFlag = syscall.O_DIRECT
 
+func preferHugePages(buf []byte) { _ = syscall.Madvise(buf, syscall.MADV_HUGEPAGE) } // only advice
+
 // Sync leaves out the modification time, so that overwriting changes no metadata.
 func (f osFile) Sync() error {
 	conn, err := f.SyscallConn()

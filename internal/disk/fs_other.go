@@ -4,3 +4,5 @@ package disk
 
 // Other systems use the page cache, and the full sync of [os.File].
 const directFlag = 0
+
+func preferHugePages([]byte) {}

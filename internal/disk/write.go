@@ -109,7 +109,7 @@ func (c *copyFile) writeGroup() {
 	file, buf := c.file, s.buffers.take(size)
 	s.offload(func() error {
 		if buf == nil {
-			buf = aligned(1 << sizeClass(size))
+			buf = newBuffer(size)
 		}
 		g.encode(buf[:size], c.identity)
 		return writeAndSync(file, buf[:size], g.start)
