@@ -20,13 +20,13 @@ type Client struct {
 	closed context.Context
 	close  context.CancelFunc
 	local  *route // may be nil
-	floor  time.Duration
+	// pace says how long a small read may take before it is worth asking elsewhere.
+	pace pace
 
 	mu      sync.Mutex
-	remotes []*route      // those that failed lately come last
-	shunned time.Time     // when the local member last failed to answer first
-	latency time.Duration // of a small read, smoothed
-	term    uint64        // the highest Raft term seen
+	remotes []*route  // those that failed lately come last
+	shunned time.Time // when the local member last failed to answer first
+	term    uint64    // the highest Raft term seen
 }
 
 const (
@@ -42,7 +42,7 @@ func NewClient(profile Profile, local *Member, endpoints []string) (*Client, err
 	if local == nil && len(endpoints) == 0 {
 		return nil, errors.New("no etcd endpoints were given")
 	}
-	c := &Client{floor: tunings[profile].patience}
+	c := &Client{pace: pace{floor: tunings[profile].patience, ceiling: maxPatience}}
 	c.closed, c.close = context.WithCancel(context.Background())
 	if local != nil {
 		c.local = localRoute(local)
@@ -121,25 +121,6 @@ func (c *Client) demote(r *route) {
 	} else if i := slices.Index(c.remotes, r); i >= 0 {
 		c.remotes = append(slices.Delete(c.remotes, i, i+1), r)
 	}
-}
-
-// patience is how long an answer may take before it is worth asking elsewhere.
-func (c *Client) patience() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.patienceLocked()
-}
-
-func (c *Client) patienceLocked() time.Duration {
-	return min(max(c.floor, 3*c.latency), maxPatience)
-}
-
-// observe learns from the time that a small read took. The sample is clipped, so
-// that one election does not make the client slow to notice the next.
-func (c *Client) observe(latency time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.latency += (min(latency, c.patienceLocked()) - c.latency) / 8
 }
 
 // noteTerm records a Raft term, and returns the highest seen.

@@ -31,8 +31,8 @@ type site struct {
 	insider, outsider *node
 }
 
-func startSite(t testing.TB) site {
-	s := site{Cluster: etcdtest.New(t, etcd.Metadata)}
+func startSite(t testing.TB, profile etcd.Profile) site {
+	s := site{Cluster: etcdtest.New(t, profile)}
 	s.Members[1].Start()
 	s.Members[2].Start()
 	s.member = startLocal(t, s.Members[0].Config)
@@ -72,7 +72,7 @@ func (n *node) increment() (count int) {
 }
 
 func TestLosingTheLeaderLosesNothing(t *testing.T) {
-	s := startSite(t)
+	s := startSite(t, etcd.Metadata)
 	nodes := []*node{s.insider, s.outsider}
 	type watcher struct {
 		*node
@@ -165,16 +165,48 @@ func TestWatchLeavesAMemberThatFallsSilent(t *testing.T) {
 	}
 }
 
+func TestNodeGoesAroundItsOwnMember(t *testing.T) {
+	s := startSite(t, etcd.Metadata)
+	for _, leader := range s.Members[:2] {
+		s.lead(t, leader)
+		txns, ended := s.insider.watch(s.insider.put(pair{Key: "a", Value: []byte("1")}))
+		mend := s.member.CutOff()
+		if theirs, ours := s.outsider.increment(), s.insider.increment(); ours <= theirs {
+			t.Errorf("the node counted to %d after another had reached %d", ours, theirs)
+		}
+		select {
+		case <-txns:
+		case <-ended:
+		case <-time.After(time.Minute):
+			t.Error("the watch stayed with the member")
+		}
+		mend()
+	}
+}
+
+func TestOneMembersSuspicionUnseatsNobody(t *testing.T) {
+	s := startSite(t, etcd.Data) // slow to suspect, so that a busy machine causes no election
+	s.lead(t, s.Members[1])
+	s.AwaitAll()
+	for range 3 {
+		s.member.Campaign()
+	}
+	if leader := s.Leader(); leader == s.Members[0] {
+		t.Errorf("%s took the lead from a sound leader", leader.Config.Name)
+	}
+}
+
 // BenchmarkLeaderLoss measures the time from the loss of the leader to the end
-// of a read and a commit. Run it with -benchtime 40x.
+// of a read and a commit. Run it with -benchtime 20x.
 func BenchmarkLeaderLoss(b *testing.B) {
 	for _, f := range faults {
 		b.Run(f.name, func(b *testing.B) {
-			s := startSite(b)
+			s := startSite(b, etcd.Metadata)
 			var pauses [2][]time.Duration
 			for i := 0; b.Loop(); i++ {
 				victim := s.Members[1+i%2]
 				s.lead(b, victim)
+				time.Sleep(2500 * time.Millisecond) // members are more patient just after a loss
 				s.insider.increment()
 				s.outsider.increment()
 				undo := f.inject(victim)
@@ -198,7 +230,7 @@ func BenchmarkLeaderLoss(b *testing.B) {
 
 // BenchmarkCommit measures a commit on a follower's node, and on one with no member.
 func BenchmarkCommit(b *testing.B) {
-	s := startSite(b)
+	s := startSite(b, etcd.Metadata)
 	s.lead(b, s.Members[1])
 	var waits [2][]time.Duration
 	for b.Loop() {

@@ -47,6 +47,10 @@ type Member struct {
 	mu       sync.Mutex
 	users    sync.WaitGroup
 
+	// pace says how long the leader may take to answer a ping.
+	pace   pace
+	doubts chan struct{}
+
 	errs chan error
 	// wedged ends when etcd meets an error that it cannot survive.
 	wedged context.Context
@@ -56,14 +60,19 @@ type Member struct {
 }
 
 // farewell is how long a leader that is closing waits for a successor.
-const farewell = 100 * time.Millisecond
+const farewell = 250 * time.Millisecond
 
 // StartMember starts a member, and returns without waiting for a quorum.
 func StartMember(config MemberConfig) (*Member, error) {
 	config.AdvertisePeer = cmp.Or(config.AdvertisePeer, config.ListenPeer)
 	config.AdvertiseClient = cmp.Or(config.AdvertiseClient, config.ListenClient)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	m := &Member{config: config, errs: make(chan error, 1)}
+	m := &Member{
+		config: config,
+		pace:   pace{floor: tunings[config.Profile].suspicion, ceiling: silence},
+		doubts: make(chan struct{}, 1),
+		errs:   make(chan error, 1),
+	}
 	m.stopping, m.stop = context.WithCancel(context.Background())
 	m.wedged, m.wedge = context.WithCancelCause(context.Background())
 
@@ -80,6 +89,7 @@ func StartMember(config MemberConfig) (*Member, error) {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	m.users.Go(m.keepSmall)
+	m.users.Go(m.settleDoubts)
 	m.users.Go(func() {
 		select {
 		case <-m.server.StopNotify():
@@ -151,6 +161,7 @@ func (m *Member) use(ctx context.Context, f func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(m.stopping, cancel)()
+	defer m.attend()()
 	return f(ctx)
 }
 
@@ -165,24 +176,26 @@ func (m *Member) Leader() string {
 // MoveLeader makes the named member the leader. Any member may ask.
 func (m *Member) MoveLeader(ctx context.Context, to string) error {
 	for _, member := range m.server.Cluster().Members() {
-		if member.Name != to {
-			continue
+		if member.Name == to && !member.IsLearner {
+			return m.moveLeader(ctx, uint64(member.ID))
 		}
-		return m.use(ctx, func(ctx context.Context) error {
-			// Raft abandons a transfer after one election timeout, and drops the
-			// request if there is no leader.
-			for {
-				attempt, cancel := context.WithTimeout(ctx, 2*m.server.Cfg.ElectionTimeout())
-				err := m.server.MoveLeader(attempt, m.server.Lead(), uint64(member.ID))
-				timedOut := attempt.Err() != nil
-				cancel()
-				if err == nil || !timedOut || ctx.Err() != nil {
-					return err
-				}
-			}
-		})
 	}
-	return fmt.Errorf("etcd has no member named %q", to)
+	return fmt.Errorf("etcd has no voting member named %q", to)
+}
+
+// moveLeader asks again and again: etcd looks at the outcome only once a
+// heartbeat, and Raft drops the request while there is no leader.
+func (m *Member) moveLeader(ctx context.Context, to uint64) error {
+	for m.server.Lead() != to {
+		if err := cmp.Or(ctx.Err(), m.stopping.Err()); err != nil {
+			return fmt.Errorf("moving etcd's leader: %w", err)
+		}
+		attempt, cancel := context.WithTimeout(ctx, 2*retryPause)
+		_ = m.server.MoveLeader(attempt, m.server.Lead(), to)
+		<-attempt.Done()
+		cancel()
+	}
+	return nil
 }
 
 // Close hands over the leadership, if this member has it, and stops.
@@ -209,9 +222,9 @@ func (m *Member) Close() {
 func (m *Member) handOver() {
 	self := m.server.MemberID()
 	for _, member := range m.server.Cluster().Members() {
-		if m.server.Leader() == self && member.ID != self {
+		if m.server.Leader() == self && member.ID != self && !member.IsLearner {
 			ctx, cancel := context.WithTimeout(context.Background(), farewell)
-			_ = m.server.MoveLeader(ctx, uint64(self), uint64(member.ID))
+			_ = m.moveLeader(ctx, uint64(member.ID))
 			cancel()
 		}
 	}

@@ -38,7 +38,7 @@ func TestMemberStartsAndClosesWithoutAQuorum(t *testing.T) {
 }
 
 func TestLeadershipMovesOnRequestAndOnClose(t *testing.T) {
-	cluster := etcdtest.New(t, etcd.Metadata)
+	cluster := etcdtest.New(t, etcd.Data) // slow to suspect, so that a busy machine causes no election
 	members := make([]*etcd.Member, 3)
 	var starting sync.WaitGroup
 	for i, m := range cluster.Members {

@@ -1,15 +1,18 @@
 package etcd
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
 	"github.com/soheilhy/cmux"
+	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 )
 
 // handshakeTimeout bounds how long a silent connection can delay Close.
@@ -41,7 +44,15 @@ func (m *Member) listen() error {
 
 // serveClients serves etcd's gRPC API, /health and /metrics until the member closes.
 func (m *Member) serveClients(listener net.Listener) {
-	rpc := v3rpc.Server(m.server, nil, nil, grpc.ConnectionTimeout(handshakeTimeout), grpc.WaitForHandlers(true))
+	attend := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		defer m.attend()()
+		return handle(ctx, request)
+	}
+	rpc := v3rpc.Server(m.server, nil, attend,
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
+		grpc.WaitForHandlers(true),
+	)
 	handlers := http.NewServeMux()
 	etcdhttp.HandleHealth(m.server.Logger(), handlers, m.server)
 	etcdhttp.HandleMetrics(handlers)

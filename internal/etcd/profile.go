@@ -17,8 +17,8 @@ const (
 )
 
 type tuning struct {
-	// A follower stands for election after between one and two election timeouts.
-	heartbeat, election time.Duration
+	// suspicion is the least that a member waits for the leader before it stands.
+	suspicion time.Duration
 	// commitInterval spaces out bbolt's commits, each of which holds up requests
 	// for two syncs. Durability comes from the write-ahead log.
 	commitInterval time.Duration
@@ -33,8 +33,7 @@ type tuning struct {
 
 var tunings = [...]tuning{
 	Metadata: {
-		heartbeat:      20 * time.Millisecond,
-		election:       140 * time.Millisecond,
+		suspicion:      50 * time.Millisecond,
 		commitInterval: 2 * time.Second,
 		logEntries:     2000,
 		quota:          2 << 30,
@@ -42,8 +41,7 @@ var tunings = [...]tuning{
 		patience:       15 * time.Millisecond,
 	},
 	Data: {
-		heartbeat:      50 * time.Millisecond,
-		election:       500 * time.Millisecond,
+		suspicion:      300 * time.Millisecond,
 		commitInterval: 100 * time.Millisecond,
 		logEntries:     500,
 		quota:          32 << 30,
@@ -54,7 +52,7 @@ var tunings = [...]tuning{
 
 func (p Profile) tune(c *embed.Config) {
 	t := tunings[p]
-	c.TickMs, c.ElectionMs = uint(t.heartbeat.Milliseconds()), uint(t.election.Milliseconds())
+	c.TickMs, c.ElectionMs = 200, 1000 // only a backstop: see election.go
 	c.PreVote = true
 	c.BackendBatchInterval, c.BackendBatchLimit = t.commitInterval, 1000
 	c.SnapshotCount, c.SnapshotCatchUpEntries = t.logEntries, t.logEntries

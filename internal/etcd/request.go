@@ -47,7 +47,7 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 	if len(routes) == 0 {
 		return outcome[T]{err: errClosed}
 	}
-	patience := c.patience() + work
+	patience := c.pace.limit() + work
 	ctx, cancel := context.WithTimeout(ctx, silence+10*work)
 	defer cancel()
 
@@ -57,7 +57,7 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 			began := time.Now()
 			answer, err := ask.on(ctx, r)
 			if err == nil && work == 0 {
-				c.observe(time.Since(began))
+				c.pace.observe(time.Since(began))
 			}
 			select {
 			case outcomes <- outcome[T]{answer, r, err}:
@@ -124,7 +124,7 @@ func (c *Client) read(ctx context.Context, routes []*route, read *pb.RangeReques
 
 // probe finds the first of routes that is in touch with a majority.
 func (c *Client) probe(ctx context.Context, routes []*route) outcome[*pb.RangeResponse] {
-	return c.read(ctx, routes, &pb.RangeRequest{Key: []byte{0}, CountOnly: true}, 0)
+	return c.read(ctx, routes, probeRequest(), 0)
 }
 
 // Write sends txn once. After an error it may have been applied, or be later still.
@@ -160,7 +160,7 @@ func (c *Client) Write(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse
 // awaitLoss returns once a write that went to routes[0] in the given term looks
 // lost: the term is over, or another member answers sooner, or none does.
 func (c *Client) awaitLoss(ctx context.Context, routes []*route, term uint64) error {
-	for sleep(ctx, c.patience()) {
+	for sleep(ctx, c.pace.limit()) {
 		o := c.probe(ctx, routes)
 		if o.err != nil {
 			return o.err
@@ -170,7 +170,7 @@ func (c *Client) awaitLoss(ctx context.Context, routes []*route, term uint64) er
 		}
 		if o.route != routes[0] || o.answer.Header.RaftTerm > term {
 			// If everything was merely stalled, the answer is just behind.
-			sleep(ctx, c.patience())
+			sleep(ctx, c.pace.limit())
 			return errLost
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // watchProbe is how often a watch makes sure that its member is still in touch:
 // a frozen or cut-off member looks just like a quiet store.
-const watchProbe = 250 * time.Millisecond
+const watchProbe = 500 * time.Millisecond
 
 // watch sends out the events under prefix after revision since, in runs of whole
 // transactions. It moves from member to member, and returns when none answers

@@ -1,0 +1,139 @@
+package etcd
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft notices a lost leader by its heartbeats, and heartbeats quick enough for
+// a failover cost an idle member several percent of a core. So they stay slow,
+// as a backstop, and it is requests that notice: a member whose request waits
+// too long checks on the leader, and if that fails forgets it and stands.
+//
+// That is safe at any moment, since nothing here reads under a leader's lease.
+// Nor does it unseat a good leader: the campaign begins with a pre-vote, which
+// only members that have also forgotten the leader grant. Clients see to it that
+// they all check, by asking one member after another.
+
+// stallFactor is how much longer a leader that can be reached may make no
+// progress. An election needs the disks too, so it cures no brief stall of them.
+const stallFactor = 8
+
+// attend raises a doubt about the leader unless done is called soon.
+func (m *Member) attend() (done func() bool) {
+	return time.AfterFunc(m.pace.floor/5, func() {
+		select {
+		case m.doubts <- struct{}{}:
+		default:
+		}
+	}).Stop
+}
+
+// settleDoubts runs until the member closes.
+func (m *Member) settleDoubts() {
+	transport := new(http.Transport)
+	defer transport.CloseIdleConnections()
+	for {
+		select {
+		case <-m.doubts:
+		case <-m.stopping.Done():
+			return
+		}
+		for m.leaderIsLost(transport) && m.stopping.Err() == nil {
+			m.campaign()
+		}
+	}
+}
+
+// leaderIsLost tries a read, and pings the leader for as long as that takes.
+func (m *Member) leaderIsLost(transport http.RoundTripper) bool {
+	id := m.server.Leader()
+	if self := m.server.Cluster().Member(m.server.MemberID()); self == nil || self.IsLearner || self.ID == id {
+		return false
+	}
+	leader, patience := m.server.Cluster().Member(id), m.pace.limit()
+	if leader != nil {
+		patience *= stallFactor
+	}
+	ctx, cancel := context.WithTimeout(m.stopping, patience)
+	defer cancel()
+	answered := make(chan struct{})
+	m.users.Go(func() {
+		if _, _ = m.server.Range(ctx, probeRequest()); ctx.Err() == nil {
+			close(answered)
+		}
+	})
+	for ctx.Err() == nil && (leader == nil || m.reaches(transport, leader)) {
+		select {
+		case <-answered:
+			return false
+		case <-time.After(m.pace.floor / 5):
+		}
+	}
+	now := m.server.Leader()
+	return now == id || uint64(now) == raft.None
+}
+
+// reaches reports whether peer's process answers, which does not involve its disk.
+func (m *Member) reaches(transport http.RoundTripper, peer *membership.Member) bool {
+	ctx, cancel := context.WithTimeout(m.stopping, m.pace.limit())
+	defer cancel()
+	ping, err := http.NewRequestWithContext(ctx, http.MethodGet, peer.PeerURLs[0]+rafthttp.ProbingPrefix, nil)
+	if err != nil {
+		return false
+	}
+	began := time.Now()
+	response, err := transport.RoundTrip(ping)
+	if err != nil {
+		if ctx.Err() != nil {
+			m.pace.relax() // in case the network is merely slow
+		}
+		return false
+	}
+	defer response.Body.Close()
+	m.pace.observe(time.Since(began))
+	_, _ = io.Copy(io.Discard, response.Body) // lets the connection be used again
+	return true
+}
+
+// campaign stands for election until there is a leader. Each try undoes the last,
+// so they grow apart until one has time for its syncs.
+func (m *Member) campaign() {
+	m.step(raftpb.MsgForgetLeader)
+	for pause := m.pace.floor / 4; ; pause = min(2*pause, m.server.Cfg.ElectionTimeout()) {
+		elected := m.server.LeaderChangedNotify()
+		m.step(raftpb.MsgHup)
+		select {
+		case <-time.After(pause + rand.N(pause)):
+			if m.server.Lead() != raft.None {
+				return
+			}
+		case <-elected:
+			return
+		case <-m.stopping.Done():
+			return
+		}
+	}
+}
+
+// step does what raft.Node's ForgetLeader and Campaign do. etcd exposes neither,
+// but passes on a message that comes from one of Raft's own threads.
+func (m *Member) step(kind raftpb.MessageType) {
+	_ = m.server.Process(m.stopping, &raftpb.Message{
+		Type: kind.Enum(),
+		From: new(raft.LocalAppendThread),
+		To:   new(uint64(m.server.MemberID())),
+	})
+}
+
+// probeRequest is the least that needs a leader and a majority.
+func probeRequest() *pb.RangeRequest { return &pb.RangeRequest{Key: []byte{0}, CountOnly: true} }
