@@ -184,6 +184,24 @@ func Within[T any](t *Task, d time.Duration, f func(*Task) (T, error)) (T, error
 	return future.value, future.err
 }
 
+// First waits for the first of the futures to succeed, or for them all to fail.
+func First[T any](t *Task, futures ...*Future[T]) (T, error) {
+	return Await(t, func(done func(T, error)) {
+		var errs []error
+		for _, f := range futures {
+			Spawn(t, func(t *Task) (T, error) {
+				value, err := f.Wait(t)
+				if err == nil {
+					done(value, nil)
+				} else if errs = append(errs, err); len(errs) == len(futures) {
+					done(value, errors.Join(errs...))
+				}
+				return value, err
+			})
+		}
+	})
+}
+
 // Each runs f for all the items at once, waits for them all, and joins their errors.
 func Each[T any](t *Task, items []T, f func(t *Task, i int, item T) error) error {
 	futures := make([]*Future[struct{}], len(items))

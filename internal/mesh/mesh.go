@@ -1,0 +1,171 @@
+// Package mesh carries rpc frames between nodes over TCP.
+//
+// It never resends. When a connection fails it drops what was queued and says
+// so, and the caller decides what that means.
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/rpc"
+)
+
+const helloTimeout = 5 * time.Second
+
+// Config says who this node is, and where its frames go.
+type Config struct {
+	Cluster, Name string
+	// Address is where other nodes reach Listener.
+	Address  string
+	Listener net.Listener
+	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	Logger   *slog.Logger
+
+	// Receive and Broken are called from the mesh's goroutines. Broken means that
+	// frames to or from the node may have been lost.
+	Receive func(from string, f rpc.Frame)
+	Broken  func(node string)
+}
+
+// A Mesh is an [rpc.Transport]. It is safe for concurrent use.
+type Mesh struct {
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mu    sync.Mutex
+	peers map[string]*peer
+}
+
+type peer struct {
+	name    string
+	address atomic.Pointer[string]
+	// unanswered is when the first frame went out since one last came in, in Unix nanoseconds.
+	unanswered atomic.Int64
+	links      [rpc.Lanes]*link
+}
+
+// New returns a mesh that sends at once, and receives after [Mesh.Serve].
+func New(config Config) *Mesh {
+	m := &Mesh{config: config, peers: map[string]*peer{}}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m
+}
+
+// Serve starts to accept connections.
+func (m *Mesh) Serve() {
+	m.workers.Go(m.watch)
+	m.workers.Go(func() {
+		for m.ctx.Err() == nil {
+			if conn, err := m.config.Listener.Accept(); err == nil {
+				m.workers.Go(func() { m.receive(conn) })
+			} else if !errors.Is(err, net.ErrClosed) {
+				m.config.Logger.Warn("cannot accept a peer", "error", err)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+	})
+}
+
+// Close ends every connection.
+func (m *Mesh) Close() {
+	m.mu.Lock()
+	m.cancel()
+	m.mu.Unlock()
+	m.config.Listener.Close()
+	m.workers.Wait()
+}
+
+// SetAddress says where a node listens.
+func (m *Mesh) SetAddress(node, address string) { m.peer(node).address.Store(&address) }
+
+// Send queues a frame.
+func (m *Mesh) Send(to string, f rpc.Frame) {
+	p := m.peer(to)
+	if p.unanswered.Load() == 0 {
+		p.unanswered.Store(time.Now().UnixNano())
+	}
+	p.links[f.Lane].send(f)
+}
+
+func (m *Mesh) peer(name string) *peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.peers[name]
+	if p == nil {
+		p = &peer{name: name}
+		for lane := range p.links {
+			p.links[lane] = &link{mesh: m, peer: p, wake: make(chan struct{}, 1)}
+			if m.ctx.Err() == nil {
+				m.workers.Go(p.links[lane].run)
+			}
+		}
+		m.peers[name] = p
+	}
+	return p
+}
+
+func (m *Mesh) receive(conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
+	r := bufio.NewReaderSize(conn, 16<<10)
+	conn.SetDeadline(time.Now().Add(helloTimeout))
+	h, err := readHello(r)
+	if err == nil && (h.Cluster != m.config.Cluster || h.To != m.config.Name) {
+		err = fmt.Errorf("it wants node %q of cluster %q", h.To, h.Cluster)
+	}
+	if err != nil {
+		if !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
+			m.config.Logger.Warn("refused a peer", "from", conn.RemoteAddr(), "reason", err)
+		}
+		return
+	}
+	conn.SetDeadline(time.Time{})
+	p := m.peer(h.From)
+	p.address.CompareAndSwap(nil, &h.Address)
+	for {
+		f, err := readFrame(r, maxFrameBytes)
+		if err != nil {
+			m.config.Broken(h.From)
+			return
+		}
+		p.unanswered.Store(0)
+		m.config.Receive(h.From, f)
+	}
+}
+
+// silenceLimit is how long a peer may say nothing before its connections are
+// made anew. After a cut, TCP's own backoff would outlast the cut by seconds.
+const silenceLimit = 1500 * time.Millisecond
+
+func (m *Mesh) watch() {
+	ticker := time.NewTicker(silenceLimit / 3)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		m.mu.Lock()
+		for _, p := range m.peers {
+			if since := p.unanswered.Load(); since != 0 && time.Since(time.Unix(0, since)) > silenceLimit {
+				p.unanswered.Store(0)
+				for _, l := range p.links {
+					l.reset()
+				}
+			}
+		}
+		m.mu.Unlock()
+	}
+}

@@ -1,0 +1,235 @@
+// Package peers keeps one node's opinion of the others: who answers, in which
+// run, and how they say they are.
+//
+// The opinion may be wrong. It only ever decides when to hand over and where to
+// look first, so a mistake costs a few milliseconds and never an answer.
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/rpc"
+)
+
+// Silence is counted in ticks, not read off the clock, so that a node which was
+// itself paused does not wake up to suspect everyone.
+const (
+	tick = 20 * time.Millisecond
+	// minPatience unanswered ticks make a peer down. One that then turns out to
+	// have been merely slow earns more, up to maxPatience, for a while.
+	minPatience    = 6
+	maxPatience    = 64
+	patienceMemory = 20 * time.Second
+
+	// A peer is pinged at every tick while something depends on it, and otherwise rarely.
+	interestTicks = 50
+	idleTicks     = 25
+	downTicks     = 5
+	pingTimeout   = 2 * time.Second
+)
+
+// A Report is what a node says of itself.
+type Report struct {
+	Run, Disk  uint64
+	Free, Used uint64
+	// Load is how many logs it sequences.
+	Load int
+	// Sick says why its disk should get no new segments.
+	Sick string
+	// Draining is set once it has been told to stop.
+	Draining bool
+	// Unreachable names the nodes that it takes to be down.
+	Unreachable []string
+}
+
+var ping = rpc.Method[rpc.Nothing, Report]{Name: "peers.ping"}
+
+// A Peer is what is known of one node. At first it is neither up nor down.
+type Peer struct {
+	Name string
+	// Report is the last one heard, in answer to a ping sent at Asked.
+	Report
+	Asked    time.Time
+	Up, Down bool
+	// Since is when it last went up or down.
+	Since time.Time
+	// Returned is set if it has been down before.
+	Returned bool
+
+	silent   int // ticks since the oldest unanswered ping, or 0
+	quiet    int // ticks since the last ping
+	interest int // ticks of close watching left
+	patience int
+	slowAt   time.Time
+}
+
+// A Table is a node's opinion of every node, itself included.
+type Table struct {
+	endpoint *rpc.Endpoint
+	report   func() Report
+	peers    []*Peer // by name
+	onChange []func()
+}
+
+// New starts to answer pings with report.
+func New(e *rpc.Endpoint, report func() Report) *Table {
+	t := &Table{endpoint: e, report: report}
+	t.SetNodes(nil)
+	ping.Handle(e, func(from string, _ *rpc.Nothing, reply func(*Report, error)) {
+		reply(t.ownReport(), nil)
+		if p := t.find(from); p != nil && !p.Up && p.quiet > 0 {
+			t.ping(p)
+		}
+	})
+	e.Every(tick, t.tick)
+	return t
+}
+
+// OnChange calls f when a node goes up or down, restarts, or changes its state.
+func (t *Table) OnChange(f func()) { t.onChange = append(t.onChange, f) }
+
+// SetNodes says which nodes there are.
+func (t *Table) SetNodes(names []string) {
+	names = append(slices.Clone(names), t.endpoint.Name)
+	slices.Sort(names)
+	var peers []*Peer
+	for _, name := range slices.Compact(names) {
+		p := t.find(name)
+		if p == nil {
+			p = &Peer{Name: name, Since: t.endpoint.Now(), patience: minPatience}
+			t.endpoint.Soon(func() { t.ping(p) })
+		}
+		peers = append(peers, p)
+	}
+	t.peers = peers
+}
+
+// All returns the nodes in order of name. The caller must not modify them.
+func (t *Table) All() []*Peer { return t.peers }
+
+// Get returns what is known of a node. One that does not exist is down.
+func (t *Table) Get(name string) *Peer {
+	if p := t.find(name); p != nil {
+		return p
+	}
+	return &Peer{Name: name, Down: true}
+}
+
+// Watch says that something depends on a node now, so its loss must be noticed quickly.
+func (t *Table) Watch(name string) {
+	if p := t.find(name); p != nil {
+		p.interest = interestTicks
+	}
+}
+
+// Lost reports whether a run is over, as far as this node can tell. The run
+// was known to be going at the given time, so older reports say nothing of it.
+func (t *Table) Lost(name string, run uint64, known time.Time) bool {
+	p := t.Get(name)
+	if p.Up && p.Run != run && p.Asked.Before(known) {
+		t.Watch(name)
+		return false
+	}
+	return p.Down || p.Up && p.Run != run
+}
+
+// Broken takes a lost connection as proof enough: that is how a killed process looks.
+func (t *Table) Broken(name string) {
+	if p := t.find(name); p != nil {
+		t.markDown(p)
+	}
+}
+
+// Refresh takes up a change in this node's own report at once.
+func (t *Table) Refresh() { t.ping(t.find(t.endpoint.Name)) }
+
+func (t *Table) find(name string) *Peer {
+	for _, p := range t.peers {
+		if p.Name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+func (t *Table) ownReport() *Report {
+	report := t.report()
+	for _, p := range t.peers {
+		if p.Down {
+			report.Unreachable = append(report.Unreachable, p.Name)
+		}
+	}
+	return &report
+}
+
+func (t *Table) tick() {
+	for _, p := range t.peers {
+		p.quiet++
+		p.interest = max(0, p.interest-1)
+		if p.silent > 0 {
+			p.silent++
+		}
+		if p.silent > p.patience {
+			t.markDown(p)
+		}
+		if p.quiet >= p.interval() {
+			t.ping(p)
+		}
+	}
+}
+
+func (p *Peer) interval() int {
+	switch {
+	case p.Down:
+		return downTicks
+	case p.interest > 0 || p.silent > 0:
+		return 1
+	}
+	return idleTicks
+}
+
+func (t *Table) ping(p *Peer) {
+	now := t.endpoint.Now()
+	p.quiet = 0
+	if p.Name == t.endpoint.Name {
+		t.heard(p, t.ownReport(), now)
+		return
+	}
+	p.silent = max(p.silent, 1)
+	ping.Go(t.endpoint, p.Name, &rpc.Nothing{}, pingTimeout, func(report *Report, err error) {
+		if err == nil && !now.Before(p.Asked) {
+			t.heard(p, report, now)
+		}
+	})
+}
+
+func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
+	now := t.endpoint.Now()
+	if p.Run == report.Run && p.silent > p.patience && p.silent < 3*p.patience {
+		p.patience, p.slowAt = min(2*p.patience, maxPatience), now
+	} else if now.Sub(p.slowAt) > patienceMemory {
+		p.patience, p.slowAt = max(p.patience/2, minPatience), now
+	}
+	changed := !p.Up || p.Run != report.Run || p.Sick != report.Sick || p.Draining != report.Draining
+	if !p.Up || p.Run != report.Run {
+		p.Since, p.Returned = now, p.Run != 0
+	}
+	p.Report, p.Asked, p.Up, p.Down, p.silent = *report, asked, true, false, 0
+	if changed {
+		t.notify()
+	}
+}
+
+func (t *Table) markDown(p *Peer) {
+	if !p.Down {
+		p.Up, p.Down, p.Since = false, true, t.endpoint.Now()
+		t.notify()
+	}
+}
+
+func (t *Table) notify() {
+	for _, f := range t.onChange {
+		t.endpoint.Soon(f)
+	}
+}

@@ -1,0 +1,238 @@
+// Package rpc is typed calls between the loops of nodes, over a transport that
+// may lose, delay, repeat and reorder frames.
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A Lane is a queue of its own to a peer, so that a heartbeat or a seal never
+// waits behind data, nor an append behind a reader that is catching up.
+type Lane uint8
+
+// The lanes.
+const (
+	Control Lane = iota
+	Stream
+	Bulk
+	Lanes = iota
+)
+
+// A Frame is one request or reply. Its blobs travel beside it and are never
+// copied or modified. Its head is
+//
+//	| kind (1) | call (8) | name length (1) | method's name | CBOR body, or an error's text |
+type Frame struct {
+	Lane  Lane
+	Head  []byte
+	Blobs [][]byte
+}
+
+const (
+	kindRequest = iota + 1
+	kindReply
+	kindFailure
+
+	fixedHead = 10
+)
+
+// A Transport carries frames to other nodes, without blocking.
+type Transport interface {
+	Send(to string, f Frame)
+}
+
+// ErrBroken means that the connection to a node failed while a call was out.
+var ErrBroken = errors.New("connection lost")
+
+// An Endpoint is one node's end of all its calls.
+type Endpoint struct {
+	*loop.Loop
+	// Name is the name of this node.
+	Name string
+
+	transport Transport
+	handlers  map[string]func(from string, call uint64, body []byte, blobs [][]byte)
+	local     map[string]any // of Handler, by method
+	calls     map[uint64]pending
+	// lastCall starts at random, so that a reply to an earlier run matches nothing.
+	lastCall uint64
+}
+
+type pending struct {
+	to     string
+	settle func(body []byte, blobs [][]byte, err error)
+}
+
+// NewEndpoint returns the endpoint of the named node.
+func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
+	return &Endpoint{
+		Loop: l, Name: name, transport: transport,
+		handlers: map[string]func(string, uint64, []byte, [][]byte){},
+		local:    map[string]any{},
+		calls:    map[uint64]pending{},
+		lastCall: l.NewID() >> 1,
+	}
+}
+
+// Receive takes a frame from the transport. It drops one that makes no sense.
+func (e *Endpoint) Receive(from string, f Frame) {
+	if len(f.Head) < fixedHead || len(f.Head) < fixedHead+int(f.Head[9]) {
+		return
+	}
+	kind, id := f.Head[0], binary.LittleEndian.Uint64(f.Head[1:])
+	name, body := f.Head[fixedHead:][:f.Head[9]], f.Head[fixedHead+int(f.Head[9]):]
+	if kind == kindRequest {
+		if handle, ok := e.handlers[string(name)]; ok {
+			handle(from, id, body, f.Blobs)
+		} else {
+			e.fail(from, id, fmt.Errorf("no method %q in this version", name))
+		}
+		return
+	}
+	switch call, ok := e.calls[id]; {
+	case !ok || call.to != from:
+	case kind == kindReply:
+		call.settle(body, f.Blobs, nil)
+	case kind == kindFailure:
+		call.settle(nil, nil, errors.New(string(body)))
+	}
+}
+
+// Broken fails the calls that are out to a node whose connection was lost.
+func (e *Endpoint) Broken(node string) {
+	for _, id := range slices.Sorted(maps.Keys(e.calls)) {
+		if call, ok := e.calls[id]; ok && call.to == node {
+			call.settle(nil, nil, ErrBroken)
+		}
+	}
+}
+
+func (e *Endpoint) fail(to string, call uint64, err error) {
+	e.transport.Send(to, Frame{Head: append(head(kindFailure, call, ""), err.Error()...)})
+}
+
+func head(kind byte, call uint64, name string) []byte {
+	b := append(make([]byte, 0, 128), kind)
+	b = binary.LittleEndian.AppendUint64(b, call)
+	return append(append(b, byte(len(name))), name...)
+}
+
+// Payload gives a message that embeds it blobs, which bypass the encoding.
+type Payload struct {
+	Blobs [][]byte `cbor:"-"`
+}
+
+func (p *Payload) blobs() *[][]byte { return &p.Blobs }
+
+type carrier interface{ blobs() *[][]byte }
+
+// Nothing is the reply that says only that it worked.
+type Nothing struct{}
+
+// A Method is a named call. Fields may be added to its messages; a change of
+// meaning needs a new name. Neither side may modify a message once it is sent.
+type Method[Req, Resp any] struct {
+	Name string
+	// Lane carries the messages that have blobs. All others take Control.
+	Lane Lane
+}
+
+// A Handler answers a request, at once or later, or not at all. Only the text
+// of an error reaches the caller: what it must act on belongs in the reply.
+type Handler[Req, Resp any] func(from string, req *Req, reply func(*Resp, error))
+
+// Handle serves the method on e.
+func (m Method[Req, Resp]) Handle(e *Endpoint, h Handler[Req, Resp]) {
+	e.local[m.Name] = h
+	e.handlers[m.Name] = func(from string, call uint64, body []byte, blobs [][]byte) {
+		req, err := decode[Req](body, blobs)
+		if err != nil {
+			e.fail(from, call, err)
+			return
+		}
+		h(from, req, func(resp *Resp, err error) {
+			if err != nil {
+				e.fail(from, call, err)
+			} else {
+				e.transport.Send(from, m.frame(head(kindReply, call, ""), resp))
+			}
+		})
+	}
+}
+
+// Serve is [Method.Handle] for a handler that needs a task.
+func (m Method[Req, Resp]) Serve(e *Endpoint, h func(t *loop.Task, from string, req *Req) (*Resp, error)) {
+	m.Handle(e, func(from string, req *Req, reply func(*Resp, error)) {
+		e.Go(func(t *loop.Task) { reply(h(t, from, req)) })
+	})
+}
+
+// Go calls the method on a node, which may be this one. It calls done exactly
+// once, and never before it returns.
+func (m Method[Req, Resp]) Go(e *Endpoint, to string, req *Req, timeout time.Duration, done func(*Resp, error)) {
+	e.lastCall++
+	id := e.lastCall
+	var stop func()
+	finish := func(resp *Resp, err error) {
+		if _, ok := e.calls[id]; !ok {
+			return
+		}
+		delete(e.calls, id)
+		stop()
+		if err != nil {
+			resp, err = nil, fmt.Errorf("%s on %s: %w", m.Name, to, err)
+		}
+		done(resp, err)
+	}
+	stop = e.After(timeout, func() { finish(nil, loop.ErrTimeout) })
+	e.calls[id] = pending{to, func(body []byte, blobs [][]byte, err error) {
+		if err != nil {
+			finish(nil, err)
+		} else {
+			finish(decode[Resp](body, blobs))
+		}
+	}}
+	if to != e.Name {
+		e.transport.Send(to, m.frame(head(kindRequest, id, m.Name), req))
+		return
+	}
+	e.Soon(func() {
+		e.local[m.Name].(Handler[Req, Resp])(to, req, func(resp *Resp, err error) {
+			e.Soon(func() { finish(resp, err) })
+		})
+	})
+}
+
+// Call is [Method.Go] for a task, which waits for the reply.
+func (m Method[Req, Resp]) Call(t *loop.Task, e *Endpoint, to string, req *Req, timeout time.Duration) (*Resp, error) {
+	return loop.Await(t, func(done func(*Resp, error)) { m.Go(e, to, req, timeout, done) })
+}
+
+func (m Method[Req, Resp]) frame(head []byte, message any) Frame {
+	body, err := cbor.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("rpc: %T cannot be encoded: %v", message, err))
+	}
+	f := Frame{Head: append(head, body...)}
+	if c, ok := message.(carrier); ok && len(*c.blobs()) > 0 {
+		f.Lane, f.Blobs = m.Lane, *c.blobs()
+	}
+	return f
+}
+
+func decode[T any](body []byte, blobs [][]byte) (*T, error) {
+	message := new(T)
+	if c, ok := any(message).(carrier); ok {
+		*c.blobs() = blobs
+	}
+	return message, cbor.Unmarshal(body, message)
+}
