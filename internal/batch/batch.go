@@ -1,0 +1,139 @@
+// Package batch is the format of what a sequencer appends to a loglet.
+//
+// A batch is encoded once. The same bytes cross the wire, reach the disks and
+// return to readers, who check them against where they expected to find them.
+//
+//	 0        4         5      6     8         16       24      32       40     48        52         56
+//	| CRC32C | version | kind | (0) | segment | offset | first | before | time | entries | previous | body
+//
+// The CRC covers all that follows it, the previous batch's CRC included, so the
+// CRC of a segment's last batch stands for the whole segment.
+package batch
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A Position numbers an entry within a log.
+type Position uint64
+
+// A Kind says what a batch's body is.
+type Kind uint8
+
+// A segment that is not empty opens with a checkpoint of the writers' table, in
+// any number of parts and then an end, and goes on with records.
+const (
+	CheckpointPart Kind = iota + 1
+	CheckpointEnd
+	Records
+)
+
+const (
+	version    = 1
+	headerSize = 56
+
+	// MaxBody is the size of the largest body.
+	MaxBody = loglet.MaxBatch - headerSize
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// An Edge is a place between two batches of a segment.
+type Edge struct {
+	// Offset and Position are those of what comes next.
+	Offset   loglet.Offset `json:"offset"`
+	Position Position      `json:"position"`
+	// Bytes is the size of the segment so far, and Sum its checksum.
+	Bytes uint64 `json:"bytes"`
+	Sum   uint32 `json:"sum"`
+}
+
+// A Batch is the encoded bytes, known to be intact.
+type Batch []byte
+
+// Checkpoint encodes the batches that open a segment at a position.
+func Checkpoint(segment uint64, start Position, now time.Time, table []byte) []Batch {
+	var batches []Batch
+	at := Edge{Position: start}
+	for kind := CheckpointPart; kind != CheckpointEnd; {
+		n := min(len(table), MaxBody)
+		if n == len(table) {
+			kind = CheckpointEnd
+		}
+		b := append(make(Batch, headerSize, headerSize+n), table[:n]...)
+		batches = append(batches, b.finish(kind, segment, at, now, 0))
+		table, at = table[n:], b.End()
+	}
+	return batches
+}
+
+// Encode makes the batch of records that follows an edge.
+func Encode(segment uint64, at Edge, now time.Time, records []Record) Batch {
+	size, entries := headerSize, 0
+	for i := range records {
+		size += records[i].MaxSize()
+		entries += records[i].Count
+	}
+	b := make(Batch, headerSize, size)
+	for i := range records {
+		b = append(records[i].AppendHead(b), records[i].Entries...)
+	}
+	return b.finish(Records, segment, at, now, entries)
+}
+
+func (b Batch) finish(kind Kind, segment uint64, at Edge, now time.Time, entries int) Batch {
+	b[4], b[5] = version, byte(kind)
+	le.PutUint64(b[8:], segment)
+	le.PutUint64(b[16:], uint64(at.Offset))
+	le.PutUint64(b[24:], uint64(at.Position))
+	le.PutUint64(b[32:], at.Bytes)
+	le.PutUint64(b[40:], uint64(now.UnixNano()))
+	le.PutUint32(b[48:], uint32(entries))
+	le.PutUint32(b[52:], at.Sum)
+	le.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
+	return b
+}
+
+// Check returns raw as a batch if it is intact and belongs at that offset of that segment.
+func Check(raw []byte, segment uint64, offset loglet.Offset) (Batch, error) {
+	b := Batch(raw)
+	switch {
+	case len(b) < headerSize || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli):
+		return nil, errors.New("a batch fails its checksum")
+	case b[4] != version || b.Kind() < CheckpointPart || b.Kind() > Records:
+		return nil, fmt.Errorf("a batch has format %d and kind %d, which this version does not know", b[4], b[5])
+	case le.Uint64(b[8:]) != segment || b.Start().Offset != offset:
+		return nil, fmt.Errorf("batch %d of segment %x is in the place of batch %d of %x",
+			b.Start().Offset, le.Uint64(b[8:]), offset, segment)
+	}
+	return b, nil
+}
+
+// Kind says what the body is.
+func (b Batch) Kind() Kind { return Kind(b[5]) }
+
+// Body is the records, or a piece of a checkpoint.
+func (b Batch) Body() []byte { return b[headerSize:] }
+
+// Time is the sequencer's clock when it made the batch.
+func (b Batch) Time() time.Time { return time.Unix(0, int64(le.Uint64(b[40:]))) }
+
+// Start is the edge before the batch.
+func (b Batch) Start() Edge {
+	return Edge{loglet.Offset(le.Uint64(b[16:])), Position(le.Uint64(b[24:])), le.Uint64(b[32:]), le.Uint32(b[52:])}
+}
+
+// End is the edge after the batch.
+func (b Batch) End() Edge {
+	at := b.Start()
+	return Edge{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b)}
+}
