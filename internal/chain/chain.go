@@ -1,0 +1,120 @@
+// Package chain is a log's chain of segments, as an immutable value, and the
+// changes that can be made to it. Package metastore makes them happen.
+package chain
+
+import (
+	"sort"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A Chain maps a log's positions onto segments. The segments are consecutive in
+// number and in position, there is at least one, and only the last is open.
+type Chain struct {
+	Name string
+	// Version rises with every change, even across a deletion.
+	Version int64
+	Head
+	Segments []*Segment
+}
+
+// The Head is all of a chain but its segments. Every change writes it.
+type Head struct {
+	// ID tells the log from an earlier one with its name.
+	ID uint64 `json:"id"`
+	// Request is the ID of the wish that made the log.
+	Request uint64 `json:"request"`
+	// First is the number of the first segment. Those before it were trimmed away.
+	First  uint64 `json:"first"`
+	Layout Layout `json:"layout"`
+	// Wish is a swap that has been asked for and not yet made.
+	Wish *Wish `json:"wish,omitempty"`
+
+	// Trim is the first readable position. TrimWish is ahead of it while a cursor holds it back.
+	Trim     batch.Position            `json:"trim"`
+	TrimWish batch.Position            `json:"trim_wish"`
+	Cursors  map[string]batch.Position `json:"cursors,omitempty"`
+}
+
+// A Layout says what kind of segment the log opens.
+type Layout struct {
+	Protocol     string `json:"protocol"`
+	Replicas     int    `json:"replicas"`
+	Stripes      int    `json:"stripes,omitempty"`
+	SegmentBytes uint64 `json:"segment_bytes"`
+}
+
+// A Wish is stored before anything is sealed, so that whoever finishes the
+// handover knows where it was going.
+type Wish struct {
+	ID     uint64 `json:"id"`
+	Layout Layout `json:"layout"`
+	// Nodes are preferred for the next segment, and the first as its sequencer.
+	Nodes []string `json:"nodes,omitempty"`
+	By    string   `json:"by,omitempty"`
+}
+
+// A Segment is a range of positions and the loglet that holds it.
+type Segment struct {
+	Number uint64 `json:"number"`
+	// ID is unique across logs and clusters. Every batch carries it.
+	ID    uint64         `json:"id"`
+	Start batch.Position `json:"start"`
+	// End is set once the segment is sealed. The loglet may hold batches beyond
+	// it, but nobody ever asks for them. A segment is either empty, with an end
+	// at offset 0, or opens with a whole checkpoint.
+	End       *batch.Edge      `json:"end,omitempty"`
+	Placement loglet.Placement `json:"placement"`
+
+	// Sequencer is the only process that may append, and only in this Run.
+	Sequencer string `json:"sequencer"`
+	Run       uint64 `json:"run"`
+	// Standby keeps the writers' table warm, and is first to take over.
+	Standby string `json:"standby,omitempty"`
+
+	Origin Origin `json:"origin"`
+}
+
+// An Origin is the history of a handover. Nothing depends on it.
+type Origin struct {
+	Time   time.Time `json:"time"`
+	Reason string    `json:"reason"`
+	By     string    `json:"by"`
+	// Wish is the ID of the wish that the segment fulfilled.
+	Wish uint64 `json:"wish,omitempty"`
+	// Pause is how long appends waited for the segment.
+	Pause time.Duration `json:"pause,omitempty"`
+}
+
+// Open returns the open segment.
+func (c *Chain) Open() *Segment { return c.Segments[len(c.Segments)-1] }
+
+// Segment returns the segment with a number, or nil if the chain does not have it.
+func (c *Chain) Segment(number uint64) *Segment {
+	if number < c.First || number-c.First >= uint64(len(c.Segments)) {
+		return nil
+	}
+	return c.Segments[number-c.First]
+}
+
+// Lost reports whether the segment with an ID, which was proposed under a number,
+// is certain never to be in the chain.
+func (c *Chain) Lost(number, id uint64) bool {
+	winner := c.Segment(number)
+	return winner != nil && winner.ID != id
+}
+
+// Holding returns the segment that holds a position or, beyond the sealed ones,
+// the open segment. The position must not be below the trim point.
+func (c *Chain) Holding(p batch.Position) *Segment {
+	return c.Segments[sort.Search(len(c.Segments)-1, func(i int) bool { return p < c.Segments[i].End.Position })]
+}
+
+// Empty reports whether the segment was sealed with nothing in it. Its placement
+// is then garbage, and remains only as history.
+func (s *Segment) Empty() bool { return s.End != nil && s.End.Offset == 0 }
+
+// Beginning is the edge before the segment's first batch.
+func (s *Segment) Beginning() batch.Edge { return batch.Edge{Position: s.Start} }

@@ -1,0 +1,188 @@
+package chain
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A Change is one compare-and-swap's worth of edits. Its size does not depend on
+// the length of the chain. A nil change means that there is nothing to do, which
+// is what every edit returns when it finds itself already made.
+type Change struct {
+	Head Head
+	// Segments are new, or replace those with their numbers.
+	Segments []*Segment
+	// Garbage is what the change leaves nobody pointing to.
+	Garbage []loglet.Placement
+}
+
+// maxDrop bounds how many segments one change drops, and maxCursors the head's size.
+const (
+	maxDrop    = 32
+	maxCursors = 1024
+)
+
+// Apply returns the chain after a change, or after several that have been merged.
+// The chain may be nil, or that of an earlier log with the name.
+func (c *Chain) Apply(name string, version int64, change *Change) (*Chain, error) {
+	next := &Chain{Name: name, Version: version, Head: change.Head}
+	if c != nil && c.ID == next.ID && c.Segment(next.First) != nil {
+		next.Segments = c.Segments[next.First-c.First:]
+	}
+	if len(change.Segments) > 0 {
+		next.Segments = slices.Grow(slices.Clone(next.Segments), 1)
+	}
+	for _, s := range change.Segments {
+		switch i := int(s.Number) - int(next.First); {
+		case i == len(next.Segments):
+			next.Segments = append(next.Segments, s)
+		case i >= 0 && i < len(next.Segments):
+			next.Segments[i] = s
+		default:
+			return nil, fmt.Errorf("segment %d of log %q does not touch its chain", s.Number, name)
+		}
+	}
+	if len(next.Segments) == 0 || next.Open().End != nil {
+		return nil, fmt.Errorf("log %q has no open segment", name)
+	}
+	return next, nil
+}
+
+// Create is the change that makes a log.
+func Create(wish Wish, first Segment) *Change {
+	return &Change{Head: Head{ID: first.ID, Request: wish.ID, Layout: wish.Layout}, Segments: []*Segment{&first}}
+}
+
+// Extend ends the open segment and opens the next: this is the step that decides
+// a handover. It does nothing if the open segment is no longer the one with that ID.
+func (c *Chain) Extend(open uint64, end batch.Edge, layout Layout, next Segment) *Change {
+	sealed := *c.Open()
+	if sealed.ID != open {
+		return nil
+	}
+	if end.Position < sealed.Start || end.Position < c.Trim {
+		panic(fmt.Sprintf("chain: log %q would end at %d, below what it has shown", c.Name, end.Position))
+	}
+	sealed.End = &end
+	next.Number, next.Start = sealed.Number+1, end.Position
+	change := &Change{Head: c.Head, Segments: []*Segment{&sealed, &next}}
+	change.Head.Layout = layout
+	if c.Wish != nil && c.Wish.ID == next.Origin.Wish {
+		change.Head.Wish = nil
+	}
+	if sealed.Empty() {
+		change.Garbage = []loglet.Placement{sealed.Placement}
+	}
+	return change
+}
+
+// Fulfilment returns the segment that a wish led to, if there is one yet.
+func (c *Chain) Fulfilment(wish uint64) *Segment {
+	for _, s := range slices.Backward(c.Segments) {
+		if s.Origin.Wish == wish {
+			return s
+		}
+	}
+	return nil
+}
+
+// Ask stores a wish, in place of any other.
+func (c *Chain) Ask(wish Wish) *Change {
+	if c.Wish != nil && c.Wish.ID == wish.ID || c.Fulfilment(wish.ID) != nil {
+		return nil
+	}
+	change := &Change{Head: c.Head}
+	change.Head.Wish = &wish
+	return change
+}
+
+// Amend replaces a segment with an edited copy. The edit must leave its positions alone.
+func (c *Chain) Amend(s *Segment, edit func(*Segment)) *Change {
+	amended := *s
+	edit(&amended)
+	return &Change{Head: c.Head, Segments: []*Segment{&amended}}
+}
+
+// TrimBefore moves the trim point towards p, which must not be beyond the tail.
+func (c *Chain) TrimBefore(p batch.Position) *Change {
+	if p <= c.TrimWish {
+		return nil
+	}
+	head := c.Head
+	head.TrimWish = p
+	return head.settleTrim()
+}
+
+// SetCursor makes or moves a cursor.
+func (c *Chain) SetCursor(name string, p batch.Position) (*Change, error) {
+	old, exists := c.Cursors[name]
+	switch {
+	case exists && old == p:
+		return nil, nil
+	case p < c.Trim:
+		return nil, c.Trimmed(p)
+	case !exists && len(c.Cursors) >= maxCursors:
+		return nil, api.Errorf(api.Error_INVALID, "log %q has %d cursors already; delete one", c.Name, maxCursors)
+	}
+	head := c.Head
+	head.Cursors = map[string]batch.Position{}
+	maps.Copy(head.Cursors, c.Cursors)
+	head.Cursors[name] = p
+	return head.settleTrim(), nil
+}
+
+// DeleteCursor removes a cursor.
+func (c *Chain) DeleteCursor(name string) *Change {
+	if _, exists := c.Cursors[name]; !exists {
+		return nil
+	}
+	head := c.Head
+	head.Cursors = maps.Clone(c.Cursors)
+	delete(head.Cursors, name)
+	return head.settleTrim()
+}
+
+func (h Head) settleTrim() *Change {
+	allowed := h.TrimWish
+	for _, p := range h.Cursors {
+		allowed = min(allowed, p)
+	}
+	h.Trim = max(h.Trim, allowed)
+	return &Change{Head: h}
+}
+
+// Drop removes sealed segments that lie wholly below the trim point. It keeps
+// the one numbered checkpoint, whose checkpoint is known to be committed, and all after it.
+func (c *Chain) Drop(checkpoint uint64) *Change {
+	var change *Change
+	for _, s := range c.Segments[:min(len(c.Segments)-1, maxDrop)] {
+		if s.Number >= checkpoint || s.End.Position > c.Trim {
+			break
+		}
+		if change == nil {
+			change = &Change{Head: c.Head}
+		}
+		change.Head.First++
+		change.Garbage = append(change.Garbage, s.Placements()...)
+	}
+	return change
+}
+
+// Placements lists all that becomes garbage when the segment goes.
+func (s *Segment) Placements() []loglet.Placement {
+	if s.Empty() {
+		return nil
+	}
+	return []loglet.Placement{s.Placement}
+}
+
+// Trimmed is the error for a position below the trim point.
+func (c *Chain) Trimmed(p batch.Position) *api.Error {
+	return api.Errorf(api.Error_TRIMMED, "position %d of log %q is trimmed; the trim point is %d", p, c.Name, c.Trim).
+		With(uint64(c.Trim))
+}

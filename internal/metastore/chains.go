@@ -1,0 +1,179 @@
+package metastore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+func headKey(name string) string { return logPrefix + name + "/head" }
+
+func segmentPrefix(name string, id uint64) string {
+	return fmt.Sprintf("%s%s/%016x/", logPrefix, name, id)
+}
+
+func segmentKey(name string, id, number uint64) string {
+	return fmt.Sprintf("%s%016x", segmentPrefix(name, id), number)
+}
+
+// NoSuchLog is the error for a log that does not exist.
+func NoSuchLog(name string) *api.Error {
+	return api.Errorf(api.Error_NO_SUCH_LOG, "there is no log %q", name)
+}
+
+// Update changes the log with that name and ID by compare-and-swap, and returns a
+// chain in which edit finds nothing more to do.
+//
+// A swap that timed out may have won, or may win yet while the chain looks
+// unchanged. So Update never gives up: it asks edit again, about the chain as it
+// then is, until the version moves. To stop waiting, cancel the task.
+func (s *Store) Update(t *loop.Task, name string, id uint64, edit func(*chain.Chain) (*chain.Change, error)) (*chain.Chain, error) {
+	return s.update(t, name, func(c *chain.Chain) ([]Pair, error) {
+		if c == nil || c.ID != id {
+			return nil, NoSuchLog(name)
+		}
+		change, err := edit(c)
+		if change == nil || err != nil {
+			return nil, err
+		}
+		pairs := s.encodeChange(name, change)
+		for number := c.First; number < change.Head.First; number++ {
+			pairs = append(pairs, Pair{Key: segmentKey(name, id, number)})
+		}
+		return pairs, nil
+	})
+}
+
+// Create makes a log, unless the name is taken, and returns whichever log has the
+// name. That may be none: a change that won unheard, and whose log has since been
+// deleted, must not be made again.
+func (s *Store) Create(t *loop.Task, name string, change *chain.Change) (*chain.Chain, error) {
+	version := s.versions[name]
+	return s.update(t, name, func(c *chain.Chain) ([]Pair, error) {
+		if c != nil || s.versions[name] != version {
+			return nil, nil
+		}
+		return s.encodeChange(name, change), nil
+	})
+}
+
+// Delete replaces a chain with a tombstone, provided that the open segment is
+// still the one with that ID. It returns whatever chain has the name afterwards.
+func (s *Store) Delete(t *loop.Task, name string, open uint64) (*chain.Chain, error) {
+	return s.update(t, name, func(c *chain.Chain) ([]Pair, error) {
+		if c == nil || c.Open().ID != open {
+			return nil, nil
+		}
+		return []Pair{
+			{Key: headKey(name), Value: encode(chain.Head{})},
+			{Key: fmt.Sprintf("%s%016x", deadLogPrefix, c.ID), Value: encode(segmentPrefix(name, c.ID))},
+		}, nil
+	})
+}
+
+func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) ([]Pair, error)) (*chain.Chain, error) {
+	for {
+		version := s.versions[name]
+		pairs, err := edit(s.chains[name])
+		if pairs == nil {
+			return s.chains[name], err
+		}
+		revision, err := s.kv.Commit(t, Txn{If: []Pair{{Key: headKey(name), Revision: version}}, Then: pairs})
+		if err == nil && revision != 0 {
+			pairs = slices.DeleteFunc(slices.Clone(pairs), func(p Pair) bool { return !strings.HasPrefix(p.Key, logPrefix) })
+			for i := range pairs {
+				pairs[i].Revision = revision
+			}
+			s.spreadHint(&hint{name, version, pairs})
+			err := s.absorb(pairs)
+			return s.chains[name], err
+		}
+		if s.versions[name] != version {
+			continue
+		}
+		if err := Persist(t, func() error { _, err := s.Refresh(t, name); return err }); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *Store) encodeChange(name string, change *chain.Change) []Pair {
+	pairs := []Pair{{Key: headKey(name), Value: encode(change.Head)}}
+	for _, segment := range change.Segments {
+		pairs = append(pairs, Pair{Key: segmentKey(name, change.Head.ID, segment.Number), Value: encode(segment)})
+	}
+	for _, p := range change.Garbage {
+		pairs = append(pairs, s.condemn(p))
+	}
+	return pairs
+}
+
+func (s *Store) absorbChain(name string, pairs []Pair) error {
+	i := slices.IndexFunc(pairs, func(p Pair) bool { return p.Key == headKey(name) })
+	if i < 0 || pairs[i].Revision <= s.versions[name] {
+		return nil
+	}
+	var change chain.Change
+	if err := decode(pairs[i], &change.Head); err != nil {
+		return err
+	}
+	prefix := segmentPrefix(name, change.Head.ID)
+	for _, pair := range pairs {
+		if strings.HasPrefix(pair.Key, prefix) {
+			segment := new(chain.Segment)
+			if err := decode(pair, segment); err != nil {
+				return err
+			}
+			change.Segments = append(change.Segments, segment)
+		}
+	}
+	slices.SortFunc(change.Segments, func(a, b *chain.Segment) int { return cmp.Compare(a.Number, b.Number) })
+
+	if change.Head.ID == 0 {
+		delete(s.chains, name)
+	} else {
+		next, err := s.chains[name].Apply(name, int64(pairs[i].Revision), &change)
+		if err != nil {
+			return err
+		}
+		s.chains[name] = next
+	}
+	s.versions[name] = pairs[i].Revision
+	for _, f := range s.onChain {
+		f(name)
+	}
+	return nil
+}
+
+// A hint tells a node of a change that has won, sooner than its watch would, and
+// even if its own member of the store is cut off.
+type hint struct {
+	Log   string
+	Since Revision
+	Pairs []Pair
+}
+
+var hintMethod = rpc.Method[hint, rpc.Nothing]{Name: "metastore.hint"}
+
+func (s *Store) spreadHint(h *hint) {
+	for _, n := range s.Nodes() {
+		if n.Name != s.endpoint.Name {
+			hintMethod.Go(s.endpoint, n.Name, h, time.Second, func(*rpc.Nothing, error) {})
+		}
+	}
+}
+
+func (s *Store) takeHint(_ string, h *hint, reply func(*rpc.Nothing, error)) {
+	var err error
+	if s.versions[h.Log] >= h.Since {
+		err = s.absorb(h.Pairs)
+	}
+	reply(&rpc.Nothing{}, err)
+}

@@ -1,0 +1,99 @@
+package metastore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A Node is a member of the cluster.
+type Node struct {
+	Name string `json:"name"`
+	// Address is where clients reach it. Its other ports follow that one.
+	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+	// Disk is the identity of its data folder.
+	Disk uint64 `json:"disk"`
+	// Metadata is set if it embeds a member of the metadata store.
+	Metadata bool      `json:"metadata,omitempty"`
+	State    NodeState `json:"state,omitempty"`
+
+	revision Revision
+}
+
+// A NodeState is a step on the way out of the cluster.
+type NodeState string
+
+// A node gets no new segments once it is retiring, and holds none once it is retired.
+const (
+	Serving  NodeState = ""
+	Retiring NodeState = "retiring"
+	Retired  NodeState = "retired"
+)
+
+// OnNodes calls f whenever a node is added or changed.
+func (s *Store) OnNodes(f func()) { s.onNodes = append(s.onNodes, f) }
+
+// Nodes returns the nodes that are not retired, in order of name.
+func (s *Store) Nodes() []Node {
+	nodes := slices.SortedFunc(maps.Values(s.nodes), func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
+	return slices.DeleteFunc(nodes, func(n Node) bool { return n.State == Retired })
+}
+
+// Node returns the node with a name, even if it is retired.
+func (s *Store) Node(name string) (Node, bool) {
+	n, ok := s.nodes[name]
+	return n, ok
+}
+
+// UpdateNode edits a node's record by compare-and-swap. The record is zero if
+// there is none. Like [Store.Update], it goes on until the store answers.
+func (s *Store) UpdateNode(t *loop.Task, name string, edit func(*Node) error) error {
+	for {
+		if err := Persist(t, func() error { return s.Sync(t) }); err != nil {
+			return err
+		}
+		n := s.nodes[name]
+		if err := edit(&n); err != nil || n == s.nodes[name] {
+			return err
+		}
+		// The next round finds out what became of it.
+		_, _ = s.kv.Commit(t, Txn{
+			If:   []Pair{{Key: nodePrefix + name, Revision: n.revision}},
+			Then: []Pair{{Key: nodePrefix + name, Value: encode(n)}},
+		})
+	}
+}
+
+func (s *Store) absorbNode(pair Pair) error {
+	n := Node{revision: pair.Revision}
+	if err := decode(pair, &n); err != nil || n.revision <= s.nodes[n.Name].revision {
+		return err
+	}
+	s.nodes[n.Name] = n
+	for _, f := range s.onNodes {
+		f()
+	}
+	return nil
+}
+
+// ClusterID returns the cluster's identity, drawing one if the store is new.
+func ClusterID(t *loop.Task, kv KV) (id string, err error) {
+	const key = "cluster"
+	err = Persist(t, func() error {
+		for {
+			pairs, _, err := kv.Range(t, key, 0)
+			if err != nil {
+				return unreachable(err)
+			}
+			if len(pairs) > 0 {
+				return decode(pairs[0], &id)
+			}
+			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: key}}, Then: []Pair{{Key: key, Value: encode(fmt.Sprintf("%016x", t.NewID()))}}})
+		}
+	})
+	return id, err
+}
