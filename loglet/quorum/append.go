@@ -1,0 +1,136 @@
+package quorum
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A member drops out when it is this far behind the majority. Waiting for it
+// would let one slow disk pause the log, and queueing for it has no bound.
+const (
+	maxLagBytes = 48 << 20
+	maxLagTime  = 500 * time.Millisecond
+)
+
+var errLagging = errors.New("a replica fell too far behind")
+
+type appender struct {
+	*Loglet
+	placement loglet.Placement
+	streams   []*stream
+
+	// The appends from commit to next wait for a majority.
+	commit, next loglet.Offset
+	waiting      []func(error)
+	sent         int64 // bytes
+	err          error
+	closed       bool
+}
+
+// A stream is the batches on their way to one member, which takes them only in order.
+type stream struct {
+	member loglet.Member
+	// synced is the offset below which the member has acknowledged everything.
+	synced      loglet.Offset
+	syncedBytes int64
+	// progress is when it last acknowledged anything, or was given work while idle.
+	progress time.Time
+	err      error // why it dropped out; it never comes back
+}
+
+// Open implements [loglet.Loglet].
+func (q *Loglet) Open(p loglet.Placement) loglet.Appender {
+	a := &appender{Loglet: q, placement: p}
+	for _, m := range p.Members {
+		if m.Run != 0 {
+			a.streams = append(a.streams, &stream{member: m})
+		}
+	}
+	return a
+}
+
+func (a *appender) Append(batch []byte, done func(error)) {
+	a.waiting = append(a.waiting, done)
+	if a.err != nil {
+		a.endpoint.Soon(a.settle)
+		return
+	}
+	offset := a.next
+	a.next++
+	a.sent += int64(len(batch))
+	sent := a.sent
+	for _, s := range a.streams {
+		if s.err == nil && s.synced < a.commit && sent-s.syncedBytes > maxLagBytes {
+			s.err = errLagging
+		}
+		if s.err != nil {
+			continue
+		}
+		if s.synced == offset {
+			s.progress = a.endpoint.Now()
+		}
+		a.peers.Watch(s.member.Node)
+		request := &writeRequest{Member: s.member, From: offset, Commit: a.commit}
+		request.Blobs = [][]byte{batch}
+		appendMethod.Go(a.endpoint, s.member.Node, request, callTimeout, func(reply *openReply, err error) {
+			switch err = reply.failure(err); {
+			case offset < s.synced:
+			case err == nil:
+				s.synced, s.syncedBytes, s.progress = offset+1, sent, a.endpoint.Now()
+			case s.err == nil:
+				s.err = err
+			}
+			a.settle()
+		})
+	}
+}
+
+// settle reports what a majority has synced, and fails the rest if no majority is left.
+func (a *appender) settle() {
+	for a.err == nil && !a.closed && len(a.waiting) > 0 {
+		synced, possible := 0, 0
+		for _, s := range a.streams {
+			if s.synced > a.commit {
+				synced++
+			} else if s.err == nil {
+				possible++
+			}
+		}
+		if need := majority(a.placement); synced >= need {
+			a.commit++
+			a.pop()(nil)
+		} else if synced+possible >= need {
+			return
+		} else {
+			for _, s := range a.streams {
+				a.err = errors.Join(a.err, s.err)
+			}
+		}
+	}
+	for a.err != nil && !a.closed && len(a.waiting) > 0 {
+		a.pop()(a.err)
+	}
+}
+
+func (a *appender) pop() func(error) {
+	done := a.waiting[0]
+	a.waiting = slices.Delete(a.waiting, 0, 1)
+	return done
+}
+
+func (a *appender) Failing() []string {
+	var nodes []string
+	for _, s := range a.streams {
+		stalled := s.synced < a.commit && a.endpoint.Since(s.progress) > maxLagTime
+		// A member that was sealed is given time for the handover to finish.
+		if s.err != nil && !errors.Is(s.err, loglet.ErrSealed) || stalled {
+			nodes = append(nodes, s.member.Node)
+		}
+	}
+	return nodes
+}
+
+func (a *appender) Close() { a.closed = true }

@@ -1,0 +1,60 @@
+package quorum
+
+import (
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+var (
+	prepareMethod = rpc.Method[memberRequest, openReply]{Name: "quorum.prepare"}
+	appendMethod  = rpc.Method[writeRequest, openReply]{Name: "quorum.append", Lane: rpc.Stream}
+	checkMethod   = rpc.Method[memberRequest, openReply]{Name: "quorum.check"}
+	sealMethod    = rpc.Method[memberRequest, report]{Name: "quorum.seal"}
+	heldMethod    = rpc.Method[memberRequest, heldReply]{Name: "quorum.held"}
+	deleteMethod  = rpc.Method[memberRequest, rpc.Nothing]{Name: "quorum.delete"}
+
+	// These come in pairs that differ only in their lane: the first is for what appends wait on.
+	repairMethod   = rpc.Method[writeRequest, rpc.Nothing]{Name: "quorum.repair", Lane: rpc.Stream}
+	fillMethod     = rpc.Method[writeRequest, rpc.Nothing]{Name: "quorum.fill", Lane: rpc.Bulk}
+	readMethod     = rpc.Method[readRequest, readReply]{Name: "quorum.read", Lane: rpc.Stream}
+	bulkReadMethod = rpc.Method[readRequest, readReply]{Name: "quorum.bulkread", Lane: rpc.Bulk}
+)
+
+type memberRequest struct {
+	Member loglet.Member
+	Busy   bool
+}
+
+type writeRequest struct {
+	Member loglet.Member
+	From   loglet.Offset
+	// Commit is an offset below which everything is known to be committed.
+	Commit loglet.Offset
+	rpc.Payload
+}
+
+type openReply struct {
+	Sealed bool
+}
+
+func (r *openReply) failure(err error) error {
+	if err == nil && r.Sealed {
+		return loglet.ErrSealed
+	}
+	return err
+}
+
+type readRequest struct {
+	Copy     uint64
+	From, To loglet.Offset
+	Limit    int
+}
+
+type readReply struct {
+	rpc.Payload
+}
+
+type heldReply struct {
+	Held []disk.Range
+}

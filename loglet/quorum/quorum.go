@@ -1,0 +1,106 @@
+// Package quorum is the fast loglet: the appender streams each batch to three or
+// five nodes, and it is committed once a majority has synced it.
+//
+// There is no election. One run of one appender writes a segment, so an offset
+// has at most one value, and any copy of it is as good as any other. Each step
+// of the protocol has a file: append.go, seal.go, read.go and fill.go hold the
+// callers' side, and replica.go the other.
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// callTimeout bounds a call that waits for a disk, and askTimeout one that does not.
+	callTimeout = 5 * time.Second
+	askTimeout  = time.Second
+)
+
+// Loglet is one node's way to the replicas. It implements [loglet.Loglet].
+type Loglet struct {
+	endpoint *rpc.Endpoint
+	peers    *peers.Table
+}
+
+// New returns the loglet of a node.
+func New(e *rpc.Endpoint, peers *peers.Table) *Loglet { return &Loglet{e, peers} }
+
+func majority(p loglet.Placement) int { return len(p.Members)/2 + 1 }
+
+// Place takes the best candidates. It always names all the members: one that is
+// down is born sealed, and is filled later.
+func (q *Loglet) Place(r loglet.Request) (loglet.Placement, error) {
+	if len(r.Candidates) < r.Replicas {
+		return loglet.Placement{}, api.Errorf(api.Error_INVALID,
+			"%d replicas need as many nodes, and the cluster has %d", r.Replicas, len(r.Candidates))
+	}
+	p := loglet.Placement{ID: q.endpoint.NewID(), Members: slices.Clone(r.Candidates[:r.Replicas])}
+	live := 0
+	for i := range p.Members {
+		p.Members[i].Copy = q.endpoint.NewID()
+		if p.Members[i].Run != 0 {
+			live++
+		}
+	}
+	if live < majority(p) {
+		return loglet.Placement{}, fmt.Errorf("only %d of the %d nodes that a majority needs can take writes", live, majority(p))
+	}
+	return p, nil
+}
+
+// Prepare has the members make their files, and waits for a majority.
+func (q *Loglet) Prepare(t *loop.Task, p loglet.Placement) error {
+	return q.askMajority(t, p, prepareMethod, callTimeout)
+}
+
+// CheckOpen needs a majority that is unsealed, which shares a member with any that a seal reached.
+func (q *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
+	return q.askMajority(t, p, checkMethod, askTimeout)
+}
+
+// askMajority succeeds once a majority has answered without being sealed.
+func (q *Loglet) askMajority(t *loop.Task, p loglet.Placement, method rpc.Method[memberRequest, openReply], timeout time.Duration) error {
+	return t.Wait(func(done func(error)) {
+		var (
+			open     int
+			failures []error
+		)
+		count := func(reply *openReply, err error) {
+			if err = reply.failure(err); err != nil {
+				failures = append(failures, err)
+			} else {
+				open++
+			}
+			if open >= majority(p) {
+				done(nil)
+			} else if len(failures) > len(p.Members)-majority(p) {
+				done(errors.Join(failures...))
+			}
+		}
+		for _, m := range p.Members {
+			if m.Run == 0 {
+				count(nil, fmt.Errorf("%s was down when the segment opened", m.Node))
+			} else {
+				method.Go(q.endpoint, m.Node, &memberRequest{Member: m, Busy: p.Busy}, timeout, count)
+			}
+		}
+	})
+}
+
+// Delete needs every member to answer.
+func (q *Loglet) Delete(t *loop.Task, p loglet.Placement) error {
+	return loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error {
+		_, err := deleteMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, callTimeout)
+		return err
+	})
+}

@@ -1,0 +1,88 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// A read of this size is a reader catching up, and keeps out of the appends' lane.
+	bulkRead = 1 << 20
+	// The next member is asked too if one has not answered in minHedge, plus the
+	// time that the bytes would take on a slow link.
+	minHedge     = 10 * time.Millisecond
+	hedgePerByte = 100 * time.Nanosecond
+)
+
+// Read implements [loglet.Store].
+func (q *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
+	method := readMethod
+	if limit >= bulkRead {
+		method = bulkReadMethod
+	}
+	return q.readAny(t, method, p.Members, from, to, limit)
+}
+
+// readAny returns the first answer of any member.
+func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member,
+	from, to loglet.Offset, limit int,
+) ([][]byte, error) {
+	members = q.byPreference(members)
+	stopHedge := func() {}
+	defer func() { stopHedge() }()
+	return loop.Await(t, func(done func([][]byte, error)) {
+		var (
+			asked    int
+			failures []error
+			askNext  func()
+		)
+		askNext = func() {
+			if asked == len(members) {
+				return
+			}
+			m := members[asked]
+			asked++
+			stopHedge()
+			stopHedge = t.After(minHedge+time.Duration(limit)*hedgePerByte, askNext)
+			request := &readRequest{Copy: m.Copy, From: from, To: to, Limit: limit}
+			method.Go(q.endpoint, m.Node, request, callTimeout, func(reply *readReply, err error) {
+				if err == nil && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > to-from) {
+					err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), from, to)
+				}
+				if err == nil {
+					asked = len(members)
+					done(reply.Blobs, nil)
+				} else if failures = append(failures, err); len(failures) == len(members) {
+					done(nil, errors.Join(failures...))
+				} else {
+					askNext()
+				}
+			})
+		}
+		askNext()
+	})
+}
+
+// byPreference puts this node first and those that seem down last. The rest are
+// shuffled, so that a reader with several reads out draws on several machines.
+func (q *Loglet) byPreference(members []loglet.Member) []loglet.Member {
+	members = slices.Clone(members)
+	q.endpoint.Rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	rank := func(m loglet.Member) int {
+		switch peer := q.peers.Get(m.Node); {
+		case peer.Down || peer.Sick != "":
+			return 2
+		case m.Node == q.endpoint.Name:
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(members, func(a, b loglet.Member) int { return rank(a) - rank(b) })
+	return members
+}

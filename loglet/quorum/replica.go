@@ -1,0 +1,155 @@
+package quorum
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A file that was prepared for a handover that never happened is removed after this long.
+const unusedLimit = time.Minute
+
+var (
+	errOtherDisk = errors.New("this node has another disk now")
+	errDeleted   = errors.New("the copy has been deleted")
+)
+
+// A Replica is the storage side of the protocol on one node.
+type Replica struct {
+	Run, Disk uint64
+	Store     *disk.Store
+	// Standing says whether the disk is known to hold all that earlier runs synced.
+	Standing func() Standing
+
+	endpoint *rpc.Endpoint
+	// copies outlives seals and deletions, as a tombstone for late messages. It
+	// needs no disk: to a later run, every earlier segment is sealed.
+	copies map[uint64]*copyState
+}
+
+type copyState struct {
+	next            loglet.Offset // of the appender's stream
+	sealed, deleted bool
+	// failed lasts, because an acknowledgement stands for all the batches before it too.
+	failed error
+}
+
+// Serve starts to answer on e.
+func (r *Replica) Serve(e *rpc.Endpoint) {
+	r.endpoint, r.copies = e, map[uint64]*copyState{}
+	prepareMethod.Handle(e, r.prepare)
+	appendMethod.Handle(e, r.append)
+	checkMethod.Handle(e, r.check)
+	sealMethod.Handle(e, r.seal)
+	repairMethod.Handle(e, r.repair)
+	fillMethod.Handle(e, r.repair)
+	readMethod.Handle(e, r.read)
+	bulkReadMethod.Handle(e, r.read)
+	heldMethod.Handle(e, r.held)
+	deleteMethod.Handle(e, r.delete)
+}
+
+func (r *Replica) state(m loglet.Member) *copyState {
+	c := r.copies[m.Copy]
+	if c == nil {
+		c = &copyState{sealed: m.Run != r.Run}
+		r.copies[m.Copy] = c
+	}
+	return c
+}
+
+func (r *Replica) prepare(_ string, req *memberRequest, reply func(*openReply, error)) {
+	c := r.state(req.Member)
+	if c.sealed {
+		reply(&openReply{Sealed: true}, nil)
+		return
+	}
+	r.Store.Prepare(req.Member.Copy, req.Busy, func(err error) { reply(&openReply{}, err) })
+	r.endpoint.After(unusedLimit, func() {
+		if c.next == 0 && !c.sealed {
+			r.Store.Delete(req.Member.Copy, func(error) {})
+		}
+	})
+}
+
+func (r *Replica) append(_ string, req *writeRequest, reply func(*openReply, error)) {
+	switch c := r.state(req.Member); {
+	case c.sealed:
+		reply(&openReply{Sealed: true}, nil)
+	case req.From > c.next:
+		reply(nil, fmt.Errorf("batch %d came before batch %d", req.From, c.next))
+	case req.From == c.next: // Anything lower is a repeat, and the original answers for it.
+		c.next += loglet.Offset(len(req.Blobs))
+		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) {
+			// A seal that came during the sync reported a tail without this batch.
+			c.failed = cmp.Or(c.failed, err)
+			reply(&openReply{Sealed: c.sealed}, c.failed)
+		})
+	}
+}
+
+func (r *Replica) check(_ string, req *memberRequest, reply func(*openReply, error)) {
+	reply(&openReply{Sealed: r.state(req.Member).sealed}, nil)
+}
+
+func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error)) {
+	m := req.Member
+	c := r.state(m)
+	c.sealed = true
+	r.Store.Inspect(m.Copy, func(contents disk.Contents, err error) {
+		account := &report{Commit: contents.Commit, Tail: contents.Commit}
+		for _, held := range contents.Held {
+			if held.From <= account.Tail {
+				account.Tail = max(account.Tail, held.To)
+			}
+		}
+		switch {
+		case contents.Damaged || c.deleted || m.Disk != r.Disk:
+			account.Standing = Damaged
+		case m.Run == r.Run || m.Run == 0:
+			account.Standing = Sure
+		default:
+			account.Standing = r.Standing()
+		}
+		reply(account, err)
+	})
+}
+
+// repair seals first, so that what it writes can never count towards an append.
+func (r *Replica) repair(_ string, req *writeRequest, reply func(*rpc.Nothing, error)) {
+	c := r.state(req.Member)
+	c.sealed = true
+	switch {
+	case req.Member.Disk != r.Disk:
+		reply(nil, errOtherDisk)
+	case c.deleted:
+		reply(nil, errDeleted)
+	default:
+		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) { reply(&rpc.Nothing{}, err) })
+	}
+}
+
+func (r *Replica) read(_ string, req *readRequest, reply func(*readReply, error)) {
+	r.Store.Read(req.Copy, req.From, req.To, req.Limit, func(batches [][]byte, err error) {
+		reply(&readReply{rpc.Payload{Blobs: batches}}, err)
+	})
+}
+
+func (r *Replica) held(_ string, req *memberRequest, reply func(*heldReply, error)) {
+	if req.Member.Disk != r.Disk {
+		reply(nil, errOtherDisk)
+		return
+	}
+	r.Store.Inspect(req.Member.Copy, func(contents disk.Contents, err error) { reply(&heldReply{contents.Held}, err) })
+}
+
+func (r *Replica) delete(_ string, req *memberRequest, reply func(*rpc.Nothing, error)) {
+	c := r.state(req.Member)
+	c.sealed, c.deleted = true, true
+	r.Store.Delete(req.Member.Copy, func(err error) { reply(&rpc.Nothing{}, err) })
+}

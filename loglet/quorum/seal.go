@@ -1,0 +1,94 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Seal seals the members, takes the highest tail that they report, and copies
+// the window that was in flight to a majority. It waits for no member that it
+// can do without.
+func (q *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	reports, err := loop.Await(t, func(done func(tally, error)) {
+		reports, out := make(tally, len(p.Members)), len(p.Members)
+		for i, m := range p.Members {
+			sealMethod.Go(q.endpoint, m.Node, &memberRequest{Member: m}, askTimeout, func(r *report, _ error) {
+				reports[i] = r
+				out--
+				if _, _, ok := reports.decide(); ok {
+					done(slices.Clone(reports), nil)
+				} else if out == 0 {
+					done(nil, reports.explain(p.Members))
+				}
+			})
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	floor, tail, _ := reports.decide()
+	if err := q.repair(t, p, reports, floor, tail); err != nil {
+		return 0, fmt.Errorf("repairing offsets %d to %d: %w", floor, tail, err)
+	}
+	return tail, nil
+}
+
+// repair makes sure that a majority has synced everything from floor to tail.
+func (q *Loglet) repair(t *loop.Task, p loglet.Placement, reports tally, floor, tail loglet.Offset) error {
+	var (
+		holders, others []loglet.Member
+		starts          []loglet.Offset // what each of the others lacks begins here
+	)
+	need := majority(p)
+	for i, r := range reports {
+		if r != nil && r.Tail == tail {
+			holders = append(holders, p.Members[i])
+		}
+		if r != nil && r.Tail == tail && r.Standing != Damaged {
+			need--
+			continue
+		}
+		start := floor
+		if r != nil && r.Standing != Damaged {
+			start = max(floor, r.Tail)
+		}
+		others, starts = append(others, p.Members[i]), append(starts, start)
+	}
+	if need <= 0 || floor == tail {
+		return nil
+	}
+
+	var window [][]byte
+	for at := floor; at < tail; at = floor + loglet.Offset(len(window)) {
+		batches, err := q.readAny(t, readMethod, holders, at, tail, 4<<20)
+		if err != nil {
+			return err
+		}
+		window = append(window, batches...)
+	}
+	return t.Wait(func(done func(error)) {
+		var failures []error
+		spare := len(others) - need
+		for i, m := range others {
+			request := &writeRequest{Member: m, From: starts[i], Commit: floor}
+			request.Blobs = window[starts[i]-floor:]
+			repairMethod.Go(q.endpoint, m.Node, request, callTimeout, func(_ *rpc.Nothing, err error) {
+				if err == nil {
+					need--
+				} else {
+					failures = append(failures, err)
+				}
+				if need == 0 {
+					done(nil)
+				} else if len(failures) > spare {
+					done(errors.Join(failures...))
+				}
+			})
+		}
+	})
+}
