@@ -1,0 +1,191 @@
+package sequencer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Each function here calls the sequencer of a log's open segment, from any node.
+
+const (
+	// A submission may queue behind a slow loglet; its gateway watches for progress.
+	submitTimeout = 30 * time.Second
+	askTimeout    = 1500 * time.Millisecond
+	// stallLimit is how long a sequencer may commit nothing and still claim to cope.
+	stallLimit = 3 * time.Second
+)
+
+var (
+	submitMethod   = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
+	tailMethod     = rpc.Method[address, Tail]{Name: "sequencer.tail"}
+	markMethod     = rpc.Method[markRequest, batch.Edge]{Name: "sequencer.mark"}
+	closeMethod    = rpc.Method[address, batch.Edge]{Name: "sequencer.close"}
+	probeMethod    = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
+	snapshotMethod = rpc.Method[address, snapshotReply]{Name: "sequencer.snapshot", Lane: rpc.Bulk}
+)
+
+type address struct {
+	Log     string
+	Segment uint64
+}
+
+func addressOf(log *virtuallog.Log) *address { return &address{log.Name(), log.Chain.Open().ID} }
+
+type submitRequest struct {
+	To   address
+	Step Step
+	// Heads are the records without their entries, which are the blobs.
+	Heads []byte
+	rpc.Payload
+}
+
+type submitReply struct {
+	Answers []writers.Answer
+}
+
+type markRequest struct {
+	To    address
+	After loglet.Offset
+}
+
+type snapshotReply struct {
+	Mark batch.Edge
+	rpc.Payload
+}
+
+// Submit has records decided and committed. After an error they are unknown.
+func Submit(e *rpc.Endpoint, log *virtuallog.Log, step Step, records []batch.Record, done func([]writers.Answer, error)) {
+	request := &submitRequest{To: *addressOf(log), Step: step, Heads: make([]byte, 0, 40*len(records))}
+	request.Blobs = make([][]byte, len(records))
+	for i := range records {
+		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
+	}
+	count := len(records)
+	submitMethod.Go(e, log.Chain.Open().Sequencer, request, submitTimeout, func(reply *submitReply, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case len(reply.Answers) != count:
+			done(nil, fmt.Errorf("%d answers to %d records", len(reply.Answers), count))
+		default:
+			done(reply.Answers, nil)
+		}
+	})
+}
+
+// CheckTail returns a tail that covers every append acknowledged before the call.
+func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error) {
+	to := addressOf(log)
+	tail, err := tailMethod.Call(t, e, log.Chain.Open().Sequencer, to, askTimeout)
+	if err == nil {
+		log.Publish(to.Segment, tail.Mark)
+	}
+	return tail, err
+}
+
+// Marks is how a node follows sequencers. It watches closely those that are busy.
+func Marks(e *rpc.Endpoint, peers *peers.Table) virtuallog.MarkSource {
+	return func(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
+		node := log.Chain.Open().Sequencer
+		mark, err := markMethod.Call(t, e, node, &markRequest{*addressOf(log), after}, markHold+askTimeout)
+		if err != nil {
+			return batch.Edge{}, err
+		}
+		if mark.Offset > after {
+			peers.Watch(node)
+		}
+		return *mark, nil
+	}
+}
+
+// Close has the sequencer stop for good, and returns its mark. As nothing beyond
+// that was or will be published, it is a valid end whatever became of the loglet.
+func Close(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Segment) (batch.Edge, error) {
+	mark, err := closeMethod.Call(t, e, s.Sequencer, &address{log.Name(), s.ID}, askTimeout)
+	if err != nil {
+		return batch.Edge{}, err
+	}
+	return *mark, nil
+}
+
+// Probe succeeds if the sequencer is working, or still replaying in order to.
+func Probe(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) error {
+	_, err := probeMethod.Call(t, e, log.Chain.Open().Sequencer, addressOf(log), askTimeout)
+	return err
+}
+
+func (h *Host) serve() {
+	submitMethod.Handle(h.Endpoint, func(_ string, req *submitRequest, reply func(*submitReply, error)) {
+		with(h, &req.To, reply, func(s *Sequencer) {
+			records, err := req.records()
+			if err != nil {
+				reply(nil, err)
+				return
+			}
+			s.submit(req.Step, records, func(answers []writers.Answer, err error) {
+				reply(&submitReply{answers}, err)
+			})
+		})
+	})
+	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
+		with(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
+	})
+	markMethod.Handle(h.Endpoint, func(_ string, req *markRequest, reply func(*batch.Edge, error)) {
+		with(h, &req.To, reply, func(s *Sequencer) { s.follow(req.After, reply) })
+	})
+	closeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*batch.Edge, error)) {
+		with(h, req, reply, func(s *Sequencer) {
+			s.stop(ErrClosed)
+			mark := s.mark
+			reply(&mark, nil)
+		})
+	})
+	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
+		with(h, req, reply, func(s *Sequencer) {
+			if s.Err == nil && s.Stalled() > stallLimit {
+				reply(nil, fmt.Errorf("nothing has committed for %v", s.Stalled()))
+			} else {
+				reply(&rpc.Nothing{}, s.Err)
+			}
+		})
+	})
+	snapshotMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*snapshotReply, error)) {
+		with(h, req, reply, func(s *Sequencer) {
+			if s.ledger == nil {
+				reply(nil, errNotHere)
+			} else {
+				reply(&snapshotReply{s.mark, rpc.Payload{Blobs: [][]byte{s.ledger.table.Checkpoint()}}}, nil)
+			}
+		})
+	})
+}
+
+// with calls f with the addressed sequencer, or replies that it is not here.
+func with[Resp any](h *Host, a *address, reply func(*Resp, error), f func(*Sequencer)) {
+	if s, err := h.find(a); err != nil {
+		reply(nil, err)
+	} else {
+		f(s)
+	}
+}
+
+func (req *submitRequest) records() ([]batch.Record, error) {
+	records, heads := make([]batch.Record, len(req.Blobs)), req.Heads
+	for i, entries := range req.Blobs {
+		size, rest, err := records[i].ParseHead(heads)
+		if err != nil || size != len(entries) {
+			return nil, batch.ErrMalformed
+		}
+		records[i].Entries, heads = entries, rest
+	}
+	return records, nil
+}

@@ -1,0 +1,172 @@
+package sequencer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A Host runs the sequencers and standbys that the chains give to one node.
+//
+// It obeys only the chain. Winning a compare-and-swap starts nothing: a node may
+// win one without ever hearing so, or with an earlier proposal than it thinks.
+type Host struct {
+	*rpc.Endpoint
+
+	run      uint64
+	logs     *virtuallog.Logs
+	limits   writers.Limits
+	seats    map[*virtuallog.Log]*seat
+	onChange func(*virtuallog.Log)
+}
+
+// A seat is this node's part in one log.
+type seat struct {
+	segment   uint64 // the ID of the open segment that it was last arranged for
+	sequencer *Sequencer
+	ledger    *ledger
+	reading   *loop.Task // moves the ledger, whenever a sequencer does not
+	guests    int        // handovers that want the ledger kept warm
+}
+
+// NewHost starts to serve. New logs get the given limits.
+func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, limits writers.Limits) *Host {
+	h := &Host{Endpoint: e, run: run, logs: logs, limits: limits, seats: map[*virtuallog.Log]*seat{}}
+	logs.OnChange(h.arrange)
+	h.serve()
+	return h
+}
+
+// OnChange calls f when a log's sequencer starts, stops or fills its segment.
+func (h *Host) OnChange(f func(*virtuallog.Log)) { h.onChange = f }
+
+func (h *Host) notify(log *virtuallog.Log) { h.Soon(func() { h.onChange(log) }) }
+
+// Sequencer returns the sequencer of a log's open segment, if that is this process.
+func (h *Host) Sequencer(log *virtuallog.Log) *Sequencer {
+	if s := h.seats[log]; s != nil {
+		return s.sequencer
+	}
+	return nil
+}
+
+// Load is how many logs this node sequences.
+func (h *Host) Load() (n int) {
+	for _, s := range h.seats {
+		if s.sequencer != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func (h *Host) seat(log *virtuallog.Log) *seat {
+	if h.seats[log] == nil {
+		h.seats[log] = &seat{ledger: new(ledger)}
+	}
+	return h.seats[log]
+}
+
+// arrange gives the node the part that the chain names. A segment is open only
+// once, so it gets at most one Sequencer.
+func (h *Host) arrange(log *virtuallog.Log) {
+	s, open := h.seat(log), log.Chain.Open()
+	if s.segment != open.ID || log.Deleted {
+		s.segment = open.ID
+		s.reading.Cancel()
+		if s.sequencer != nil {
+			s.sequencer.stop(errSucceeded)
+			s.sequencer = nil
+		}
+		if !log.Deleted && open.Sequencer == h.Name && open.Run == h.run {
+			h.sequence(log, s, open)
+		}
+	}
+	switch {
+	case s.sequencer != nil:
+	case log.Deleted || open.Standby != h.Name && s.guests == 0:
+		s.reading.Cancel()
+		delete(h.seats, log)
+	case !s.reading.Running():
+		s.reading = h.Go(func(t *loop.Task) {
+			for {
+				_ = s.ledger.follow(t, log) // Whatever failed is the controller's to notice.
+				t.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+}
+
+func (h *Host) sequence(log *virtuallog.Log, s *seat, open *chain.Segment) {
+	sequencer := &Sequencer{
+		Segment: open, host: h, log: log, streams: map[uint64]Step{}, mark: open.Beginning(), next: open.Beginning(),
+	}
+	s.sequencer = sequencer
+	s.reading = h.Go(func(t *loop.Task) {
+		protocol, err := h.logs.Protocols.Loglet(open.Placement.Protocol)
+		if err == nil {
+			err = s.ledger.catchUp(t, log, h.limits)
+		}
+		if err != nil {
+			sequencer.stop(err)
+		} else if sequencer.Err == nil {
+			sequencer.protocol = protocol
+			sequencer.start(s.ledger)
+		}
+	})
+}
+
+// Keep holds on to this node's copy of a log's writers' table, and keeps it up
+// to date, until release is called.
+func (h *Host) Keep(log *virtuallog.Log) (release func()) {
+	s := h.seat(log)
+	s.guests++
+	h.arrange(log)
+	return func() {
+		s.guests--
+		h.arrange(log)
+	}
+}
+
+// warmPatience bounds the wait for a table, without which a handover is only slower.
+const warmPatience = time.Second
+
+// Warm readies a node that is keeping a log's table to take over from a live
+// sequencer with little to replay. It fetches the table if it has none.
+func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
+	s := h.seats[log]
+	if s == nil || s.sequencer != nil {
+		return
+	}
+	deadline := t.Now().Add(warmPatience)
+	if s.ledger.table == nil {
+		open := log.Chain.Open()
+		s.reading.Cancel()
+		reply, err := snapshotMethod.Call(t, h.Endpoint, open.Sequencer, addressOf(log), warmPatience)
+		if err == nil && len(reply.Blobs) == 1 && s.segment == open.ID {
+			if table, err := writers.Restore(reply.Blobs[0]); err == nil {
+				s.reading.Cancel()
+				s.ledger = &ledger{table: table, at: virtuallog.Cursor{Segment: open.Number, Offset: reply.Mark.Offset}}
+				log.Publish(open.ID, reply.Mark)
+			}
+		}
+		h.arrange(log)
+	}
+	for t.Now().Before(deadline) && s.ledger.table != nil && !s.ledger.caughtUp(log) {
+		t.Sleep(time.Millisecond)
+	}
+}
+
+var errNotHere = errors.New("this process does not sequence that segment")
+
+func (h *Host) find(a *address) (*Sequencer, error) {
+	if s := h.Sequencer(h.logs.Get(a.Log)); s != nil && s.Segment.ID == a.Segment {
+		return s, nil
+	}
+	return nil, errNotHere
+}

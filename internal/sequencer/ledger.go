@@ -1,0 +1,100 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// standbyPace is how long a standby lets batches gather. It is the most that it
+// has to replay when it takes over, and saves it a question for every batch.
+const standbyPace = 5 * time.Millisecond
+
+// A ledger is the writers' table as of a place in the committed log. It is cold,
+// with no table, until it has read a checkpoint.
+type ledger struct {
+	table *writers.Table
+	at    virtuallog.Cursor
+	parts []byte // of the checkpoint, while cold
+}
+
+// catchUp brings the ledger to the beginning of the open segment.
+func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limits) error {
+	open := log.Chain.Open()
+	base, ok := lastCheckpoint(log)
+	switch {
+	case !ok:
+		*l = ledger{table: writers.NewTable(limits)}
+	case l.at.Segment < base || l.table == nil:
+		*l = ledger{at: virtuallog.Cursor{Segment: base}}
+	}
+	if ok {
+		if err := l.replay(t, log, open.Number, 0); err != nil {
+			return err
+		}
+	}
+	if l.table == nil || l.table.Tail != open.Start {
+		panic(fmt.Sprintf("sequencer: the ledger of log %q does not end where segment %d starts", log.Name(), open.Number))
+	}
+	l.at = virtuallog.Cursor{Segment: open.Number}
+	return nil
+}
+
+// follow keeps the ledger near the tail, until something fails.
+func (l *ledger) follow(t *loop.Task, log *virtuallog.Log) error {
+	if base, _ := lastCheckpoint(log); l.table == nil || l.at.Segment < max(base, log.Chain.First) {
+		*l = ledger{at: virtuallog.Cursor{Segment: log.Chain.Open().Number}}
+	}
+	return l.replay(t, log, virtuallog.Forever, standbyPace)
+}
+
+// lastCheckpoint is the number of the last sealed segment that is not empty.
+// Trimming never drops it.
+func lastCheckpoint(log *virtuallog.Log) (uint64, bool) {
+	for _, s := range slices.Backward(log.Chain.Segments) {
+		if s.End != nil && !s.Empty() {
+			return s.Number, true
+		}
+	}
+	return 0, false
+}
+
+func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, pace time.Duration) error {
+	for run, err := range log.Read(t, l.at, until) {
+		if err != nil {
+			return err
+		}
+		for _, b := range run.Batches {
+			if err := l.apply(b); err != nil {
+				return err
+			}
+		}
+		l.at = run.Next
+		if pace > 0 && l.caughtUp(log) {
+			t.Sleep(pace)
+		}
+	}
+	return nil
+}
+
+func (l *ledger) apply(b batch.Batch) (err error) {
+	if l.table != nil {
+		l.table.Apply(b)
+		return nil
+	}
+	if l.parts = append(l.parts, b.Body()...); b.Kind() == batch.CheckpointEnd {
+		l.table, err = writers.Restore(l.parts)
+		l.parts = nil
+	}
+	return err
+}
+
+// caughtUp reports whether the ledger has all that this node knows to be committed.
+func (l *ledger) caughtUp(log *virtuallog.Log) bool {
+	return l.table != nil && l.table.Tail >= log.Mark().Position
+}

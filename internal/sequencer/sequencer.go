@@ -1,0 +1,260 @@
+// Package sequencer is the one process that appends to a segment. It turns what
+// gateways submit into batches, and says what is committed.
+//
+// Committed means published here: every answer, mark and tail check follows
+// [Sequencer.mark], and none leaves a sequencer that has stopped.
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A batch is whatever has arrived while earlier ones were out. Only a few small
+// ones may be out at once, so that they grow with the load; large ones are
+// limited only by the window, which is also the most that a seal must repair.
+const (
+	maxSmallFlights = 2
+	largeBatch      = 256 << 10
+	windowBytes     = 12 << 20
+)
+
+// ErrClosed means that the sequencer was asked to stop at its mark. See [Close].
+var ErrClosed = errors.New("the sequencer has closed the segment")
+
+var (
+	errSucceeded = errors.New("the chain has moved on")
+	errDisorder  = errors.New("a submission was lost or superseded")
+)
+
+// A Sequencer appends to one segment. It starts once its node has the writers'
+// table as of the segment's beginning, and once stopped it never starts again.
+type Sequencer struct {
+	Segment *chain.Segment
+
+	host     *Host
+	log      *virtuallog.Log
+	protocol loglet.Loglet
+	appender loglet.Appender // nil until it starts
+	ledger   *ledger
+	draft    *writers.Draft
+
+	streams     map[uint64]Step // the next of each sender
+	queue       []*submission   // not yet in a batch
+	queuedBytes int
+	cutting     bool
+	records     []batch.Record // scratch
+
+	// The batches from mark to next are out with the loglet.
+	mark, next batch.Edge
+	flights    [][]*submission // for each, those that it completes
+	// progress is when something last committed, or work last arrived while idle.
+	progress time.Time
+	// Started is when the checkpoint committed.
+	Started         time.Time
+	checkpointBytes uint64
+
+	followers []*follower
+	checks    []func(*Tail, error) // waiting for the next round
+	checking  bool
+
+	// Err says why the sequencer stopped, and Stopped when.
+	Err     error
+	Stopped time.Time
+}
+
+// A Step numbers a submission. Those of one stream are decided in order or not at
+// all, so that each writer's appends keep theirs. A sender's later stream replaces
+// its earlier one, and repeats whatever that left unanswered.
+type Step struct {
+	Sender, Stream, Index uint64
+}
+
+type submission struct {
+	sender  uint64
+	records []batch.Record // not yet decided
+	answers []writers.Answer
+	reply   func([]writers.Answer, error)
+}
+
+// start opens the loglet and appends the checkpoint.
+func (s *Sequencer) start(l *ledger) {
+	s.ledger, s.draft = l, writers.NewDraft(l.table)
+	s.appender = s.protocol.Open(s.Segment.Placement)
+	for _, b := range batch.Checkpoint(s.Segment.ID, s.Segment.Start, s.host.Now(), l.table.Checkpoint()) {
+		s.send(b, nil)
+	}
+	s.cutSoon()
+	s.check()
+}
+
+func (s *Sequencer) submit(step Step, records []batch.Record, reply func([]writers.Answer, error)) {
+	if s.Err != nil {
+		reply(nil, s.Err)
+		return
+	}
+	switch next := s.streams[step.Sender]; {
+	case step.Stream > next.Stream && step.Index == 0:
+		s.abandon(func(sub *submission) bool { return sub.sender == step.Sender }, errDisorder)
+	case step.Stream == next.Stream && step.Index < next.Index:
+		return // The network repeated it, and the original will be answered.
+	case step != next:
+		reply(nil, errDisorder)
+		return
+	}
+	step.Index++
+	s.streams[step.Sender] = step
+	s.queue = append(s.queue, &submission{step.Sender, records, make([]writers.Answer, 0, len(records)), reply})
+	s.queuedBytes += size(records)
+	s.cutSoon()
+}
+
+func size(records []batch.Record) (n int) {
+	for i := range records {
+		n += records[i].MaxSize()
+	}
+	return n
+}
+
+// cutSoon lets whatever else has already arrived join the batch.
+func (s *Sequencer) cutSoon() {
+	if s.cutting || !s.mayCut() {
+		return
+	}
+	s.cutting = true
+	s.host.Soon(func() {
+		s.cutting = false
+		for s.mayCut() {
+			s.cut()
+		}
+	})
+}
+
+func (s *Sequencer) mayCut() bool {
+	return s.Err == nil && s.appender != nil && len(s.queue) > 0 &&
+		(len(s.flights) < maxSmallFlights || s.queuedBytes >= largeBatch && s.next.Bytes-s.mark.Bytes < windowBytes)
+}
+
+// cut decides appends until the batch is full, and sends it. It is sent even if
+// it is empty: its commit is what proves the answers, such as "that is a
+// duplicate", to be those of a sequencer that has not been deposed.
+func (s *Sequencer) cut() {
+	room, whole := batch.MaxBody, 0
+	for _, sub := range s.queue {
+		for ; len(sub.records) > 0 && sub.records[0].MaxSize() <= room; sub.records = sub.records[1:] {
+			record := sub.records[0]
+			s.queuedBytes -= record.MaxSize()
+			answer, fresh := s.draft.Decide(&record)
+			sub.answers = append(sub.answers, answer)
+			if fresh {
+				s.records = append(s.records, record)
+				room -= record.MaxSize()
+			}
+		}
+		if len(sub.records) > 0 {
+			break
+		}
+		whole++
+	}
+	s.send(batch.Encode(s.Segment.ID, s.next, s.host.Now(), s.records), slices.Clone(s.queue[:whole]))
+	clear(s.records)
+	s.records, s.queue = s.records[:0], slices.Delete(s.queue, 0, whole)
+}
+
+func (s *Sequencer) send(b batch.Batch, completes []*submission) {
+	if len(s.flights) == 0 {
+		s.progress = s.host.Now()
+	}
+	s.next, s.flights = b.End(), append(s.flights, completes)
+	s.appender.Append(b, func(err error) {
+		if err != nil {
+			s.stop(err)
+		} else if s.Err == nil {
+			s.commit(b)
+		}
+	})
+}
+
+func (s *Sequencer) commit(b batch.Batch) {
+	completed := s.flights[0]
+	s.flights = slices.Delete(s.flights, 0, 1)
+	s.progress = s.host.Now()
+	if b.Kind() == batch.CheckpointPart {
+		return // A segment that ends inside its checkpoint counts as empty.
+	}
+	s.mark = b.End()
+	s.draft.Commit(b)
+	s.ledger.at = virtuallog.Cursor{Segment: s.Segment.Number, Offset: s.mark.Offset}
+	for _, sub := range completed {
+		sub.reply(sub.answers, nil)
+	}
+	s.publish()
+	s.cutSoon()
+
+	if b.Kind() == batch.CheckpointEnd {
+		s.Started, s.checkpointBytes = s.progress, s.mark.Bytes
+		s.host.Soon(s.check)
+		s.host.notify(s.log)
+	}
+	if limit := s.Limit(); b.Start().Bytes < limit && s.mark.Bytes >= limit {
+		s.host.notify(s.log)
+	}
+}
+
+// stop is final. Whatever was out is unknown until the chain decides it.
+func (s *Sequencer) stop(err error) {
+	if s.Err != nil {
+		return
+	}
+	s.Err, s.Stopped = err, s.host.Now()
+	if s.appender != nil {
+		s.appender.Close()
+	}
+	s.queue = append(slices.Concat(s.flights...), s.queue...)
+	s.flights = nil
+	s.abandon(func(*submission) bool { return true }, err)
+	s.publish()
+	s.check()
+	s.host.notify(s.log)
+}
+
+func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
+	s.queue = slices.DeleteFunc(s.queue, func(sub *submission) bool {
+		if !doomed(sub) {
+			return false
+		}
+		s.queuedBytes -= size(sub.records)
+		sub.reply(nil, err)
+		return true
+	})
+}
+
+// Mark is the edge below which everything is committed.
+func (s *Sequencer) Mark() batch.Edge { return s.mark }
+
+// Limit is the size at which the segment is full. A large checkpoint raises it,
+// or a log with many writers and small segments would write little else.
+func (s *Sequencer) Limit() uint64 { return max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes) }
+
+// Stalled is how long the loglet has had batches and committed none.
+func (s *Sequencer) Stalled() time.Duration {
+	if len(s.flights) == 0 {
+		return 0
+	}
+	return s.host.Since(s.progress)
+}
+
+// Failing names the nodes that the loglet has given up on.
+func (s *Sequencer) Failing() []string {
+	if s.appender == nil {
+		return nil
+	}
+	return s.appender.Failing()
+}

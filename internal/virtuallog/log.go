@@ -1,0 +1,142 @@
+package virtuallog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// staleAfter is how long trouble lasts before the chain itself is doubted.
+	staleAfter = 100 * time.Millisecond
+	// readPatience is how long a reader is kept waiting on failures, before it is
+	// told to try another node.
+	readPatience = 3 * time.Second
+)
+
+// A Log is one log, as one node sees it.
+type Log struct {
+	// Chain is the newest that this node has heard of, and Changed says when it is replaced.
+	Chain   *chain.Chain
+	Changed loop.Signal
+	// Opened is when this node heard of the open segment.
+	Opened  time.Time
+	Deleted bool
+
+	logs *Logs
+	// mark is how much of the open segment is known to be committed.
+	mark     batch.Edge
+	advanced loop.Signal
+	poll     *loop.Task
+
+	// The open segment's sequencer has been failing this node between these times.
+	troubleFrom, troubleTo time.Time
+	refresh                *loop.Task
+}
+
+// Name is the log's name.
+func (l *Log) Name() string { return l.Chain.Name }
+
+// Update changes the log's chain. See [metastore.Store.Update].
+func (l *Log) Update(t *loop.Task, edit func(*chain.Chain) (*chain.Change, error)) error {
+	_, err := l.logs.Store.Update(t, l.Name(), l.Chain.ID, edit)
+	return err
+}
+
+// Mark is the last edge of the open segment that this node knows to be committed.
+func (l *Log) Mark() batch.Edge { return l.mark }
+
+// Publish takes note of a mark that the sequencer of the segment with that ID gave out.
+func (l *Log) Publish(segment uint64, mark batch.Edge) {
+	if segment == l.Chain.Open().ID && mark.Offset > l.mark.Offset {
+		l.mark = mark
+		l.advanced.Broadcast()
+	}
+}
+
+// Progress notes that the sequencer has served this node.
+func (l *Log) Progress() { l.troubleFrom = time.Time{} }
+
+// Trouble notes that it has not.
+func (l *Log) Trouble() {
+	if l.Troubled() == 0 {
+		l.troubleFrom = l.logs.Now().Add(-time.Nanosecond)
+	}
+	l.troubleTo = l.logs.Now()
+	if l.Troubled() > staleAfter {
+		l.doubtChain()
+	}
+}
+
+// Troubled is how long the sequencer has been failing this node, if it still is.
+func (l *Log) Troubled() time.Duration {
+	if l.troubleFrom.IsZero() || l.logs.Since(l.troubleTo) > readPatience {
+		return 0
+	}
+	return l.troubleTo.Sub(l.troubleFrom)
+}
+
+// doubtChain rereads the chain in the background, in case the watch is behind.
+func (l *Log) doubtChain() {
+	if !l.refresh.Running() {
+		l.refresh = l.logs.Go(func(t *loop.Task) {
+			_, _ = l.logs.Store.Refresh(t, l.Name()) // If the trouble lasts, so does the doubt.
+			t.Sleep(staleAfter)
+		})
+	}
+}
+
+// awaitMore waits until more is committed or the chain changes. However many
+// readers wait, the node has one question out to the sequencer.
+func (l *Log) awaitMore(t *loop.Task) error {
+	if l.Deleted {
+		return metastore.NoSuchLog(l.Name())
+	}
+	if !l.poll.Running() {
+		l.poll = l.logs.Go(l.pollMark)
+	}
+	l.advanced.Wait(t)
+	if l.Troubled() > readPatience {
+		return api.Errorf(api.Error_UNKNOWN, "this node cannot follow the sequencer of log %q", l.Name())
+	}
+	return nil
+}
+
+func (l *Log) pollMark(t *loop.Task) {
+	defer l.advanced.Broadcast()
+	open := l.Chain.Open().ID
+	mark, err := l.logs.marks(t, l, l.mark.Offset)
+	if err != nil {
+		l.Trouble()
+		t.Sleep(min(time.Millisecond+l.Troubled()/2, 200*time.Millisecond))
+		return
+	}
+	l.Progress()
+	l.Publish(open, mark)
+}
+
+// Seal seals a segment's loglet and returns an end for it. It is only a
+// proposal: another sealer may find another, and the chain decides between them.
+func (l *Log) Seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
+	protocol, err := l.logs.Protocols.Loglet(s.Placement.Protocol)
+	if err != nil {
+		return batch.Edge{}, err
+	}
+	tail, err := protocol.Seal(t, s.Placement)
+	if err != nil || tail == 0 {
+		return s.Beginning(), err
+	}
+	last, err := l.logs.read(t, s, tail-1, tail, 1)
+	if err != nil {
+		return batch.Edge{}, fmt.Errorf("reading the last batch: %w", err)
+	}
+	if last[0].Kind() == batch.CheckpointPart {
+		return s.Beginning(), nil // No mark is ever published inside a checkpoint.
+	}
+	return last[0].End(), nil
+}

@@ -1,0 +1,249 @@
+package virtuallog
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// One read asks for about spanBytes, and a reader that is behind keeps up to
+	// readerDepth of them out, while the node has fewer than nodeDepth.
+	spanBytes   = 1 << 20
+	spanBatches = 4096
+	readerDepth = 8
+	nodeDepth   = 48
+)
+
+// A Cursor is a place between two batches of a log.
+type Cursor struct {
+	Segment uint64
+	Offset  loglet.Offset
+}
+
+// A Run is consecutive batches of one segment, and the cursor after them.
+type Run struct {
+	Batches []batch.Batch
+	Next    Cursor
+}
+
+// Forever is a segment that no log reaches.
+const Forever = ^uint64(0)
+
+// A span is a part of one segment that is being read.
+type span struct {
+	from    Cursor
+	to      loglet.Offset
+	bytes   int // an estimate
+	batches *loop.Future[[]batch.Batch]
+}
+
+// Read yields the committed batches from a cursor on, up to the beginning of
+// segment until, waiting for them as need be. It ends after any error.
+func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error] {
+	return func(yield func(Run, error) bool) {
+		var (
+			out   []span // in order, from the reader's place to next
+			next  = from
+			depth = 1 // grows with each read, so that a short reader fetches little
+			extra int
+		)
+		account := func() {
+			l.logs.ahead += max(len(out)-1, 0) - extra
+			extra = max(len(out)-1, 0)
+		}
+		defer func() {
+			l.logs.ahead -= extra
+			for _, s := range out {
+				s.batches.Cancel()
+			}
+		}()
+		for {
+			for len(out) == 0 || len(out) < depth && l.logs.ahead < nodeDepth {
+				s, err := l.plan(&next, until)
+				if err != nil {
+					yield(Run{}, err)
+					return
+				}
+				if s.to == 0 {
+					break
+				}
+				out = append(out, l.start(t, s))
+				account()
+			}
+			if len(out) == 0 {
+				if next.Segment >= until {
+					return
+				}
+				if err := l.awaitMore(t); err != nil {
+					yield(Run{}, err)
+					return
+				}
+				depth = 1
+				continue
+			}
+
+			batches, err := out[0].batches.Wait(t)
+			out[0].from.Offset += loglet.Offset(len(batches))
+			run := Run{batches, out[0].from}
+			if err == nil && run.Next.Offset < out[0].to {
+				out[0] = l.start(t, out[0])
+			} else {
+				out = slices.Delete(out, 0, 1)
+			}
+			account()
+			depth = min(depth+1, readerDepth)
+			if !yield(run, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// plan returns the next span that is known to be committed, which may be empty,
+// and moves the cursor past it.
+func (l *Log) plan(next *Cursor, until uint64) (span, error) {
+	for ; next.Segment < until; *next = (Cursor{Segment: next.Segment + 1}) {
+		if next.Segment > l.Chain.Open().Number {
+			break
+		}
+		s, err := l.segment(next.Segment)
+		if err != nil {
+			return span{}, err
+		}
+		end := l.end(s)
+		if next.Offset < end.Offset {
+			average := int(end.Bytes/uint64(end.Offset)) + 1
+			n := min(int(end.Offset-next.Offset), spanBytes/average+1, spanBatches)
+			from := *next
+			next.Offset += loglet.Offset(n)
+			return span{from: from, to: next.Offset, bytes: n * average}, nil
+		}
+		if s.End == nil {
+			break
+		}
+	}
+	return span{}, nil
+}
+
+func (l *Log) start(t *loop.Task, s span) span {
+	s.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
+		return l.fetch(t, s.from, s.to, 2*s.bytes)
+	})
+	return s
+}
+
+func (l *Log) segment(number uint64) (*chain.Segment, error) {
+	if l.Deleted {
+		return nil, metastore.NoSuchLog(l.Name())
+	}
+	if s := l.Chain.Segment(number); s != nil {
+		return s, nil
+	}
+	return nil, api.Errorf(api.Error_TRIMMED, "trimming has overtaken the reader of log %q; the trim point is %d",
+		l.Name(), l.Chain.Trim).With(uint64(l.Chain.Trim))
+}
+
+// end is the last edge of a segment that may be shown.
+func (l *Log) end(s *chain.Segment) batch.Edge {
+	if s.End != nil {
+		return *s.End
+	}
+	return l.mark
+}
+
+// fetch reads committed batches from wherever the chain says that they are now.
+func (l *Log) fetch(t *loop.Task, from Cursor, to loglet.Offset, limit int) ([]batch.Batch, error) {
+	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 200 * time.Millisecond}
+	for began := t.Now(); ; backoff.Wait(t) {
+		s, err := l.segment(from.Segment)
+		if err != nil {
+			return nil, err
+		}
+		// Followers of the tail all want the same batches; a reader far behind would only flush them out.
+		recent := s.Number+1 >= l.Chain.Open().Number && to+recentBatches >= l.end(s).Offset
+		batches, err := l.logs.cache.load(t, s.ID, from.Offset, to, recent, func() ([]batch.Batch, error) {
+			return l.logs.read(t, s, from.Offset, to, limit)
+		})
+		if err == nil {
+			return batches, nil
+		}
+		if t.Since(began) > readPatience {
+			return nil, api.Errorf(api.Error_UNKNOWN, "cannot read segment %d of log %q: %v", s.Number, l.Name(), err)
+		}
+		l.doubtChain()
+	}
+}
+
+// read reads a segment's loglet once, and checks what it gets.
+func (ls *Logs) read(t *loop.Task, s *chain.Segment, from, to loglet.Offset, limit int) ([]batch.Batch, error) {
+	store, err := ls.Protocols.Store(s.Placement.Protocol)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := store.Read(t, s.Placement, from, to, limit)
+	if err != nil {
+		return nil, err
+	}
+	if len(raw) == 0 || loglet.Offset(len(raw)) > to-from {
+		return nil, fmt.Errorf("the loglet gave %d batches for offsets %d to %d", len(raw), from, to)
+	}
+	batches := make([]batch.Batch, len(raw))
+	for i := range raw {
+		if batches[i], err = batch.Check(raw[i], s.ID, from+loglet.Offset(i)); err != nil {
+			return nil, err
+		}
+		end := batches[i].End()
+		if i > 0 && batches[i].Start() != batches[i-1].End() || s.End != nil && end.Offset == s.End.Offset && end != *s.End {
+			return nil, fmt.Errorf("batch %d does not match the segment's checksum", end.Offset-1)
+		}
+	}
+	return batches, nil
+}
+
+// Seek returns the cursor before the batch that holds a position, waiting until
+// the log reaches it. Loglets know only offsets, so it searches, by turns
+// guessing from the entries' spread and halving.
+func (l *Log) Seek(t *loop.Task, p batch.Position) (Cursor, error) {
+	for p > l.mark.Position {
+		if err := l.awaitMore(t); err != nil {
+			return Cursor{}, err
+		}
+	}
+	if p < l.Chain.Trim {
+		return Cursor{}, l.Chain.Trimmed(p)
+	}
+	s := l.Chain.Holding(p)
+	low, high := s.Beginning(), l.end(s)
+	if p == high.Position {
+		return Cursor{s.Number, high.Offset}, nil
+	}
+	for guess := true; low.Position < p && low.Offset+1 < high.Offset; guess = !guess {
+		fraction := 0.5
+		if guess {
+			fraction = float64(p-low.Position) / float64(high.Position-low.Position)
+		}
+		probe := min(low.Offset+loglet.Offset(fraction*float64(high.Offset-low.Offset)), high.Offset-1)
+		batches, err := l.fetch(t, Cursor{s.Number, probe}, probe+1, 1)
+		if err != nil {
+			return Cursor{}, err
+		}
+		switch b := batches[0]; {
+		case p < b.Start().Position:
+			high = b.Start()
+		case p >= b.End().Position:
+			low = b.End()
+		default:
+			return Cursor{s.Number, probe}, nil
+		}
+	}
+	return Cursor{s.Number, low.Offset}, nil
+}
