@@ -1,0 +1,96 @@
+// Package gateway serves clients on any node, and hides the handover from them:
+// it holds their appends and tail checks until some sequencer has answered.
+//
+// So clients never see the chain, and a swap costs the same however many there are.
+package gateway
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// patience is how long requests are held without any progress. After that they
+// fail as unknown, which frees their memory and sends their clients elsewhere.
+const patience = 5 * time.Second
+
+// A Gateway is one node's door to every log.
+type Gateway struct {
+	endpoint *rpc.Endpoint
+	peers    *peers.Table
+	doors    map[*virtuallog.Log]*door
+}
+
+// A door is the gateway's state for one log.
+type door struct {
+	outbox outbox
+	tails  tails
+}
+
+// New returns a node's gateway.
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table) *Gateway {
+	g := &Gateway{endpoint: e, peers: peers, doors: map[*virtuallog.Log]*door{}}
+	logs.OnChange(func(log *virtuallog.Log) {
+		if d := g.doors[log]; d != nil {
+			d.outbox.chainChanged()
+			d.tails.chainChanged()
+		}
+		if log.Deleted {
+			delete(g.doors, log)
+		}
+	})
+	return g
+}
+
+func (g *Gateway) door(log *virtuallog.Log) *door {
+	if g.doors[log] == nil {
+		g.doors[log] = &door{
+			outbox{Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()}},
+			tails{Gateway: g, log: log},
+		}
+	}
+	return g.doors[log]
+}
+
+// Append calls done once, with an answer for each record or with an error that
+// leaves them all unknown. Appends to a log are decided, and done is called, in
+// the order of these calls. The caller bounds how much is outstanding.
+func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func([]writers.Answer, error)) {
+	if log.Deleted {
+		done(nil, metastore.NoSuchLog(log.Name()))
+		return
+	}
+	g.door(log).outbox.add(records, done)
+}
+
+// CheckTail calls done once, with a tail that covers every append acknowledged before now.
+func (g *Gateway) CheckTail(log *virtuallog.Log, done func(*sequencer.Tail, error)) {
+	if log.Deleted {
+		done(nil, metastore.NoSuchLog(log.Name()))
+		return
+	}
+	g.door(log).tails.add(done)
+}
+
+// Tail is [Gateway.CheckTail] for a task.
+func (g *Gateway) Tail(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, error) {
+	return loop.Await(t, func(done func(*sequencer.Tail, error)) { g.CheckTail(log, done) })
+}
+
+func gaveUp(log *virtuallog.Log, cause error) error {
+	return api.Errorf(api.Error_UNKNOWN, "log %q has made no progress here for %v: %v", log.Name(), patience, cause)
+}
+
+// retryPause spaces out attempts at a sequencer that fails them. It is only a
+// fallback: a new segment ends the pause at once.
+func retryPause(log *virtuallog.Log) time.Duration {
+	return min(5*time.Millisecond+log.Troubled(), 250*time.Millisecond)
+}

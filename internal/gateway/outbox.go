@@ -1,0 +1,203 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// As in the sequencer, few small submissions are out at once, so that they grow with the load.
+const (
+	maxSmallFlights = 3
+	largeSubmission = 128 << 10
+	maxSubmission   = 1 << 20
+	windowBytes     = 16 << 20
+
+	// A stream that has had no answer for resendAfter is started anew.
+	resendAfter = 1500 * time.Millisecond
+	watchEvery  = 250 * time.Millisecond
+)
+
+// An outbox holds a log's unanswered appends, and sends them to its sequencer as
+// one ordered stream. Whenever anything goes wrong it starts a new stream from
+// the oldest of them; their tokens make that harmless.
+type outbox struct {
+	*Gateway
+	log *virtuallog.Log
+
+	// queue[:sent] is out, in flights. The rest is unsentBytes long.
+	queue       []*request
+	sent        int
+	unsentBytes int
+	flights     []*flight
+	flightBytes int
+
+	segment  uint64         // the ID of the one that the stream goes to
+	step     sequencer.Step // the next
+	sending  bool
+	endPause func() // set while waiting to retry
+
+	// progress is when the last answer came, or work arrived while idle.
+	progress, streamBegan time.Time
+	lastErr               error
+	watchdog              *loop.Task
+}
+
+type request struct {
+	records  []batch.Record
+	bytes    int
+	attempts int
+	done     func([]writers.Answer, error)
+}
+
+type flight struct {
+	requests, bytes int
+	answers         []writers.Answer
+}
+
+func (o *outbox) add(records []batch.Record, done func([]writers.Answer, error)) {
+	if len(o.queue) == 0 {
+		o.progress, o.lastErr = o.endpoint.Now(), loop.ErrTimeout
+	}
+	r := &request{records: records, done: done}
+	for i := range records {
+		r.bytes += records[i].MaxSize()
+	}
+	o.queue, o.unsentBytes = append(o.queue, r), o.unsentBytes+r.bytes
+	if !o.watchdog.Running() {
+		o.watchdog = o.endpoint.Go(o.watch)
+	}
+	o.chainChanged()
+	o.sendSoon()
+}
+
+func (o *outbox) chainChanged() {
+	if o.log.Deleted {
+		o.failAll(metastore.NoSuchLog(o.log.Name()))
+	} else if open := o.log.Chain.Open().ID; open != o.segment {
+		o.segment = open
+		o.restart()
+		o.sendSoon()
+	}
+}
+
+// restart forgets what is out, and ignores any answer to it.
+func (o *outbox) restart() {
+	if o.endPause != nil {
+		o.endPause()
+		o.endPause = nil
+	}
+	o.step.Stream, o.step.Index, o.streamBegan = o.step.Stream+1, 0, o.endpoint.Now()
+	o.unsentBytes += o.flightBytes
+	o.sent, o.flights, o.flightBytes = 0, nil, 0
+}
+
+func (o *outbox) maySend() bool {
+	return o.sent < len(o.queue) && o.endPause == nil &&
+		(len(o.flights) < maxSmallFlights || o.unsentBytes >= largeSubmission && o.flightBytes < windowBytes)
+}
+
+func (o *outbox) sendSoon() {
+	if o.sending || !o.maySend() {
+		return
+	}
+	o.sending = true
+	o.endpoint.Soon(func() {
+		o.sending = false
+		for o.maySend() {
+			o.send()
+		}
+	})
+}
+
+func (o *outbox) send() {
+	f := new(flight)
+	var records []batch.Record
+	for ; o.sent < len(o.queue) && f.bytes < maxSubmission; o.sent++ {
+		r := o.queue[o.sent]
+		r.attempts++
+		records = append(records, r.records...)
+		f.requests++
+		f.bytes += r.bytes
+	}
+	o.flights = append(o.flights, f)
+	o.flightBytes += f.bytes
+	o.unsentBytes -= f.bytes
+
+	stream := o.step.Stream
+	o.peers.Watch(o.log.Chain.Open().Sequencer)
+	sequencer.Submit(o.endpoint, o.log, o.step, records, func(answers []writers.Answer, err error) {
+		switch {
+		case stream != o.step.Stream:
+		case err != nil:
+			o.retry(err)
+		default:
+			f.answers = answers
+			o.deliver()
+		}
+	})
+	o.step.Index++
+}
+
+func (o *outbox) retry(err error) {
+	o.lastErr = err
+	o.log.Trouble()
+	o.restart()
+	o.endPause = o.endpoint.After(retryPause(o.log), func() {
+		o.endPause = nil
+		o.sendSoon()
+	})
+}
+
+// deliver hands out the answers that have no unanswered append before them.
+func (o *outbox) deliver() {
+	for len(o.flights) > 0 && o.flights[0].answers != nil {
+		f := o.flights[0]
+		answered := o.queue[:f.requests]
+		o.flights, o.flightBytes = slices.Delete(o.flights, 0, 1), o.flightBytes-f.bytes
+		o.queue, o.sent = o.queue[f.requests:], o.sent-f.requests
+		o.progress = o.endpoint.Now()
+		o.log.Progress()
+		for _, r := range answered {
+			answers := f.answers[:len(r.records)]
+			f.answers = f.answers[len(r.records):]
+			for i := range answers {
+				if answers[i].Code == api.Error_EXPIRED && r.attempts == 1 {
+					answers[i].Value = 1 // No earlier attempt from here can have landed.
+				}
+			}
+			r.done(answers, nil)
+		}
+		clear(answered)
+	}
+	o.sendSoon()
+}
+
+func (o *outbox) watch(t *loop.Task) {
+	for t.Sleep(watchEvery); len(o.queue) > 0; t.Sleep(watchEvery) {
+		switch waited := t.Since(o.progress); {
+		case waited > patience:
+			o.failAll(gaveUp(o.log, o.lastErr))
+		case waited > resendAfter && t.Since(o.streamBegan) > resendAfter:
+			o.retry(loop.ErrTimeout)
+		case waited > watchEvery:
+			o.log.Trouble()
+		}
+	}
+}
+
+func (o *outbox) failAll(err error) {
+	o.restart()
+	failed := o.queue
+	o.queue, o.unsentBytes = nil, 0
+	for _, r := range failed {
+		r.done(nil, err)
+	}
+}

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"iter"
+	"math"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A Range says what to read. A nil From is the trim point, and a nil To is no limit.
+type Range struct {
+	From, To *batch.Position
+	// Follow waits at the tail instead of ending there.
+	Follow bool
+}
+
+// A Chunk is consecutive entries.
+type Chunk struct {
+	Position batch.Position
+	Runs     []batch.Entries
+	Count    int
+	Bytes    int
+}
+
+// chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
+const chunkBytes = 1 << 20
+
+// Read yields a range of a log without gaps, after one empty chunk that says
+// where it starts. It ends after any error.
+func (g *Gateway) Read(t *loop.Task, log *virtuallog.Log, r Range) iter.Seq2[Chunk, error] {
+	return func(yield func(Chunk, error) bool) {
+		if err := g.read(t, log, r, func(c Chunk) bool { return yield(c, nil) }); err != nil {
+			yield(Chunk{}, err)
+		}
+	}
+}
+
+func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Chunk) bool) error {
+	from, to, err := g.resolve(t, log, r)
+	if err != nil || !yield(Chunk{Position: from}) || from >= to {
+		return err
+	}
+	cursor, err := log.Seek(t, from)
+	if err != nil {
+		return err
+	}
+	chunk := Chunk{Position: from}
+	for run, err := range log.Read(t, cursor, virtuallog.Forever) {
+		if err != nil {
+			return err
+		}
+		for i, b := range run.Batches {
+			chunk.add(b, to)
+			next := chunk.Position + batch.Position(chunk.Count)
+			if chunk.Count == 0 || next < to && chunk.Bytes < chunkBytes && i+1 < len(run.Batches) {
+				continue
+			}
+			if chunk.Position < log.Chain.Trim {
+				return log.Chain.Trimmed(chunk.Position)
+			}
+			if !yield(chunk) || next == to {
+				return nil
+			}
+			chunk = Chunk{Position: next}
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to batch.Position, err error) {
+	to = math.MaxUint64
+	if r.To != nil {
+		to = *r.To
+	}
+	tail := log.Mark().Position
+	if !r.Follow && to > tail {
+		checked, err := g.Tail(t, log)
+		if err != nil {
+			return 0, 0, err
+		}
+		tail = checked.Mark.Position
+	}
+	from = log.Chain.Trim
+	if r.From != nil {
+		from = *r.From
+	}
+	switch {
+	case from < log.Chain.Trim:
+		return 0, 0, log.Chain.Trimmed(from)
+	case r.From != nil && from > to:
+		return 0, 0, api.Errorf(api.Error_INVALID, "the range from %d to %d runs backwards", from, to)
+	case r.Follow:
+		return from, to, nil
+	case r.From != nil && from > tail:
+		return 0, 0, PastTail(log, from, tail)
+	}
+	return from, min(to, tail), nil
+}
+
+// PastTail is the error for a position that the log has not reached.
+func PastTail(log *virtuallog.Log, p, tail batch.Position) *api.Error {
+	return api.Errorf(api.Error_PAST_TAIL, "position %d is past the tail of log %q, which is %d", p, log.Name(), tail).
+		With(uint64(tail))
+}
+
+// add takes the batch's entries that follow the chunk and lie before to.
+func (c *Chunk) add(b batch.Batch, to batch.Position) {
+	at := b.Start().Position
+	if at > c.Position+batch.Position(c.Count) {
+		panic("gateway: a reader would skip entries")
+	}
+	for r := range b.Records() {
+		first, end := max(at, c.Position+batch.Position(c.Count)), min(at+batch.Position(r.Count), to)
+		if first < end {
+			entries := r.Entries
+			if int(end-first) < r.Count {
+				_, entries = entries.Cut(int(first - at))
+				entries, _ = entries.Cut(int(end - first))
+			}
+			c.Runs, c.Count, c.Bytes = append(c.Runs, entries), c.Count+int(end-first), c.Bytes+len(entries)
+		}
+		at += batch.Position(r.Count)
+	}
+}

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// tails lets the tail checks that are waiting share one question to the
+// sequencer. A check shares only a question that is asked after it arrived.
+type tails struct {
+	*Gateway
+	log *virtuallog.Log
+
+	waiting  []func(*sequencer.Tail, error)
+	progress time.Time
+	segment  uint64 // the ID of the one being asked
+	asking   *loop.Task
+}
+
+func (c *tails) add(done func(*sequencer.Tail, error)) {
+	if len(c.waiting) == 0 {
+		c.progress = c.endpoint.Now()
+	}
+	c.waiting = append(c.waiting, done)
+	c.chainChanged()
+}
+
+func (c *tails) chainChanged() {
+	if open := c.log.Chain.Open().ID; open != c.segment || c.log.Deleted {
+		c.segment = open
+		c.asking.Cancel()
+	}
+	if c.log.Deleted {
+		c.answer(len(c.waiting), nil, metastore.NoSuchLog(c.log.Name()))
+	} else if len(c.waiting) > 0 && !c.asking.Running() {
+		c.asking = c.endpoint.Go(c.ask)
+	}
+}
+
+func (c *tails) ask(t *loop.Task) {
+	for len(c.waiting) > 0 {
+		sharing := len(c.waiting)
+		c.peers.Watch(c.log.Chain.Open().Sequencer)
+		tail, err := sequencer.CheckTail(t, c.endpoint, c.log)
+		switch {
+		case err == nil:
+			c.log.Progress()
+			c.answer(sharing, tail, nil)
+		case t.Since(c.progress) > patience:
+			c.answer(len(c.waiting), nil, gaveUp(c.log, err))
+		default:
+			c.log.Trouble()
+			t.Sleep(retryPause(c.log))
+		}
+	}
+}
+
+func (c *tails) answer(n int, tail *sequencer.Tail, err error) {
+	answered := c.waiting[:n]
+	c.waiting, c.progress = c.waiting[n:], c.endpoint.Now()
+	for _, done := range answered {
+		done(tail, err)
+	}
+	clear(answered)
+}
