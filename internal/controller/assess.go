@@ -1,0 +1,164 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+const (
+	// A sequencer whose segment someone else has sealed gives them this long to finish.
+	sealGrace = 250 * time.Millisecond
+	// A loglet that commits nothing for this long is replaced.
+	stallLimit = 1500 * time.Millisecond
+	// A node that its sequencer fails for this long asks whether it is coping.
+	troubleLimit = time.Second
+	// Each successor waits this long for each that comes before it.
+	successorGrace = 750 * time.Millisecond
+	// A segment is not replaced by choice, other than by a wish or for its size, while it is this young.
+	minLifetime = 200 * time.Millisecond
+)
+
+// A cause is why the open segment should be replaced.
+type cause struct {
+	Reason string
+	// Since is when appends began to wait, if they already do.
+	Since time.Time
+	// Full is set if the segment has reached its size.
+	Full bool
+	// Doubtful is set if the fault may be this node's own.
+	Doubtful bool
+}
+
+// assess says whether this node should replace the open segment now.
+func (s *steward) assess() *cause {
+	if own := s.sequencers.Sequencer(s.log); own != nil {
+		return s.assessOwn(own)
+	}
+	return s.assessOther()
+}
+
+func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
+	for _, node := range own.Failing() {
+		s.shunned[node] = s.Now()
+	}
+	c := s.log.Chain
+	switch {
+	case errors.Is(own.Err, loglet.ErrSealed) || errors.Is(own.Err, sequencer.ErrClosed):
+		if s.Since(own.Stopped) < sealGrace && s.stuck == nil {
+			return nil
+		}
+		return &cause{Reason: "a handover was left half done", Since: own.Stopped}
+	case own.Err != nil:
+		if s.Since(s.log.Opened) < minLifetime {
+			return nil
+		}
+		return &cause{Reason: "the loglet failed", Since: own.Stopped}
+	case own.Stalled() > stallLimit:
+		return &cause{Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
+	case own.Started.IsZero():
+		return nil
+	case c.Wish != nil:
+		return &cause{Reason: "swap"}
+	case own.Mark().Bytes >= own.Limit():
+		return &cause{Reason: "the segment was full", Full: true}
+	case s.Since(s.log.Opened) < minLifetime:
+		return nil
+	}
+	if reason := s.improvement(own); reason != "" {
+		return &cause{Reason: reason}
+	}
+	return nil
+}
+
+// improvement names a fault of the open segment's nodes that a new segment would not have.
+func (s *steward) improvement(own *sequencer.Sequencer) string {
+	open := own.Segment
+	spare := func(taken ...string) bool {
+		return slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool {
+			return !slices.Contains(taken, p.Name) && s.fitness(p.Name) == fit
+		})
+	}
+	if why := s.unwell(s.Name); why != "" && spare(s.Name) {
+		return why
+	}
+	var (
+		sound []string
+		fault string
+	)
+	for _, m := range open.Placement.AllMembers() {
+		if why := s.unwell(m.Node); why != "" {
+			fault = why
+		} else if m.Run == 0 || s.peers.Lost(m.Node, m.Run, s.log.Opened) || slices.Contains(own.Failing(), m.Node) {
+			fault = fmt.Sprintf("replica %s was lost", m.Node)
+		} else {
+			sound = append(sound, m.Node)
+		}
+	}
+	slices.Sort(sound)
+	if sound = slices.Compact(sound); fault != "" && (len(sound) >= s.log.Chain.Layout.Replicas || spare(sound...)) {
+		return fault
+	}
+	if (open.Standby == "" || s.peers.Get(open.Standby).Down) && len(open.Placement.AllMembers()) == 0 && spare(s.Name) {
+		return "the standby was lost"
+	}
+	return ""
+}
+
+func (s *steward) assessOther() *cause {
+	open := s.log.Chain.Open()
+	if !s.peers.Lost(open.Sequencer, open.Run, s.log.Opened) {
+		s.lostSince = time.Time{}
+		if troubled := s.log.Troubled(); troubled > troubleLimit {
+			return &cause{Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
+		}
+		return nil
+	}
+	if s.lostSince.IsZero() {
+		s.lostSince = s.Now()
+	}
+	lost := s.peers.Get(open.Sequencer)
+	var wait time.Duration
+	for _, name := range s.successors() {
+		p := s.peers.Get(name)
+		if name == s.Name {
+			break
+		}
+		if p.Up && lost.Down && !slices.Contains(p.Unreachable, lost.Name) {
+			return nil // Only this node is cut off from it.
+		}
+		if !p.Down {
+			wait += successorGrace
+		}
+	}
+	if s.Since(s.lostSince) < wait {
+		return nil
+	}
+	since := s.lostSince
+	if lost.Down && s.Since(lost.Asked) < time.Second {
+		since = lost.Asked
+	}
+	return &cause{Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since}
+}
+
+// successors lists the nodes in the order in which they take over: the standby,
+// the replicas, and then anyone.
+func (s *steward) successors() []string {
+	open := s.log.Chain.Open()
+	names := append([]string{open.Standby}, open.Placement.Nodes()...)
+	for _, p := range s.peers.All() {
+		names = append(names, p.Name)
+	}
+	var unique []string
+	for _, name := range names {
+		if !slices.Contains(unique, name) {
+			unique = append(unique, name)
+		}
+	}
+	return unique
+}

@@ -1,0 +1,141 @@
+// Package controller decides when a log needs a new segment, and drives the handover.
+//
+// Every node runs one, and none leads the others. Two that act at once race for
+// one compare-and-swap, so the rules here about who acts, and when, only save
+// work and time. The handover itself is in handover.go.
+package controller
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// reviewEvery is the pace of the rules that depend on time. The rest run on events.
+const reviewEvery = 100 * time.Millisecond
+
+// A Controller looks after every log, from one node.
+type Controller struct {
+	*rpc.Endpoint
+
+	logs       *virtuallog.Logs
+	peers      *peers.Table
+	sequencers *sequencer.Host
+	logger     *slog.Logger
+
+	stewards []*steward // oldest first
+	byLog    map[*virtuallog.Log]*steward
+	// shunned is when each node last let a segment down.
+	shunned map[string]time.Time
+
+	// OnHandover, if set, is told of each handover that this node wins.
+	OnHandover func(log, reason string, pause time.Duration)
+}
+
+// A steward is the controller's state for one log.
+type steward struct {
+	*Controller
+	log *virtuallog.Log
+
+	// All of this is about the open segment, which has this ID.
+	segment  uint64
+	handover *loop.Task
+	backoff  loop.Backoff
+	// stuck says why the last attempt to replace it failed, and stuckSince when the first did.
+	stuck      error
+	stuckSince time.Time
+	// lostSince is when its sequencer was first found to be gone.
+	lostSince time.Time
+	// declined are the nodes that were asked to take over from it, and failed.
+	declined map[string]bool
+}
+
+// New starts a node's controller.
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
+	c := &Controller{
+		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
+		byLog: map[*virtuallog.Log]*steward{}, shunned: map[string]time.Time{},
+	}
+	logs.OnChange(c.chainChanged)
+	sequencers.OnChange(c.review)
+	peers.OnChange(c.reviewAll)
+	e.Every(reviewEvery, c.reviewAll)
+	takeOverMethod.Serve(e, c.serveTakeOver)
+	return c
+}
+
+func (c *Controller) chainChanged(log *virtuallog.Log) {
+	s := c.byLog[log]
+	if s == nil {
+		s = &steward{Controller: c, log: log}
+		c.byLog[log], c.stewards = s, append(c.stewards, s)
+	}
+	if open := log.Chain.Open().ID; open != s.segment || log.Deleted {
+		s.handover.Cancel()
+		*s = steward{Controller: c, log: log, segment: open, declined: map[string]bool{}}
+		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
+	}
+	if log.Deleted {
+		delete(c.byLog, log)
+		c.stewards = slices.DeleteFunc(c.stewards, func(other *steward) bool { return other == s })
+	}
+	c.Soon(func() { c.review(log) })
+}
+
+func (c *Controller) reviewAll() {
+	for _, s := range c.stewards {
+		s.review()
+	}
+}
+
+func (c *Controller) review(log *virtuallog.Log) {
+	if s := c.byLog[log]; s != nil {
+		s.review()
+	}
+}
+
+func (s *steward) review() {
+	if !s.handover.Running() && s.assess() != nil {
+		s.begin(s.assess, func(error) {})
+	}
+}
+
+// begin makes one attempt at a handover, unless its cause has gone by then. A
+// new open segment cancels the attempt, whoever made it.
+func (s *steward) begin(assess func() *cause, failed func(error)) {
+	s.handover = s.Go(func(t *loop.Task) {
+		err := s.attempt(t, assess)
+		if !t.Running() {
+			return
+		}
+		if s.stuck == nil {
+			s.stuckSince = t.Now()
+		}
+		if err != nil && (s.stuck == nil || s.stuck.Error() != err.Error()) {
+			s.logger.Warn("a handover failed", "log", s.log.Name(), "error", err)
+		}
+		s.stuck = err
+		failed(err)
+		s.backoff.Wait(t)
+		s.Soon(s.review)
+	})
+}
+
+// Problems describes the handovers that this node has been failing to make.
+func (c *Controller) Problems() []string {
+	var problems []string
+	for _, s := range c.stewards {
+		if s.stuck != nil && s.assess() != nil {
+			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v",
+				s.log.Name(), c.Since(s.stuckSince).Round(time.Second), c.Name, s.stuck))
+		}
+	}
+	return problems
+}

@@ -1,0 +1,83 @@
+package controller
+
+import (
+	"errors"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const delegateTimeout = 5 * time.Second
+
+var takeOverMethod = rpc.Method[takeOverRequest, rpc.Nothing]{Name: "controller.takeover"}
+
+type takeOverRequest struct {
+	Log     string
+	Segment uint64
+	Reason  string
+	Full    bool
+}
+
+// nextSequencer names the node that should drive the handover. Only a working
+// sequencer gives its log away; anyone else keeps the pause short by staying put.
+func (s *steward) nextSequencer(cause *cause) string {
+	own := s.sequencers.Sequencer(s.log)
+	if own == nil || own.Err != nil {
+		return s.Name
+	}
+	if wish := s.log.Chain.Wish; wish != nil && len(wish.Nodes) > 0 {
+		if name := wish.Nodes[0]; s.fitness(name) <= onProbation && !s.declined[name] {
+			return name
+		}
+	}
+	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
+	leave, free := s.unwell(s.Name) != "", s.peers.Get(s.Name).Free
+	for _, c := range s.Candidates(own.Segment.Standby) {
+		if c.Fit() && !s.declined[c.Node] && (leave || cause.Full && c.Free/2 > free) {
+			return c.Node
+		}
+	}
+	return s.Name
+}
+
+func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
+	s.peers.Watch(to)
+	request := &takeOverRequest{s.log.Name(), s.segment, cause.Reason, cause.Full}
+	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
+		return takeOverMethod.Call(t, s.Endpoint, to, request, delegateTimeout)
+	})
+	for !call.DoneWithin(t, reviewEvery/4) {
+		if s.peers.Watch(to); s.peers.Get(to).Down {
+			return errors.New(to + " was lost while taking over")
+		}
+	}
+	_, err := call.Wait(t)
+	if err != nil {
+		s.declined[to] = true
+	}
+	return err
+}
+
+// serveTakeOver answers when this node has failed to take over, or the chain has moved on.
+func (c *Controller) serveTakeOver(t *loop.Task, _ string, req *takeOverRequest) (*rpc.Nothing, error) {
+	log, err := c.logs.Find(t, req.Log)
+	if err == nil && log.Chain.Open().ID != req.Segment {
+		log, err = c.logs.Latest(t, req.Log)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s := c.byLog[log]; s != nil && s.segment == req.Segment && !s.handover.Running() {
+		s.begin(func() *cause { return &cause{Reason: req.Reason, Full: req.Full} }, func(failure error) {
+			err = failure
+			log.Changed.Broadcast()
+		})
+	}
+	for err == nil && !log.Deleted && log.Chain.Open().ID == req.Segment {
+		if !log.Changed.WaitFor(t, delegateTimeout) {
+			return nil, loop.ErrTimeout
+		}
+	}
+	return &rpc.Nothing{}, err
+}

@@ -1,0 +1,137 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// sealPatience is how long a seal may take before the sequencer is asked to close the segment instead.
+const sealPatience = 50 * time.Millisecond
+
+// attempt replaces the open segment, or has the next sequencer do so.
+func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
+	// A seal with no store to finish it would stop a log that may still be working.
+	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
+		return err
+	}
+	cause := assess()
+	if cause == nil || cause.Doubtful && sequencer.Probe(t, s.Endpoint, s.log) == nil {
+		return nil
+	}
+	if next := s.nextSequencer(cause); next != s.Name {
+		return s.delegate(t, next, cause)
+	}
+	if err := s.handOver(t, cause, s.log.Chain.Wish); err == nil || s.log.Chain.Wish == nil || !s.broken() {
+		return err
+	}
+	// A wish that cannot be met must not keep a broken log from mending.
+	return s.handOver(t, cause, nil)
+}
+
+// handOver is the one way in which a log changes: for a swap, a failure, a
+// deploy or a full segment. The node that is to be the sequencer drives it.
+//
+// It may stop at any line. Before the seal nothing has happened; after it the
+// log is paused until this or another node gets as far as the compare-and-swap.
+func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
+	old := s.log.Chain.Open()
+
+	// 1. Do all that can be done while appends still flow.
+	layout, origin, preferred := s.log.Chain.Layout, chain.Origin{Reason: cause.Reason, By: s.Name}, []string{s.Name}
+	if wish != nil {
+		layout, origin.Wish, origin.By, preferred = wish.Layout, wish.ID, wish.By, append(preferred, wish.Nodes...)
+	}
+	candidates := s.Candidates(preferred...)
+	if len(candidates) == 0 || candidates[0].Node != s.Name {
+		return errors.New("this node is not in the cluster")
+	}
+	next, protocol, err := s.plan(layout, candidates, origin)
+	if err != nil {
+		return err
+	}
+	next.Placement.Busy = cause.Full || old.Placement.Busy && s.Since(s.log.Opened) < time.Minute
+	defer s.sequencers.Keep(s.log)()
+	proposed := false
+	defer func() {
+		if !proposed || s.log.Chain.Lost(old.Number+1, next.ID) {
+			s.Go(func(t *loop.Task) { _ = protocol.Delete(t, next.Placement) }) // It is empty, so a failure costs little.
+		}
+	}()
+	if err := protocol.Prepare(t, next.Placement); err != nil {
+		return fmt.Errorf("preparing a %s segment: %w", layout.Protocol, err)
+	}
+	if !s.peers.Lost(old.Sequencer, old.Run, s.log.Opened) {
+		s.sequencers.Warm(t, s.log)
+	}
+
+	// 2. Seal, and find a tail to propose.
+	if cause.Since.IsZero() {
+		cause.Since = t.Now()
+	}
+	end, err := s.seal(t, s.log, old)
+	if err != nil {
+		return err
+	}
+
+	// 3. Extend the chain. Every node, this one too, takes its part from the chain that results.
+	next.Origin.Time, proposed = t.Now(), true
+	err = s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Extend(old.ID, end, layout, next), nil })
+	if err == nil && s.log.Chain.Open().ID == next.ID {
+		s.Go(func(t *loop.Task) { s.record(t, next.ID, cause.Since) })
+	}
+	return err
+}
+
+// seal returns an end for the segment: the loglet's if that comes in time, and
+// otherwise the first of that and the sequencer's own mark.
+func (c *Controller) seal(t *loop.Task, log *virtuallog.Log, old *chain.Segment) (batch.Edge, error) {
+	sealing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return log.Seal(t, old) })
+	if sealing.DoneWithin(t, sealPatience) {
+		if end, err := sealing.Wait(t); err == nil {
+			return end, nil
+		}
+	}
+	closing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return sequencer.Close(t, c.Endpoint, log, old) })
+	return loop.First(t, sealing, closing)
+}
+
+// broken reports whether the open segment has stopped taking appends.
+func (s *steward) broken() bool {
+	own := s.sequencers.Sequencer(s.log)
+	if own == nil {
+		return !s.lostSince.IsZero()
+	}
+	return own.Err != nil || own.Stalled() > stallLimit
+}
+
+// record adds to the chain how long a handover kept appends waiting.
+func (s *steward) record(t *loop.Task, segment uint64, since time.Time) {
+	own := s.sequencers.Sequencer(s.log)
+	for own != nil && own.Err == nil && own.Started.IsZero() {
+		t.Sleep(reviewEvery)
+	}
+	if own == nil || own.Segment.ID != segment || own.Started.IsZero() {
+		return
+	}
+	pause := own.Started.Sub(since)
+	s.logger.Info("handed over", "log", s.log.Name(), "segment", own.Segment.Number, "start", own.Segment.Start,
+		"protocol", own.Segment.Placement.Protocol, "reason", own.Segment.Origin.Reason, "pause", pause)
+	if s.OnHandover != nil {
+		s.OnHandover(s.log.Name(), own.Segment.Origin.Reason, pause)
+	}
+	_, _ = loop.Within(t, 5*time.Second, func(t *loop.Task) (struct{}, error) { // It is only history.
+		return struct{}{}, s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+			if opened := c.Segment(own.Segment.Number); opened != nil && opened.Origin.Pause != pause {
+				return c.Amend(opened, func(s *chain.Segment) { s.Origin.Pause = pause }), nil
+			}
+			return nil, nil
+		})
+	})
+}

@@ -1,0 +1,163 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	minSegmentBytes = 4 << 10
+	maxSegmentBytes = 16 << 30
+	maxStripes      = 16
+	// A swap waits this long for an earlier one, before it takes its place.
+	wishPatience = 2 * time.Second
+)
+
+var (
+	defaultLayout = chain.Layout{Protocol: "quorum", Replicas: 3, SegmentBytes: 512 << 20}
+	validName     = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,127}$`)
+)
+
+// CheckName rejects what cannot name a log, a cursor or a node.
+func CheckName(kind, name string) error {
+	if !validName.MatchString(name) {
+		return api.Errorf(api.Error_INVALID,
+			"%.200q cannot name a %s: use up to 128 letters, digits, dots, dashes and underscores", name, kind)
+	}
+	return nil
+}
+
+// settle fills the blanks of a wish from a layout, checks that it can be met, and
+// returns the nodes to meet it with.
+func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, error) {
+	l := &wish.Layout
+	l.Protocol, l.Replicas = cmp.Or(l.Protocol, base.Protocol), cmp.Or(l.Replicas, base.Replicas)
+	l.Stripes, l.SegmentBytes = cmp.Or(l.Stripes, base.Stripes), cmp.Or(l.SegmentBytes, base.SegmentBytes)
+	switch {
+	case l.Replicas != 1 && l.Replicas != 3 && l.Replicas != 5:
+		return nil, api.Errorf(api.Error_INVALID, "a log has 3 or 5 replicas, or 1 if it need not survive; not %d", l.Replicas)
+	case l.SegmentBytes < minSegmentBytes || l.SegmentBytes > maxSegmentBytes:
+		return nil, api.Errorf(api.Error_INVALID, "a segment holds between 4 KiB and 16 GiB, not %d bytes", l.SegmentBytes)
+	case l.Stripes < 0 || l.Stripes > maxStripes:
+		return nil, api.Errorf(api.Error_INVALID, "a log has at most %d stripes, not %d", maxStripes, l.Stripes)
+	}
+	for _, name := range wish.Nodes {
+		if n, ok := c.logs.Store.Node(name); !ok || n.State != metastore.Serving {
+			return nil, api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %q that takes segments", name)
+		}
+	}
+	candidates := c.Candidates(wish.Nodes...)
+	if len(candidates) == 0 || candidates[0].fitness == down {
+		return nil, errors.New("no node is ready")
+	}
+	_, _, err := c.plan(*l, candidates, chain.Origin{})
+	return candidates, err
+}
+
+// Create makes a log. Repeating a wish is not an error.
+func (c *Controller) Create(t *loop.Task, name string, wish chain.Wish) (*virtuallog.Log, error) {
+	if err := CheckName("log", name); err != nil {
+		return nil, err
+	}
+	log, err := c.logs.Latest(t, name)
+	if errors.Is(err, metastore.NoSuchLog(name)) {
+		log, err = c.create(t, name, wish)
+	}
+	if err == nil && log.Chain.Request != wish.ID {
+		return nil, api.Errorf(api.Error_LOG_EXISTS, "log %q exists already", name)
+	}
+	return log, err
+}
+
+func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtuallog.Log, error) {
+	if len(wish.Nodes) == 0 {
+		wish.Nodes = c.leastLoaded()
+	}
+	candidates, err := c.settle(&wish, defaultLayout)
+	if err != nil {
+		return nil, err
+	}
+	first, protocol, err := c.plan(wish.Layout, candidates, chain.Origin{Time: t.Now(), Reason: "created", By: wish.By})
+	if err == nil {
+		err = protocol.Prepare(t, first.Placement)
+	}
+	if err != nil {
+		return nil, err
+	}
+	created, err := c.logs.Store.Create(t, name, chain.Create(wish, first))
+	if err != nil {
+		return nil, err
+	}
+	if created == nil || created.ID != first.ID {
+		c.Go(func(t *loop.Task) { _ = protocol.Delete(t, first.Placement) })
+	}
+	if created == nil {
+		return nil, fmt.Errorf("log %q was deleted while it was being made", name)
+	}
+	return c.logs.Get(name), nil
+}
+
+// leastLoaded names a fit node that sequences the fewest logs, if there is one.
+// It counts in the chains, since the nodes' own reports lag behind a burst of new logs.
+func (c *Controller) leastLoaded() []string {
+	load := map[string]int{}
+	for _, s := range c.stewards {
+		load[s.log.Chain.Open().Sequencer]++
+	}
+	var best []string
+	for _, candidate := range c.Candidates() {
+		if candidate.Fit() && (best == nil || load[candidate.Node] < load[best[0]]) {
+			best = []string{candidate.Node}
+		}
+	}
+	return best
+}
+
+// Swap stores a wish, and waits for whichever node fulfils it. It returns the
+// segment that did, or that fulfilled a later wish which took its place.
+func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*chain.Segment, error) {
+	for began := t.Now(); log.Chain.Wish != nil && t.Since(began) < wishPatience; {
+		log.Changed.WaitFor(t, reviewEvery)
+	}
+	if _, err := c.settle(&wish, log.Chain.Layout); err != nil {
+		return nil, err
+	}
+	if err := log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Ask(wish), nil }); err != nil {
+		return nil, err
+	}
+	for {
+		switch segment := log.Chain.Fulfilment(wish.ID); {
+		case log.Deleted:
+			return nil, metastore.NoSuchLog(log.Name())
+		case segment != nil:
+			return segment, nil
+		case log.Chain.Wish == nil:
+			return log.Chain.Open(), nil
+		}
+		log.Changed.Wait(t)
+	}
+}
+
+// Delete deletes a log. It seals first, so that a node which has not heard cannot
+// acknowledge appends to a log that is gone.
+func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log) error {
+	for !log.Deleted {
+		open := log.Chain.Open()
+		if _, err := c.seal(t, log, open); err != nil {
+			return fmt.Errorf("the log must be sealed before it is deleted: %w", err)
+		}
+		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}

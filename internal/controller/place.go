@@ -1,0 +1,132 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A node that has just come back, or just let a segment down, is a second choice
+// for this long. That is what keeps one that flaps from taking its logs with it.
+const probation = 2 * time.Second
+
+// A fitness says how good a home a node is for new segments. Lower is better.
+type fitness int
+
+const (
+	fit fitness = iota
+	onProbation
+	unwell
+	down
+)
+
+func (c *Controller) fitness(name string) fitness {
+	switch p := c.peers.Get(name); {
+	case !p.Up:
+		return down
+	case c.unwell(name) != "":
+		return unwell
+	case p.Returned && c.Since(p.Since) < probation || c.Since(c.shunned[name]) < probation:
+		return onProbation
+	}
+	return fit
+}
+
+// unwell says why a node that answers should be relieved, if it should.
+func (c *Controller) unwell(name string) string {
+	node, _ := c.logs.Store.Node(name)
+	switch p := c.peers.Get(name); {
+	case node.State != metastore.Serving:
+		return name + " was retiring"
+	case p.Up && p.Draining:
+		return name + " was stopping"
+	case p.Up && p.Sick != "":
+		return fmt.Sprintf("the disk of %s failed: %s", name, p.Sick)
+	}
+	return ""
+}
+
+// A Candidate is a node that a segment might be placed on.
+type Candidate struct {
+	loglet.Member
+	Zone string
+	Free uint64
+	Load int
+
+	fitness fitness
+}
+
+// Fit reports whether nothing is known against the node.
+func (c Candidate) Fit() bool { return c.fitness == fit }
+
+// Candidates returns the nodes, best first, after those that are preferred and answer.
+func (c *Controller) Candidates(preferred ...string) []Candidate {
+	var all []Candidate
+	for _, n := range c.logs.Store.Nodes() {
+		p := c.peers.Get(n.Name)
+		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, c.fitness(n.Name)}
+		if p.Up {
+			candidate.Run, candidate.Disk = p.Run, p.Disk
+		}
+		all = append(all, candidate)
+	}
+	return rank(all, preferred, c.Rand)
+}
+
+// rank orders nodes by fitness, then so as to spread over zones, and then by a
+// draw that favours free space and a light load. Always taking the emptiest
+// would send every log of the cluster to one node at once.
+func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate {
+	draws, zones := map[string]float64{}, map[string]int{}
+	for _, n := range nodes {
+		draws[n.Node] = random.ExpFloat64() * math.Sqrt(float64(1+n.Load)) / math.Pow(float64(1+n.Free), 2)
+	}
+	preference := func(n Candidate) int {
+		if i := slices.Index(preferred, n.Node); i >= 0 && n.fitness != down {
+			return i
+		}
+		return len(preferred)
+	}
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		slices.SortFunc(nodes[i:], func(a, b Candidate) int {
+			return cmp.Or(preference(a)-preference(b), int(a.fitness-b.fitness), zones[a.Zone]-zones[b.Zone],
+				cmp.Compare(draws[a.Node], draws[b.Node]))
+		})
+		if nodes[i].Zone != "" {
+			zones[nodes[i].Zone]++
+		}
+	}
+	return nodes
+}
+
+// plan makes a segment whose sequencer is the first candidate.
+func (c *Controller) plan(layout chain.Layout, candidates []Candidate, origin chain.Origin) (chain.Segment, loglet.Loglet, error) {
+	protocol, err := c.logs.Protocols.Loglet(layout.Protocol)
+	if err != nil {
+		return chain.Segment{}, nil, err
+	}
+	request := loglet.Request{Replicas: layout.Replicas, Stripes: layout.Stripes}
+	for _, candidate := range candidates {
+		request.Candidates = append(request.Candidates, candidate.Member)
+	}
+	placement, err := protocol.Place(request)
+	if err != nil {
+		return chain.Segment{}, nil, err
+	}
+	placement.Protocol = layout.Protocol
+	segment := chain.Segment{
+		ID: c.NewID(), Placement: placement, Sequencer: candidates[0].Node, Run: candidates[0].Run, Origin: origin,
+	}
+	if len(candidates) > 1 && candidates[1].fitness != down {
+		segment.Standby = candidates[1].Node
+	}
+	return segment, protocol, nil
+}
