@@ -26,6 +26,7 @@ func commands() []*cobra.Command {
 		newChainCommand(),
 		newStatusCommand(),
 		newDevCommand(),
+		newNodeCommand(),
 		newEtcdCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),

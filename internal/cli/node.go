@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var (
+		config node.Config
+		level  slog.Level
+	)
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: `Run one node until interrupted. It hands its logs to other nodes before it exits.
+
+A node listens on five ports in a row: for clients, HTTP, other nodes, and two for
+the metadata store, which the founders embed.`,
+		Example: `  switchyard node --name a --dir /var/lib/switchyard --listen 10.0.0.1:7400 \
+      --founders a=10.0.0.1:7400,b=10.0.0.2:7400,c=10.0.0.3:7400`,
+		Args: takes(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			n, err := node.Start(config)
+			if err != nil {
+				return err
+			}
+			select {
+			case <-cmd.Context().Done():
+				n.Shutdown(context.Background())
+				return nil
+			case <-n.Done():
+				defer n.Close()
+				return n.Err()
+			}
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the cluster")
+	flags.StringVar(&config.Dir, "dir", "", "the node's data `folder`")
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the `host:port` for clients; the next four ports are used too")
+	flags.StringVar(&config.Advertise, "advertise", "", "the `host:port` at which others reach --listen, if that differs")
+	flags.StringVar(&config.Zone, "zone", "", "what the node may fail together with; copies are spread over zones")
+	flags.StringToStringVar(&config.Founders, "founders", nil, "the three or five nodes that embed the metadata store, as `name=host:port,...`")
+	flags.StringSliceVar(&config.Metadata, "metadata", nil, "`endpoints` of your own etcd, to hold the metadata instead")
+	flags.StringSliceVar(&config.EtcdLoglet, "etcd-loglet", nil, "`endpoints` of the etcd cluster for the etcd protocol")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	must(cmd.MarkFlagRequired("name"))
+	must(cmd.MarkFlagRequired("dir"))
+	takeSettings(cmd)
+	return cmd
+}

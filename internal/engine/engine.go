@@ -1,0 +1,140 @@
+// Package engine puts together everything of a node that runs on its loop.
+//
+// It has no sockets, files or clock of its own, so that package node and the
+// simulator can each give it theirs.
+package engine
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/controller"
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/keeper"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// stalledDisk is how long a write may take before the disk counts as sick.
+const stalledDisk = time.Second
+
+// Config is what an engine is made from.
+type Config struct {
+	// Self is this node's record, and Endpoint has its name.
+	Self     metastore.Node
+	Endpoint *rpc.Endpoint
+	KV       metastore.KV
+	Disk     *disk.Store
+	Limits   writers.Limits
+	Logger   *slog.Logger
+	// Protocols makes the loglets. It may use the engine's Run and Peers.
+	Protocols func(*Engine) virtuallog.Protocols
+}
+
+// An Engine is a node's logic. All of it must be used on the loop.
+type Engine struct {
+	*rpc.Endpoint
+	// Run tells this process from every other that has had its name.
+	Run uint64
+
+	Peers      *peers.Table
+	Store      *metastore.Store
+	Logs       *virtuallog.Logs
+	Sequencers *sequencer.Host
+	Gateway    *gateway.Gateway
+	Controller *controller.Controller
+	Keeper     *keeper.Keeper
+
+	config   Config
+	draining bool
+}
+
+// New starts an engine. It serves its peers at once, and clients after [Engine.Join].
+func New(config Config) *Engine {
+	endpoint := config.Endpoint
+	e := &Engine{Endpoint: endpoint, Run: endpoint.NewID(), config: config}
+	e.Peers = peers.New(endpoint, e.report)
+	e.Store = metastore.New(endpoint, config.KV, config.Logger)
+	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Marks(endpoint, e.Peers))
+	// Each of these hears of a change to a chain after those above it.
+	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, config.Limits)
+	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers)
+	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
+	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
+
+	e.Store.OnNodes(func() {
+		var names []string
+		for _, n := range e.Store.Nodes() {
+			names = append(names, n.Name)
+		}
+		e.Peers.SetNodes(names)
+	})
+	problemsMethod.Handle(endpoint, func(_ string, _ *rpc.Nothing, reply func(*[]string, error)) {
+		problems := e.Controller.Problems()
+		reply(&problems, nil)
+	})
+	return e
+}
+
+// Join records this node in the metadata store, and waits until it has every chain.
+func (e *Engine) Join(t *loop.Task) error {
+	return e.Store.UpdateNode(t, e.Name, func(n *metastore.Node) error {
+		self := e.config.Self
+		n.Name, n.Address, n.Zone, n.Disk, n.Metadata = self.Name, self.Address, self.Zone, self.Disk, self.Metadata
+		return nil
+	})
+}
+
+// Drain has the logs move off this node, and waits until they have or patience runs out.
+func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
+	e.draining = true
+	e.Peers.Refresh()
+	for began := t.Now(); t.Since(began) < patience && e.needed(); {
+		t.Sleep(10 * time.Millisecond)
+	}
+}
+
+// needed reports whether an open segment uses this node while another could take its place.
+func (e *Engine) needed() bool {
+	var others []string
+	for _, c := range e.Controller.Candidates() {
+		if c.Fit() {
+			others = append(others, c.Node)
+		}
+	}
+	for _, c := range e.Store.Chains() {
+		open := c.Open()
+		if open.Sequencer == e.Name && len(others) > c.Layout.Replicas/2 ||
+			slices.Contains(open.Placement.Nodes(), e.Name) && len(others) >= c.Layout.Replicas {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Engine) report() peers.Report {
+	health := e.config.Disk.Health()
+	report := peers.Report{
+		Run: e.Run, Disk: e.config.Self.Disk, Free: health.Free, Used: health.Used,
+		Load: e.Sequencers.Load(), Draining: e.draining,
+	}
+	if health.Err != nil {
+		report.Sick = health.Err.Error()
+	} else if health.Stalled > stalledDisk {
+		report.Sick = "a write has stalled"
+	}
+	return report
+}
+
+// Broken takes the transport's word that frames to or from a node were lost.
+func (e *Engine) Broken(node string) {
+	e.Peers.Broken(node)
+	e.Endpoint.Broken(node)
+}

@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/controller"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// CreateLog makes a log with the wish's layout, and waits until it takes appends.
+func (e *Engine) CreateLog(t *loop.Task, name string, wish chain.Wish) error {
+	log, err := e.Controller.Create(t, name, wish)
+	if err == nil {
+		_, err = e.Gateway.Tail(t, log)
+	}
+	return err
+}
+
+// DeleteLog deletes a log.
+func (e *Engine) DeleteLog(t *loop.Task, name string) error {
+	log, err := e.Logs.Latest(t, name)
+	if err != nil {
+		return err
+	}
+	return e.Controller.Delete(t, log)
+}
+
+// Swap returns the segment that a wish leads to, once the log takes appends again.
+func (e *Engine) Swap(t *loop.Task, name string, wish chain.Wish) (*chain.Segment, error) {
+	log, err := e.Logs.Latest(t, name)
+	if err != nil {
+		return nil, err
+	}
+	segment, err := e.Controller.Swap(t, log, wish)
+	if err == nil {
+		// The swap is made, whatever this says: an error would only have it asked for again.
+		_, _ = e.Gateway.Tail(t, log)
+	}
+	return segment, err
+}
+
+// Trim trims a log as far towards a position as its cursors allow, and returns the trim point.
+func (e *Engine) Trim(t *loop.Task, name string, before batch.Position) (batch.Position, error) {
+	log, err := e.Logs.Latest(t, name)
+	if err == nil {
+		err = e.reached(t, log, before)
+	}
+	if err == nil {
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(before), nil })
+	}
+	if err != nil {
+		return 0, err
+	}
+	return log.Chain.Trim, nil
+}
+
+// reached fails if a position is past the tail.
+func (e *Engine) reached(t *loop.Task, log *virtuallog.Log, p batch.Position) error {
+	if p <= log.Mark().Position {
+		return nil
+	}
+	tail, err := e.Gateway.Tail(t, log)
+	if err == nil && p > tail.Mark.Position {
+		return gateway.PastTail(log, p, tail.Mark.Position)
+	}
+	return err
+}
+
+// SetCursor makes or moves a cursor.
+func (e *Engine) SetCursor(t *loop.Task, name, cursor string, p batch.Position) error {
+	if err := controller.CheckName("cursor", cursor); err != nil {
+		return err
+	}
+	log, err := e.Logs.Latest(t, name)
+	if err != nil {
+		return err
+	}
+	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetCursor(cursor, p) })
+}
+
+// DeleteCursor removes a cursor, if it exists.
+func (e *Engine) DeleteCursor(t *loop.Task, name, cursor string) error {
+	log, err := e.Logs.Latest(t, name)
+	if err != nil {
+		return err
+	}
+	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.DeleteCursor(cursor), nil })
+}

@@ -1,0 +1,162 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// CreateLog implements [api.AdminServer].
+func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api.CreateLogResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.CreateLogResponse, error) {
+		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
+	})
+}
+
+// DeleteLog implements [api.AdminServer].
+func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api.DeleteLogResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.DeleteLogResponse, error) {
+		return &api.DeleteLogResponse{}, s.Engine.DeleteLog(t, req.Log)
+	})
+}
+
+// ListLogs implements [api.AdminServer].
+func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.ListLogsResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.ListLogsResponse, error) {
+		err := s.Engine.Store.Sync(t)
+		return &api.ListLogsResponse{Logs: s.summaries()}, err
+	})
+}
+
+// Swap implements [api.AdminServer].
+func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.SwapResponse, error) {
+		segment, err := s.Engine.Swap(t, req.Log, wish(ctx, t.NewID(), req.Layout))
+		if err != nil {
+			return nil, err
+		}
+		return &api.SwapResponse{Segment: s.describe(segment)}, nil
+	})
+}
+
+// GetChain implements [api.AdminServer].
+func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.GetChainResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.GetChainResponse, error) {
+		log, err := s.Engine.Logs.Latest(t, req.Log)
+		if err != nil {
+			return nil, err
+		}
+		c := log.Chain
+		response := &api.GetChainResponse{
+			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), Cursors: map[string]uint64{},
+		}
+		for name, p := range c.Cursors {
+			response.Cursors[name] = uint64(p)
+		}
+		for _, segment := range c.Segments {
+			response.Segments = append(response.Segments, s.describe(segment))
+		}
+		return response, nil
+	})
+}
+
+// Status implements [api.AdminServer].
+func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	leader := make(chan string, 1)
+	go func() { leader <- s.MetadataLeader(ctx) }()
+	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
+		status := &api.StatusResponse{Problems: s.Engine.Problems(t)}
+		status.Logs = s.summaries()
+		for _, c := range s.Engine.Store.Chains() {
+			for _, segment := range c.Segments {
+				if s.Engine.UnderReplicated(segment) {
+					status.UnderReplicatedSegments++
+				}
+			}
+		}
+		for _, n := range s.Engine.Store.Nodes() {
+			status.Nodes = append(status.Nodes, s.nodeStatus(n))
+		}
+		status.Healthy = len(status.Problems) == 0
+		return status, nil
+	})
+	if name := <-leader; err == nil {
+		status.MetadataLeader = name
+	}
+	return status, err
+}
+
+func wish(ctx context.Context, id uint64, l *api.Layout) chain.Wish {
+	w := chain.Wish{ID: id, Nodes: l.GetNodes(), Layout: chain.Layout{
+		Protocol: l.GetProtocol(), Replicas: int(l.GetReplicas()), Stripes: int(l.GetStripes()), SegmentBytes: l.GetSegmentBytes(),
+	}}
+	if p, ok := peer.FromContext(ctx); ok {
+		w.By = p.Addr.String()
+	}
+	return w
+}
+
+func swappingTo(c *chain.Chain) string {
+	if c.Wish == nil {
+		return ""
+	}
+	return c.Wish.Layout.Protocol
+}
+
+func (s *Server) summaries() []*api.LogSummary {
+	var logs []*api.LogSummary
+	for _, c := range s.Engine.Store.Chains() {
+		summary := &api.LogSummary{
+			Name: c.Name, Protocol: c.Open().Placement.Protocol, Sequencer: c.Open().Sequencer,
+			TrimPoint: uint64(c.Trim), Segments: uint64(len(c.Segments)), SwappingTo: swappingTo(c),
+		}
+		for _, segment := range c.Segments[:len(c.Segments)-1] {
+			summary.SealedBytes += segment.End.Bytes
+		}
+		logs = append(logs, summary)
+	}
+	return logs
+}
+
+func (s *Server) describe(segment *chain.Segment) *api.Segment {
+	described := &api.Segment{
+		Number: segment.Number, Start: uint64(segment.Start), Protocol: segment.Placement.Protocol,
+		Sequencer: segment.Sequencer, Nodes: segment.Placement.Nodes(), UnderReplicated: s.Engine.UnderReplicated(segment),
+		Opened: timestamppb.New(segment.Origin.Time), Reason: segment.Origin.Reason, By: segment.Origin.By,
+	}
+	if segment.End != nil {
+		described.End, described.Bytes = new(uint64(segment.End.Position)), segment.End.Bytes
+	}
+	if segment.Origin.Pause > 0 {
+		described.Pause = durationpb.New(segment.Origin.Pause)
+	}
+	return described
+}
+
+func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
+	p := s.Engine.Peers.Get(n.Name)
+	status := &api.NodeStatus{
+		Name: n.Name, Endpoint: n.Address, Zone: n.Zone, MetadataMember: n.Metadata, FreeBytes: p.Free, UsedBytes: p.Used,
+	}
+	switch {
+	case n.State == metastore.Retiring:
+		status.State = "retiring"
+	case !p.Up:
+		status.State = "down"
+	case p.Draining:
+		status.State = "draining"
+	case p.Sick != "":
+		status.State = "sick"
+	default:
+		status.State = "up"
+	}
+	return status
+}

@@ -1,0 +1,118 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// readHeartbeat is how often a reader with nothing to read hears that this node is alive.
+const readHeartbeat = 250 * time.Millisecond
+
+// Read implements [api.LogServer].
+func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
+	// The task reads no further than its read-ahead until a chunk is taken, so a
+	// reader that stalls holds up nobody else.
+	type offer struct {
+		chunk gateway.Chunk
+		taken func(error)
+	}
+	offers, ended := make(chan offer, 1), make(chan error, 1)
+	var task *loop.Task
+	s.Loop.Post(func() {
+		task = s.Loop.Go(func(t *loop.Task) {
+			ended <- s.read(t, req, func(chunk gateway.Chunk) {
+				_ = t.Wait(func(taken func(error)) { offers <- offer{chunk, taken} })
+			})
+		})
+	})
+	defer s.Loop.Post(func() { task.Cancel() })
+
+	heartbeat := time.NewTicker(readHeartbeat)
+	defer heartbeat.Stop()
+	var next *uint64
+	for quiet := true; ; {
+		var response *api.ReadResponse
+		select {
+		case o := <-offers:
+			s.Loop.Post(func() { o.taken(nil) })
+			response = &api.ReadResponse{Position: uint64(o.chunk.Position), Entries: make([][]byte, 0, o.chunk.Count)}
+			for _, run := range o.chunk.Runs {
+				response.Entries = slices.AppendSeq(response.Entries, run.All())
+			}
+			next, quiet = new(response.Position+uint64(o.chunk.Count)), false
+		case <-heartbeat.C:
+			if !quiet || next == nil {
+				quiet = true
+				continue
+			}
+			response = &api.ReadResponse{Position: *next}
+		case err := <-ended:
+			return public(err)
+		case <-stream.Context().Done():
+			return public(stream.Context().Err())
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) read(t *loop.Task, req *api.ReadRequest, deliver func(gateway.Chunk)) error {
+	log, err := s.find(t, req.Log)
+	if err != nil {
+		return err
+	}
+	wanted := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Follow: req.Follow}
+	for chunk, err := range s.Engine.Gateway.Read(t, log, wanted) {
+		if err != nil {
+			return err
+		}
+		deliver(chunk)
+	}
+	return nil
+}
+
+// Tail implements [api.LogServer].
+func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.TailResponse, error) {
+		log, err := s.find(t, req.Log)
+		var tail *sequencer.Tail
+		if err == nil {
+			tail, err = s.Engine.Gateway.Tail(t, log)
+		}
+		if err != nil {
+			return nil, err
+		}
+		trim := min(log.Chain.Trim, tail.Mark.Position)
+		return &api.TailResponse{Tail: uint64(tail.Mark.Position), TrimPoint: uint64(trim), Fence: tail.Fence}, nil
+	})
+}
+
+// Trim implements [api.LogServer].
+func (s *Server) Trim(ctx context.Context, req *api.TrimRequest) (*api.TrimResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.TrimResponse, error) {
+		point, err := s.Engine.Trim(t, req.Log, batch.Position(req.Before))
+		return &api.TrimResponse{TrimPoint: uint64(point)}, err
+	})
+}
+
+// SetCursor implements [api.LogServer].
+func (s *Server) SetCursor(ctx context.Context, req *api.SetCursorRequest) (*api.SetCursorResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.SetCursorResponse, error) {
+		return &api.SetCursorResponse{}, s.Engine.SetCursor(t, req.Log, req.Name, batch.Position(req.Position))
+	})
+}
+
+// DeleteCursor implements [api.LogServer].
+func (s *Server) DeleteCursor(ctx context.Context, req *api.DeleteCursorRequest) (*api.DeleteCursorResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.DeleteCursorResponse, error) {
+		return &api.DeleteCursorResponse{}, s.Engine.DeleteCursor(t, req.Log, req.Name)
+	})
+}

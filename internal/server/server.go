@@ -1,0 +1,82 @@
+// Package server is the gRPC face of a node: it checks requests, bounds how many
+// are in hand, and carries them to the engine's loop and back.
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/controller"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Config is what a server is made from.
+type Config struct {
+	Loop   *loop.Live
+	Engine *engine.Engine
+	// MetadataLeader names the node that leads the metadata store, if one does.
+	MetadataLeader func(context.Context) string
+}
+
+// A Server implements the API's services.
+type Server struct {
+	api.UnimplementedLogServer
+	api.UnimplementedAdminServer
+	Config
+
+	budget  *budget
+	writers writerPool
+}
+
+// New returns a server for an engine.
+func New(config Config) *Server { return &Server{Config: config, budget: newBudget()} }
+
+// GRPC returns a gRPC server with the API, health and reflection on it.
+func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
+	g := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(4096),
+		grpc.ConnectionTimeout(10 * time.Second),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+	}, options...)...)
+	api.RegisterLogServer(g, s)
+	api.RegisterAdminServer(g, s)
+	grpc_health_v1.RegisterHealthServer(g, health.NewServer())
+	reflection.Register(g)
+	return g
+}
+
+// call runs f on the loop, and gives any error the API's form.
+func call[T any](ctx context.Context, s *Server, f func(*loop.Task) (T, error)) (T, error) {
+	value, err := loop.Run(ctx, s.Loop, f)
+	return value, public(err)
+}
+
+func public(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.AsError(err)
+}
+
+// find returns a log, which may be looked into only on the loop.
+func (s *Server) find(t *loop.Task, name string) (*virtuallog.Log, error) {
+	if log := s.Engine.Logs.Get(name); log != nil {
+		return log, nil
+	}
+	if err := controller.CheckName("log", name); err != nil {
+		return nil, err
+	}
+	return s.Engine.Logs.Find(t, name)
+}

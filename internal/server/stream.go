@@ -1,0 +1,240 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// appendHeartbeat is how often a client whose appends are held hears that this node is alive.
+const appendHeartbeat = 20 * time.Millisecond
+
+// An appendStream is one call of AppendStream. One goroutine receives, the loop
+// answers, and the handler's own goroutine sends.
+type appendStream struct {
+	*Server
+	stream api.Log_AppendStreamServer
+	log    *virtuallog.Log
+	writer *writer
+
+	sequencer string // the node that the client was last told of; used on the loop
+
+	wake, room chan struct{}
+	mu         sync.Mutex
+	response   *api.AppendStreamResponse // what is answered and not yet sent
+	// heldBytes and heldBatches are what has been received and not yet answered to the client.
+	heldBytes, heldBatches int
+	answeredBytes          int // the part of heldBytes that is in response
+	receiving              bool
+	// closing ends the stream once all before it is answered, and failure at once.
+	closing, failure error
+}
+
+// AppendStream implements [api.LogServer].
+func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
+	a := &appendStream{Server: s, stream: stream, wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	go func() { // It ends with the stream, when this handler returns.
+		err := a.receive(stream.Context())
+		a.update(func() { a.closing = err })
+	}()
+	if err := a.send(); !errors.Is(err, io.EOF) {
+		return public(err)
+	}
+	return nil
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (a *appendStream) update(f func()) {
+	a.mu.Lock()
+	f()
+	a.mu.Unlock()
+	signal(a.wake)
+}
+
+func (a *appendStream) receive(ctx context.Context) error {
+	for {
+		req, err := a.stream.Recv()
+		if err != nil {
+			return err
+		}
+		a.setReceiving(true)
+		if a.log == nil {
+			err = a.open(ctx, req)
+		}
+		if err == nil {
+			err = a.submit(ctx, req)
+		}
+		a.setReceiving(false)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// setReceiving starts the heartbeat while a request waits to be let in.
+func (a *appendStream) setReceiving(receiving bool) {
+	a.mu.Lock()
+	idle := a.heldBatches == 0
+	a.receiving = receiving
+	a.mu.Unlock()
+	if idle && receiving {
+		signal(a.wake)
+	}
+}
+
+func (a *appendStream) open(ctx context.Context, req *api.AppendStreamRequest) (err error) {
+	a.log, err = call(ctx, a.Server, func(t *loop.Task) (*virtuallog.Log, error) { return a.find(t, req.Log) })
+	if err == nil && req.Writer != nil {
+		a.writer, err = callersWriter(ctx, req.Writer)
+	}
+	return err
+}
+
+func (a *appendStream) submit(ctx context.Context, req *api.AppendStreamRequest) (err error) {
+	if len(req.Batches) > api.MaxUnanswered {
+		return api.Errorf(api.Error_TOO_LARGE, "a request has at most %d batches", api.MaxUnanswered)
+	}
+	held, err := a.awaitRoom(ctx, len(req.Batches))
+	if err == nil && (a.writer == nil || held == 0 && a.writer.stale()) {
+		a.writer, err = a.newOwnWriter(ctx, a.log)
+	}
+	if err != nil {
+		return err
+	}
+	w, settled := a.writer, req.Settled
+	if w.own {
+		settled = w.next - uint64(held)
+	}
+
+	// The batches before a bad one still count, and the stream ends after their answers.
+	records, cost := make([]batch.Record, 0, len(req.Batches)), 0
+	for _, b := range req.Batches {
+		var record batch.Record
+		if record, err = w.record(b, settled); err != nil {
+			break
+		}
+		records, cost = append(records, record), cost+len(record.Entries)+requestOverhead
+	}
+	if len(records) == 0 {
+		return err
+	}
+	if err := a.budget.acquire(ctx, int64(cost)); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	a.heldBytes, a.heldBatches = a.heldBytes+cost, a.heldBatches+len(records)
+	a.mu.Unlock()
+	a.Loop.Post(func() {
+		a.Engine.Gateway.Append(a.log, records, func(answers []writers.Answer, err error) {
+			a.budget.release(int64(cost))
+			a.answer(w, cost, answers, err)
+		})
+	})
+	return err
+}
+
+// awaitRoom stops reading while the stream has its share in hand, which pushes back on the client.
+func (a *appendStream) awaitRoom(ctx context.Context, batches int) (held int, err error) {
+	for {
+		a.mu.Lock()
+		held, full := a.heldBatches, a.heldBytes >= streamBudget || a.heldBatches+batches > api.MaxUnanswered
+		a.mu.Unlock()
+		if !full {
+			return held, nil
+		}
+		select {
+		case <-a.room:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// answer runs on the loop.
+func (a *appendStream) answer(w *writer, cost int, answers []writers.Answer, err error) {
+	a.update(func() {
+		if a.failure != nil {
+			return
+		}
+		a.failure = err
+		if a.response == nil {
+			a.response = new(api.AppendStreamResponse)
+		}
+		a.answeredBytes += cost
+		outcomes := make([]api.Outcome, len(answers))
+		for i, answer := range answers {
+			failure := w.explain(answer.Err())
+			if failure.Retryable() {
+				a.failure = failure
+				break
+			}
+			if outcomes[i].Error = failure; failure == nil {
+				outcomes[i].Position = answer.Value
+			}
+			a.response.Outcomes = append(a.response.Outcomes, &outcomes[i])
+		}
+		if name := a.log.Chain.Open().Sequencer; name != a.sequencer {
+			node, _ := a.Engine.Store.Node(name)
+			a.sequencer, a.response.SequencerEndpoint = name, node.Address
+		}
+	})
+}
+
+func (a *appendStream) send() error {
+	heartbeat := time.NewTimer(appendHeartbeat)
+	defer heartbeat.Stop()
+	for beating := true; ; {
+		due := false
+		select {
+		case <-a.wake:
+		case <-heartbeat.C:
+			due, beating = true, false
+		case <-a.stream.Context().Done():
+			return a.stream.Context().Err()
+		}
+
+		a.mu.Lock()
+		response, end := a.response, a.failure
+		a.heldBytes, a.heldBatches = a.heldBytes-a.answeredBytes, a.heldBatches-len(response.GetOutcomes())
+		a.response, a.answeredBytes = nil, 0
+		busy := a.heldBatches > 0 || a.receiving
+		if end == nil && a.heldBatches == 0 {
+			end = a.closing
+		}
+		a.mu.Unlock()
+
+		if response == nil && due && busy {
+			response = new(api.AppendStreamResponse)
+		}
+		if response != nil {
+			if err := a.stream.Send(response); err != nil {
+				return err
+			}
+			signal(a.room)
+		}
+		if end != nil {
+			return end
+		}
+		if busy && (response != nil || !beating) {
+			heartbeat.Reset(appendHeartbeat)
+			beating = true
+		} else if !busy && beating {
+			heartbeat.Stop()
+			beating = false
+		}
+	}
+}
