@@ -35,3 +35,7 @@ others were using too, against a server that answers at once and stores nothing,
   it checks the tail, which any node may answer, and moves if the tail is ahead.
 - **A heavy writer moves to the sequencer by resending.** Waiting for the old stream to drain is a pause, and carrying on from
   the next sequence number could overtake what the old gateway still holds. Duplicates are dropped anyway.
+
+One run against five real nodes, on a badly overloaded machine, with 30 clients at 10,000 a second: the worst wait was 144 ms
+when a gateway froze, and 99 ms when the sequencer's node was killed. Readers on a frozen node lagged by 1.06 s, which is their
+patience: they hear from an idle node only every 250 ms.
