@@ -1,0 +1,83 @@
+// Command benchmarks measures clusters of real processes on this machine. Each
+// case starts a fresh cluster with default settings, loads it open loop through
+// the public API, reads back what it wrote, and prints one line of figures.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+var (
+	binary = flag.String("binary", "bin/switchyard", "the build to measure")
+	out    = flag.String("out", "", "a folder for each case's figures and timeline, as JSON")
+	scale  = flag.Float64("scale", 1, "multiplies each case's length, or its number of faults")
+	rate   = flag.Float64("peak", 150_000, "appends a second at peak")
+	runs   = flag.Int("runs", 1, "how often to run each case")
+)
+
+func main() {
+	log.SetFlags(0)
+	flag.Usage = func() {
+		fmt.Fprintln(os.Stderr, "usage: benchmarks [flags] [case ...]")
+		flag.PrintDefaults()
+		for _, c := range cases {
+			fmt.Fprintf(os.Stderr, "%-18s %s\n", c.name, c.about)
+		}
+	}
+	flag.Parse()
+	for _, name := range flag.Args() {
+		if !slices.ContainsFunc(cases, func(c benchmark) bool { return c.name == name }) {
+			log.Fatalf("there is no case %q", name)
+		}
+	}
+	debug.SetGCPercent(400) // This process's collections would count among the waits.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+
+	var failures error
+	for run := range *runs {
+		for _, c := range cases {
+			if flag.NArg() == 0 || slices.Contains(flag.Args(), c.name) {
+				failures = errors.Join(failures, measure(ctx, c, run))
+			}
+		}
+	}
+	if failures != nil {
+		log.Fatal(failures)
+	}
+}
+
+func measure(ctx context.Context, c benchmark, run int) error {
+	r, err := startRig(ctx, c.name)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.name, err)
+	}
+	err = c.run(r)
+	r.close(err != nil)
+	var line []string
+	for _, f := range r.report.Figures {
+		line = append(line, fmt.Sprintf("%s=%s", f.Name, strconv.FormatFloat(math.Round(f.Value*100)/100, 'f', -1, 64)))
+	}
+	fmt.Printf("%s: %s\n", c.name, strings.Join(line, " "))
+	if err != nil {
+		return fmt.Errorf("%s: %w; the nodes' logs are in %s", c.name, err, r.cluster.Dir())
+	}
+	if *out == "" {
+		return nil
+	}
+	text, _ := json.Marshal(r.report)
+	return errors.Join(os.MkdirAll(*out, 0o755), os.WriteFile(filepath.Join(*out, fmt.Sprintf("%s-%d.json", c.name, run+1)), text, 0o644))
+}
