@@ -1,0 +1,170 @@
+// Package quorumtest runs replicas of the quorum loglet on real sockets and
+// files, and breaks them, for the conformance suite.
+package quorumtest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/mesh"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loglet/loglettest"
+	"github.com/switchyard-log/switchyard/loglet/quorum"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A Cluster is some nodes that store, and three that only call them.
+type Cluster struct {
+	t                 *testing.T
+	replicas, callers []*node
+
+	mu        sync.Mutex
+	addresses map[string]string // by name; a restart changes the port
+	cut       map[string]bool
+}
+
+// A node outlives its runs.
+type node struct {
+	name string
+	disk uint64
+	fs   *stallingFS
+
+	run    uint64
+	loop   *loop.Live
+	peers  *peers.Table
+	loglet *quorum.Loglet
+	frozen sync.RWMutex
+	kill   func()
+}
+
+// Start returns a cluster that ends with the test.
+func Start(t *testing.T, replicas int) *Cluster {
+	c := &Cluster{t: t, addresses: map[string]string{}, cut: map[string]bool{}}
+	var all []*node
+	for i := range replicas + 3 {
+		files, err := disk.OS(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, &node{name: fmt.Sprint("n", i+1), disk: uint64(i + 1), fs: &stallingFS{FS: files}})
+	}
+	c.replicas, c.callers = all[:replicas], all[replicas:]
+	for _, n := range all {
+		c.start(n)
+		t.Cleanup(func() { n.kill() })
+	}
+	c.awaitUp()
+	return c
+}
+
+// Harness returns the cluster as the suite wants it, with every replica a
+// candidate for request. Each caller's loglet is made by compose.
+func (c *Cluster) Harness(request loglet.Request, compose func(*loop.Loop, *quorum.Loglet) loglet.Loglet) loglettest.Harness {
+	h := loglettest.Harness{Request: func() loglet.Request {
+		request.Candidates = nil
+		for _, n := range c.replicas {
+			request.Candidates = append(request.Candidates, loglet.Member{Node: n.name, Disk: n.disk, Run: n.run})
+		}
+		return request
+	}}
+	for _, n := range c.callers {
+		h.Nodes = append(h.Nodes, loglettest.Node{Loop: n.loop, Store: compose(n.loop.Loop, n.loglet)})
+	}
+	return h
+}
+
+func (c *Cluster) start(n *node) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.mu.Lock()
+	c.addresses[n.name] = listener.Addr().String()
+	c.mu.Unlock()
+
+	var (
+		live     = loop.Start()
+		endpoint *rpc.Endpoint
+		table    *peers.Table
+		store    *disk.Store
+		names    []string
+	)
+	transport := mesh.New(mesh.Config{
+		Name: n.name, Address: n.name, Listener: listener, Dial: c.dial, Logger: slog.New(slog.DiscardHandler),
+		Receive: func(from string, f rpc.Frame) {
+			n.frozen.RLock()
+			defer n.frozen.RUnlock()
+			if c.connected(from, n.name) {
+				live.Post(func() { endpoint.Receive(from, f) })
+			}
+		},
+		Broken: func(name string) {
+			live.Post(func() {
+				table.Broken(name)
+				endpoint.Broken(name)
+			})
+		},
+	})
+	for _, other := range slices.Concat(c.replicas, c.callers) {
+		transport.SetAddress(other.name, other.name)
+		names = append(names, other.name)
+	}
+	err = live.Do(context.Background(), func(t *loop.Task) (err error) {
+		if store, err = disk.Open(t.Loop, n.fs, disk.Options{}); err != nil {
+			return err
+		}
+		replica := &quorum.Replica{Run: t.NewID(), Disk: n.disk, Store: store, Standing: func() quorum.Standing { return quorum.Unsure }}
+		endpoint = rpc.NewEndpoint(t.Loop, n.name, transport)
+		replica.Serve(endpoint)
+		table = peers.New(endpoint, func() peers.Report { return peers.Report{Run: replica.Run, Disk: replica.Disk} })
+		table.SetNodes(names)
+		n.run, n.loop, n.peers, n.loglet = replica.Run, live, table, quorum.New(endpoint, table)
+		return nil
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	transport.Serve()
+	n.kill = func() {
+		live.Stop()
+		transport.Close()
+		store.Close()
+	}
+}
+
+func (c *Cluster) dial(ctx context.Context, name string) (net.Conn, error) {
+	c.mu.Lock()
+	address := c.addresses[name]
+	c.mu.Unlock()
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+func (c *Cluster) connected(a, b string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.cut[a] && !c.cut[b]
+}
+
+// awaitUp returns once every replica has answered every caller anew.
+func (c *Cluster) awaitUp() {
+	began := time.Now()
+	for _, caller := range c.callers {
+		for _, n := range c.replicas {
+			_ = caller.loop.Do(context.Background(), func(t *loop.Task) error {
+				for p := caller.peers.Get(n.name); !p.Up || p.Asked.Before(began); t.Sleep(5 * time.Millisecond) {
+					caller.peers.Watch(n.name)
+				}
+				return nil
+			})
+		}
+	}
+}

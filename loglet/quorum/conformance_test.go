@@ -1,0 +1,24 @@
+package quorum_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loglet/internal/quorumtest"
+	"github.com/switchyard-log/switchyard/loglet/loglettest"
+	"github.com/switchyard-log/switchyard/loglet/quorum"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+func TestConformance(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			t.Parallel()
+			cluster := quorumtest.Start(t, replicas)
+			h := cluster.Harness(loglet.Request{Replicas: replicas}, func(_ *loop.Loop, q *quorum.Loglet) loglet.Loglet { return q })
+			h.Faults, h.Outages = cluster.Faults(replicas/2), cluster.Faults(replicas/2+1)
+			loglettest.TestLoglet(t, h)
+		})
+	}
+}
