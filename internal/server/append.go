@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
@@ -13,6 +15,13 @@ import (
 
 // Append implements [api.LogServer].
 func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
+	// The request takes memory from here on, whatever it goes on to wait for.
+	share, err := s.budget.share(ctx, int64(proto.Size(req)+requestOverhead))
+	if err != nil {
+		return nil, err
+	}
+	defer share.drop()
+
 	log, err := call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) { return s.find(t, req.Log) })
 	if err != nil {
 		return nil, err
@@ -25,6 +34,9 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 		settled = w.next
 	} else {
 		w, err = s.newOwnWriter(ctx, log)
+		for worthWaiting(ctx, err) {
+			w, err = s.newOwnWriter(ctx, log)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -33,7 +45,7 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 	if err != nil {
 		return nil, err
 	}
-	answer, err := s.appendOne(ctx, log, record)
+	answer, err := s.appendOne(ctx, log, record, share)
 	if err != nil {
 		return nil, public(err)
 	}
@@ -48,28 +60,23 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 }
 
 // appendOne sends a record until it is answered or ctx ends.
-func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batch.Record) (writers.Answer, error) {
+func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batch.Record, share *share) (writers.Answer, error) {
 	type result struct {
 		answers []writers.Answer
 		err     error
 	}
-	cost := int64(len(record.Entries) + requestOverhead)
 	for attempt := 0; ; attempt++ {
-		if err := s.budget.acquire(ctx, cost); err != nil && attempt == 0 {
-			return writers.Answer{}, err
-		} else if err != nil {
-			return writers.Answer{}, api.Errorf(api.Error_UNKNOWN, "the log makes no progress, and this node is overloaded")
-		}
+		share.hold() // for the gateway, which keeps the record even if ctx ends
 		done := make(chan result, 1)
 		s.Loop.Post(func() {
 			s.Engine.Gateway.Append(log, []batch.Record{record}, func(answers []writers.Answer, err error) {
-				s.budget.release(cost)
+				share.drop()
 				done <- result{answers, err}
 			})
 		})
 		select {
 		case r := <-done:
-			if _, bounded := ctx.Deadline(); bounded && errors.Is(r.err, api.Errorf(api.Error_UNKNOWN, "")) {
+			if worthWaiting(ctx, r.err) {
 				continue
 			} else if r.err != nil {
 				return writers.Answer{}, r.err
@@ -82,4 +89,10 @@ func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batc
 			return writers.Answer{}, ctx.Err()
 		}
 	}
+}
+
+// worthWaiting reports whether the gateway gave up before the caller's deadline did.
+func worthWaiting(ctx context.Context, err error) bool {
+	_, bounded := ctx.Deadline()
+	return bounded && ctx.Err() == nil && errors.Is(err, api.Errorf(api.Error_UNKNOWN, ""))
 }

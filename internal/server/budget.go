@@ -49,3 +49,28 @@ func (b *budget) acquire(ctx context.Context, bytes int64) error {
 }
 
 func (b *budget) release(bytes int64) { b.held.Release(bytes) }
+
+// A share is part of the budget, which goes back when its last holder drops it.
+type share struct {
+	budget  *budget
+	bytes   int64
+	holders atomic.Int32
+}
+
+// share is acquire for memory that may have several holders. The caller is the first.
+func (b *budget) share(ctx context.Context, bytes int64) (*share, error) {
+	if err := b.acquire(ctx, bytes); err != nil {
+		return nil, err
+	}
+	s := &share{budget: b, bytes: bytes}
+	s.hold()
+	return s, nil
+}
+
+func (s *share) hold() { s.holders.Add(1) }
+
+func (s *share) drop() {
+	if s.holders.Add(-1) == 0 {
+		s.budget.release(s.bytes)
+	}
+}
