@@ -21,6 +21,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -88,7 +89,7 @@ func errGone(p loglet.Placement) error {
 // Place implements [loglet.Store]. The etcd cluster decides how many copies there are.
 func (l *Loglet) Place(loglet.Request) (loglet.Placement, error) {
 	if l.client == nil {
-		return loglet.Placement{}, errNoCluster
+		return loglet.Placement{}, api.Errorf(api.Error_NO_SUCH_PROTOCOL, "%v", errNoCluster)
 	}
 	return loglet.Placement{ID: l.loop.NewID()}, nil
 }
