@@ -2,9 +2,11 @@ package local
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 const (
@@ -45,13 +47,19 @@ func ReservePorts() (*Ports, error) {
 // Release gives the range up.
 func (p *Ports) Release() { p.claim.Close() }
 
+// checkFree connects to each port rather than listening on it. A child that is
+// being started just then would inherit the listener and keep it until its exec,
+// which on a busy machine can be after the port's rightful owner has started.
 func checkFree(first, count int) error {
 	for port := first; port < first+count; port++ {
-		listener, err := net.Listen("tcp", loopback(port))
-		if err != nil {
+		conn, err := net.DialTimeout("tcp", loopback(port), probePatience)
+		if err == nil {
+			conn.Close()
+			return fmt.Errorf("something listens on %s", loopback(port))
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) {
 			return err
 		}
-		listener.Close()
 	}
 	return nil
 }
