@@ -1,10 +1,13 @@
 TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: build test lint unit spec generate clean
+.PHONY: build demo test lint unit spec generate clean
 
 build: ## Build bin/switchyard.
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/switchyard ./cmd/switchyard
+
+demo: build ## Watch a log swap its protocol and lose its sequencer, under load.
+	@bin/switchyard demo
 
 test: lint unit spec ## Run every check.
 

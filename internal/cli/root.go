@@ -27,6 +27,7 @@ func commands() []*cobra.Command {
 		newStatusCommand(),
 		newDevCommand(),
 		newNodeCommand(),
+		newDemoCommand(),
 		newEtcdCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),
