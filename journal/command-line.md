@@ -28,3 +28,13 @@ forgotten answer may have been a refusal.
 - `go test` caches a result by the test's imports and the files it opens, and a built binary's sources are neither.
   The helper that builds it lists the source folders, so that a change to them reruns the test.
 - Wrong guess: readiness of an etcd member was first its HTTP `/health`. Ours serve only gRPC, so it is now a read.
+- Wrong guess: ports were first found free by listening on them for an instant. In one of 57 end-to-end tests, on a
+  very busy machine, a node then could not bind its port. The likely cause is that a child forked in
+  that instant keeps the listener until its exec. The check now connects instead, which holds nothing.
+
+## What the end-to-end tests found
+
+- A unary append without a token waited for a tail check *before* it took its share of the node's memory budget. With the
+  log stalled, such requests were held without bound and failed as unknown after 5 s, never as refused. The budget now
+  covers the whole call.
+- Asking for `etcd` on nodes without `--etcd-loglet` was a retryable error, so a client retried until its timeout.
