@@ -78,7 +78,8 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	return db, nil
 }
 
-// Close stops the replica. Stop its servers first.
+// Close stops the replica. That ends the calls and streams of its servers, which
+// can then stop gracefully.
 func (db *DB) Close() error {
 	db.stop()
 	db.running.Wait()

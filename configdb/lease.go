@@ -1,6 +1,7 @@
 package configdb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -70,6 +71,8 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 			return err
 		case <-ctx.Done():
 			return renewals.Wait()
+		case <-s.db.Done():
+			return cmp.Or(renewals.Wait(), rpctypes.ErrGRPCStopped)
 		}
 	}
 }

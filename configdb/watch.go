@@ -1,6 +1,7 @@
 package configdb
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"time"
@@ -53,7 +54,7 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 		case req := <-requests:
 			err = ss.handle(req)
 		case <-ss.ticks:
-			err = ss.tick()
+			err = ss.notify(false)
 		case err = <-ended:
 			if errors.Is(err, io.EOF) { // The client has no more requests, but still listens.
 				err = nil
@@ -61,7 +62,8 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 		case <-client.Context().Done():
 			err = rpctypes.ErrGRPCWatchCanceled
 		case <-s.db.Done():
-			err = rpctypes.ErrGRPCStopped
+			// With their progress fresh, watches resume elsewhere before history is compacted.
+			err = cmp.Or(ss.notify(true), rpctypes.ErrGRPCStopped)
 		}
 		if err != nil {
 			return err
@@ -128,10 +130,11 @@ func (ss *session) poll() (reached int64, err error) {
 	return reached, ss.send(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: reached}, WatchId: mvcc.NoWatch})
 }
 
-func (ss *session) tick() error {
+// notify sends progress to the watches that want it: to the quiet ones, or to all.
+func (ss *session) notify(all bool) error {
 	reached, err := ss.poll()
 	for id, w := range ss.watches {
-		if err == nil && w.progress && w.quiet && reached > 0 && w.start <= reached+1 {
+		if err == nil && w.progress && (all || w.quiet) && reached > 0 && w.start <= reached+1 {
 			err = ss.send(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: reached}, WatchId: id})
 		}
 		w.quiet = true

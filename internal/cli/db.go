@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -98,8 +99,11 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	case <-db.Done():
 		return db.Err()
 	case <-ctx.Done():
-		return nil
 	}
+	db.Close()
+	defer time.AfterFunc(time.Second, server.Stop).Stop()
+	server.GracefulStop()
+	return nil
 }
 
 func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {
