@@ -1,7 +1,7 @@
 TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: build demo test lint unit spec generate clean
+.PHONY: build demo test lint unit spec kestrel compare-etcd generate clean
 
 build: ## Build bin/switchyard.
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/switchyard ./cmd/switchyard
@@ -21,6 +21,12 @@ unit:
 
 spec: ## Check the models of the handover with Spin, and that they catch planted mistakes.
 	spec/check.sh
+
+kestrel: build ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
+	go run ./internal/kestrel story $(ARGS)
+
+compare-etcd: build ## Measure the config database beside a three-member etcd.
+	go run ./internal/kestrel compare "$$(go -C tools/etcd tool -n server)" $(ARGS)
 
 generate: ## Regenerate the code of the .proto files.
 	cd api && $(TOOL) buf generate

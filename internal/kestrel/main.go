@@ -1,0 +1,56 @@
+// Command kestrel puts the config database under load, on real processes on this machine.
+//
+//	kestrel story     a company's worst day, checked and plotted (make kestrel)
+//	kestrel compare   the database beside a three-member etcd (make compare-etcd)
+//
+// The load comes from copies of this program, since one process cannot hold enough
+// connections. They speak only etcd's API.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// settings are what both commands take.
+type settings struct {
+	binary, out string
+	// scale is the share of the full size, which is made for 32 cores.
+	scale float64
+	// phase is how long each steady stretch of load lasts.
+	phase time.Duration
+}
+
+func (s settings) scaled(full, least int) int { return max(least, int(float64(full)*s.scale)) }
+
+func main() {
+	log.SetFlags(log.Ltime)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+
+	var s settings
+	root := &cobra.Command{Use: "kestrel", SilenceUsage: true, SilenceErrors: true}
+	root.PersistentFlags().StringVar(&s.binary, "binary", "bin/switchyard", "the switchyard binary")
+	root.PersistentFlags().StringVar(&s.out, "out", "out/kestrel", "the folder for the report, the logs and, during the run, the data")
+	root.PersistentFlags().Float64Var(&s.scale, "scale", min(1, float64(runtime.NumCPU())/32), "the share of the full size")
+	root.PersistentFlags().DurationVar(&s.phase, "phase", 10*time.Second, "how long each steady stretch of load lasts")
+
+	story := &cobra.Command{Use: "story", Short: "Run Kestrel's story", RunE: func(*cobra.Command, []string) error { return runStory(ctx, s) }}
+	compare := &cobra.Command{Use: "compare ETCD", Short: "Compare with the given etcd binary", Args: cobra.ExactArgs(1), RunE: func(_ *cobra.Command, args []string) error {
+		return runComparison(ctx, s, args[0])
+	}}
+	worker := &cobra.Command{Use: "worker", Hidden: true, RunE: func(*cobra.Command, []string) error { return serveWorker() }}
+	root.AddCommand(story, compare, worker)
+	if err := root.Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, "kestrel:", err)
+		os.Exit(1)
+	}
+}

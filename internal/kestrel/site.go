@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/local"
+)
+
+const logName = "config"
+
+// A site is the servers of one run. Their data goes when it closes; their logs stay.
+type site struct {
+	settings
+	dir     string
+	ports   *local.Ports
+	servers []*local.Process // of etcd's API
+
+	cluster *local.Cluster
+	client  *client.Client
+}
+
+func newSite(s settings, name string) (*site, error) {
+	dir, err := filepath.Abs(filepath.Join(s.out, name))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)); err != nil {
+		return nil, err
+	}
+	ports, err := local.ReservePorts()
+	return &site{settings: s, dir: dir, ports: ports}, err
+}
+
+func (s *site) close() {
+	for _, server := range s.servers {
+		server.Kill()
+	}
+	if s.client != nil {
+		s.client.Close()
+	}
+	if s.cluster != nil {
+		s.cluster.Kill()
+		s.cluster.Stop()
+	}
+	s.ports.Release()
+	entries, _ := os.ReadDir(s.dir)
+	for _, entry := range entries {
+		if entry.IsDir() {
+			os.RemoveAll(filepath.Join(s.dir, entry.Name()))
+		}
+	}
+}
+
+// startSwitchyard starts five nodes with one log, and replicas of the database on it.
+func (s *site) startSwitchyard(ctx context.Context, protocol string, replicas int, args ...string) (err error) {
+	if s.cluster, err = local.Start(ctx, local.Config{Binary: s.binary, Dir: s.dir, NoEtcdLoglet: protocol != "etcd"}); err != nil {
+		return err
+	}
+	if s.client, err = client.Dial(s.cluster.Endpoints()); err != nil {
+		return err
+	}
+	if err := s.client.CreateLog(ctx, logName, &api.Layout{Protocol: protocol}); err != nil {
+		return err
+	}
+	for i := range replicas {
+		p := local.Database(fmt.Sprint("db", i+1), s.dir, s.ports.First+i)
+		p.Command = append([]string{
+			s.binary, "db", "--log", logName, "--listen", p.Endpoint, "--endpoints", strings.Join(s.cluster.Endpoints(), ","),
+			"--snapshots", "file://" + filepath.Join(s.dir, "snapshots"),
+		}, args...)
+		s.servers = append(s.servers, p)
+	}
+	return start(ctx, s.servers...)
+}
+
+// startEtcd starts three members with etcd's defaults, which sync every write,
+// but with room for a benchmark's history.
+func (s *site) startEtcd(ctx context.Context, binary string) error {
+	var peers []string
+	for i := range 3 {
+		peers = append(peers, fmt.Sprintf("etcd%d=http://127.0.0.1:%d", i+1, s.ports.First+10+i))
+	}
+	for i, peer := range peers {
+		name, url, _ := strings.Cut(peer, "=")
+		p := local.Database(name, s.dir, s.ports.First+i)
+		p.Command = []string{
+			binary, "--name", name, "--data-dir", p.Dir, "--initial-cluster", strings.Join(peers, ","),
+			"--listen-peer-urls", url, "--initial-advertise-peer-urls", url,
+			"--listen-client-urls", "http://" + p.Endpoint, "--advertise-client-urls", "http://" + p.Endpoint,
+			"--quota-backend-bytes", fmt.Sprint(int64(16) << 30), "--log-level", "error",
+		}
+		s.servers = append(s.servers, p)
+	}
+	return start(ctx, s.servers...)
+}
+
+func start(ctx context.Context, processes ...*local.Process) error {
+	for _, p := range processes {
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	for _, p := range processes {
+		if err := p.WaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func endpointsOf(processes []*local.Process) (endpoints []string) {
+	for _, p := range processes {
+		endpoints = append(endpoints, p.Endpoint)
+	}
+	return endpoints
+}
+
+func pidsOf(processes []*local.Process) (pids []int) {
+	for _, p := range processes {
+		pids = append(pids, p.PID())
+	}
+	return pids
+}
+
+// A cpuMeter has the CPU time of each process when it was last asked about.
+// Without /proc, it and largestMemory find nothing.
+type cpuMeter map[int]float64
+
+// used is the CPU time in seconds that the processes have used since the last call.
+func (m cpuMeter) used(pids []int) (seconds float64) {
+	for _, pid := range pids {
+		if stat, err := statOf(pid); err == nil {
+			seconds += stat.CPUTime() - m[pid]
+			m[pid] = stat.CPUTime()
+		}
+	}
+	return seconds
+}
+
+func largestMemory(pids []int) (bytes int) {
+	for _, pid := range pids {
+		if stat, err := statOf(pid); err == nil {
+			bytes = max(bytes, stat.ResidentMemory())
+		}
+	}
+	return bytes
+}
+
+func statOf(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
