@@ -77,17 +77,14 @@ func (s *Store) pruneSome(before int64) (more bool) {
 
 		r := v.record
 		if r.versions[0] != v {
-			r.versions = dropFirst(r.versions)
+			r.dropOldest()
 		}
 		if v.deletion() {
-			r.versions = dropFirst(r.versions)
+			r.dropOldest()
 		}
-		switch len(r.versions) {
-		case 0:
+		if len(r.versions) == 0 {
 			delete(s.records, r.key)
 			s.ordered.Delete(r.key)
-		case 1: // A key that was once busy must not keep its long array.
-			r.versions = []*version{r.versions[0]}
 		}
 	}
 	return true

@@ -59,6 +59,8 @@ type state struct {
 type record struct {
 	key      string
 	versions []*version
+	// few backs versions while they fit, which saves most puts a cache miss and an allocation.
+	few [7]*version
 }
 
 // A version is immutable. A deletion has only record and modified.
@@ -124,7 +126,9 @@ func (s *state) add(v *version) {
 func (s *state) install(v *version) *version {
 	r := v.record
 	old := r.at(math.MaxInt64)
-	r.versions = append(r.versions, v)
+	if r.versions = append(r.versions, v); len(r.versions) == len(r.few)+1 {
+		clear(r.few[:])
+	}
 	if old != nil {
 		s.liveKeys--
 		s.liveBytes -= old.size()
@@ -146,6 +150,7 @@ func (s *state) recordOf(key []byte) *record {
 	r := s.records[string(key)]
 	if r == nil {
 		r = &record{key: string(key)}
+		r.versions = r.few[:0]
 		s.records[r.key] = r
 		s.ordered.Set(r.key, r)
 	}
@@ -171,6 +176,13 @@ func (r *record) after(revision int64) int {
 		return n
 	}
 	return sort.Search(len(r.versions), func(i int) bool { return r.versions[i].modified > revision })
+}
+
+func (r *record) dropOldest() {
+	if r.versions = dropFirst(r.versions); len(r.versions) <= len(r.few) {
+		r.versions = append(r.few[:0], r.versions...)
+		clear(r.few[len(r.versions):])
+	}
 }
 
 // at returns the version that was live at a revision, or nil. So does a nil record.
