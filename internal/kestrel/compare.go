@@ -65,7 +65,7 @@ func (c *comparison) measureEtcd(ctx context.Context, binary string) error {
 	t.mostPuts(t.leader()) // which spares the followers' forwarding
 	t.visibility(1_000, 10_000)
 	t.mostReads(site.servers)
-	t.limitToOneCore()
+	t.restart(1)
 	t.mostReads(site.servers)
 	return t.err
 }
@@ -79,18 +79,16 @@ func (c *comparison) measureSwitchyard(ctx context.Context) error {
 	if err := site.startSwitchyard(ctx, "quorum", c.scaled(12, 3)); err != nil {
 		return err
 	}
-	// Three replicas stand for etcd's three members. The others catch up afterwards.
-	three, others := site.servers[:3], site.servers[3:]
-	for _, p := range others {
-		p.Kill()
-	}
+	// Three replicas stand for etcd's three members.
+	three := site.servers[:3]
 	t := &trial{comparison: c, ctx: ctx, site: site, system: "switchyard"}
+	t.try(func() error { return start(ctx, three...) })
 	t.mostPuts(three)
 	t.mostReads(three)
-	t.try(func() error { return start(ctx, others...) })
+	t.restart(coresPerProcess)
 	t.mostPuts(site.servers)
 	t.visibility(1_000, 10_000, 50_000, 150_000)
-	t.limitToOneCore()
+	t.restart(1)
 	for _, n := range []int{1, 3, 6, 12} {
 		if n <= len(site.servers) {
 			t.mostReads(site.servers[:n])
@@ -102,11 +100,11 @@ func (c *comparison) measureSwitchyard(ctx context.Context) error {
 // A trial is the measurements of one system. After one fails, the rest do nothing.
 type trial struct {
 	*comparison
-	ctx     context.Context
-	site    *site
-	system  string
-	oneCore bool
-	err     error
+	ctx    context.Context
+	site   *site
+	system string
+	cores  int // of each server, or 0 for all
+	err    error
 }
 
 func (t *trial) try(step func() error) {
@@ -126,7 +124,7 @@ func (t *trial) mostPuts(servers []*local.Process) {
 func (t *trial) mostReads(servers []*local.Process) {
 	callers := t.scaled(256*max(len(servers), 3), 16)
 	result := t.measure(servers, fmt.Sprint(callers, " callers read"), Load{Readers: callers})
-	if t.oneCore {
+	if t.cores == 1 {
 		t.reads[t.system] = append(t.reads[t.system], fmt.Sprintf("%.0f on %d", result.perSecond(result.Reads.count()), len(servers)))
 	}
 }
@@ -139,14 +137,14 @@ func (t *trial) visibility(rates ...int) {
 	}
 }
 
-// limitToOneCore makes each server stand for a machine of its own. Otherwise one
-// server could take the whole machine, and adding another would show nothing.
-func (t *trial) limitToOneCore() {
-	t.oneCore = true
+// restart starts every server afresh, as if on a machine of its own with so many
+// cores. Otherwise one could take all of this one, and more would add nothing.
+func (t *trial) restart(cores int) {
+	t.cores = cores
 	for _, p := range t.site.servers {
 		p.Kill()
-		p.Command = append([]string{"env", "GOMAXPROCS=1"}, p.Command...)
 	}
+	limitCores(cores, t.site.servers)
 	t.try(func() error { return start(t.ctx, t.site.servers...) })
 }
 
@@ -211,8 +209,8 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 		if job.Probe {
 			visible = result.Probes.String()
 		}
-		if t.oneCore {
-			count += ", a core each"
+		if t.cores > 0 {
+			count += fmt.Sprintf(" x %d cores", t.cores)
 		}
 		t.rows = append(t.rows, fmt.Sprintf("%s\t%s\t%s\t%.0f\t%s\t%s\t%.1f\t%d MB",
 			t.system, count, title, result.perSecond(waits.count()), waits, visible, cores, largestMemory(pidsOf(servers))/1e6))

@@ -42,7 +42,9 @@ type Waits struct{ Counts []int64 }
 
 const longestWait = 10 * time.Minute
 
-func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, longestWait.Microseconds(), 2) }
+func newHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, longestWait.Microseconds(), 2)
+}
 
 func (w *Waits) add(other Waits) {
 	if w.Counts == nil && other.Counts != nil {
@@ -70,7 +72,9 @@ func (w Waits) at(percentile float64) float64 {
 	return float64(hdrhistogram.Import(snapshot).ValueAtPercentile(percentile)) / 1000
 }
 
-func (w Waits) String() string { return fmt.Sprintf("%.1f / %.1f / %.0f", w.at(50), w.at(99), w.at(100)) }
+func (w Waits) String() string {
+	return fmt.Sprintf("%.1f / %.1f / %.0f", w.at(50), w.at(99), w.at(100))
+}
 
 // A meter gathers a sample.
 type meter struct {

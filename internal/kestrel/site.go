@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -16,7 +17,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/local"
 )
 
-const logName = "config"
+const (
+	logName = "config"
+	// coresPerProcess limits the workers, and replicas when there are many. Otherwise
+	// each would take the whole machine to collect its garbage.
+	coresPerProcess = 4
+)
 
 // A site is the servers of one run. Their data goes when it closes; their logs stay.
 type site struct {
@@ -61,7 +67,7 @@ func (s *site) close() {
 	}
 }
 
-// startSwitchyard starts five nodes with one log, and replicas of the database on it.
+// startSwitchyard starts five nodes with one log. It makes the replicas, but does not start them.
 func (s *site) startSwitchyard(ctx context.Context, protocol string, replicas int, args ...string) (err error) {
 	if s.cluster, err = local.Start(ctx, local.Config{Binary: s.binary, Dir: s.dir, NoEtcdLoglet: protocol != "etcd"}); err != nil {
 		return err
@@ -80,7 +86,7 @@ func (s *site) startSwitchyard(ctx context.Context, protocol string, replicas in
 		}, args...)
 		s.servers = append(s.servers, p)
 	}
-	return start(ctx, s.servers...)
+	return nil
 }
 
 // startEtcd starts three members with etcd's defaults, which sync every write,
@@ -118,6 +124,16 @@ func start(ctx context.Context, processes ...*local.Process) error {
 	return nil
 }
 
+// limitCores holds from the next start of the processes.
+func limitCores(cores int, processes []*local.Process) {
+	for _, p := range processes {
+		if p.Command[0] == "env" {
+			p.Command = p.Command[2:]
+		}
+		p.Command = append([]string{"env", fmt.Sprint("GOMAXPROCS=", min(cores, runtime.NumCPU()))}, p.Command...)
+	}
+}
+
 func endpointsOf(processes []*local.Process) (endpoints []string) {
 	for _, p := range processes {
 		endpoints = append(endpoints, p.Endpoint)
@@ -127,7 +143,9 @@ func endpointsOf(processes []*local.Process) (endpoints []string) {
 
 func pidsOf(processes []*local.Process) (pids []int) {
 	for _, p := range processes {
-		pids = append(pids, p.PID())
+		if p.Running() {
+			pids = append(pids, p.PID())
+		}
 	}
 	return pids
 }

@@ -45,11 +45,11 @@ func runStory(ctx context.Context, settings settings) error {
 	}
 	defer site.close()
 	s := &story{site: site, size: size{
-		replicas: settings.scaled(12, 3),
+		replicas:    settings.scaled(12, 3),
 		connections: settings.scaled(60_000, 30),
-		keys:     settings.scaled(200_000, 100),
-		calmRate: settings.scaled(5_000, 50),
-		peakRate: settings.scaled(150_000, 100),
+		keys:        settings.scaled(200_000, 100),
+		calmRate:    settings.scaled(5_000, 50),
+		peakRate:    settings.scaled(150_000, 100),
 	}}
 	defer func() { s.everyone().dismiss() }()
 	if err := s.setUp(ctx); err != nil {
@@ -96,6 +96,10 @@ func (s *story) setUp(ctx context.Context) (err error) {
 	peakBytes := s.peakRate * valueBytes
 	err = s.startSwitchyard(ctx, "etcd", s.replicas, "--snapshot-every", fmt.Sprint(int(float64(peakBytes)*0.7*s.phase.Seconds())), "--history", fmt.Sprint(max(3*peakBytes, 32<<20)))
 	if err != nil {
+		return err
+	}
+	limitCores(coresPerProcess, s.servers)
+	if err := start(ctx, s.servers...); err != nil {
 		return err
 	}
 	log.Printf("connecting %d services", s.connections)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/rpc"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ import (
 const (
 	valueBytes = 1000
 	retryPause = 20 * time.Millisecond
+	// runLength is how many requests in a row go to one replica, and so share system calls.
+	runLength = 32
 )
 
 // A Job is what one worker is for.
@@ -69,6 +72,7 @@ type pipes struct {
 
 func serveWorker() error {
 	debug.SetGCPercent(300) // The load's own pauses would count as the database's.
+	runtime.GOMAXPROCS(min(runtime.NumCPU(), coresPerProcess))
 	if err := rpc.Register(&Worker{meter: newMeter(), stopCallers: func() {}}); err != nil {
 		return err
 	}
@@ -145,8 +149,9 @@ func (w *Worker) Take(_ bool, sample *Sample) error {
 
 // persist makes a request of one replica after another until it succeeds.
 func (w *Worker) persist(request func(*grpc.ClientConn) error) {
-	for failures := 1; request(w.conns[w.turn.Add(1)%uint64(len(w.conns))]) != nil; failures++ {
-		if failures >= len(w.conns) {
+	first := int(w.turn.Add(1) / runLength)
+	for i := first; request(w.conns[i%len(w.conns)]) != nil; i++ {
+		if i-first >= len(w.conns) {
 			time.Sleep(retryPause)
 		}
 	}
