@@ -1,0 +1,221 @@
+package replica_test
+
+import (
+	"context"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/blob/blobtest"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+func (m member) snapshot() uint64 {
+	m.db.Helper()
+	position, err := m.Snapshot(m.db.ctx)
+	require.NoError(m.db, err)
+	return position
+}
+
+func (db *database) trimAll() uint64 {
+	db.Helper()
+	tail, err := db.config.Log.Tail(db.ctx)
+	require.NoError(db, err)
+	trimPoint, err := db.config.Log.Trim(db.ctx, tail)
+	require.NoError(db, err)
+	return trimPoint
+}
+
+// awaitTrim waits until the node that the client asks has heard of a trim.
+func (db *database) awaitTrim(position uint64) {
+	db.Helper()
+	require.Eventually(db, func() bool {
+		bounds, err := db.config.Log.Bounds(db.ctx)
+		return err == nil && bounds.TrimPoint >= position
+	}, patience, time.Millisecond)
+}
+
+func TestNewReplicaStartsFromASnapshot(t *testing.T) {
+	cluster := switchyardtest.Start(t).Client()
+	blobtest.Each(t, func(t *testing.T, location string) {
+		store, err := blob.Open(t.Context(), location)
+		require.NoError(t, err)
+		db := newDatabase(t, cluster, replica.Config{Snapshots: store, Trim: true})
+		first := db.start(new(tally))
+		var positions []uint64
+		for range 3 {
+			first.add(10)
+			positions = append(positions, first.snapshot())
+		}
+		first.add(5)
+		db.awaitTrim(positions[1])
+		objects, err := store.List(db.ctx, "")
+		require.NoError(t, err)
+		require.Len(t, objects, 2)
+
+		replayed := 0
+		second := db.start(&tally{onApply: func() { replayed++ }})
+		second.ReadStale(func() { require.EqualValues(t, 35, second.tally.count) })
+		require.Equal(t, 5, replayed)
+		require.Equal(t, first.Status().Checksum, second.Status().Checksum)
+
+		db.config.Snapshots = blob.Folder(t.TempDir())
+		_, err = replica.Start(db.ctx, new(tally), db.config)
+		require.ErrorIs(t, err, replica.ErrNoSnapshot)
+	})
+}
+
+func TestTrimWaitsForADurableSnapshotAndCommandsDoNot(t *testing.T) {
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir())})
+	writing, finish := make(chan struct{}), make(chan struct{})
+	m := db.start(&tally{onWriting: func() { close(writing); <-finish }})
+	m.add(10)
+	written := make(chan error)
+	go func() {
+		_, err := m.Snapshot(db.ctx)
+		written <- err
+	}()
+	<-writing
+	m.add(10)
+	require.Zero(t, db.trimAll())
+
+	close(finish)
+	require.NoError(t, <-written)
+	require.InDelta(t, 10, db.trimAll(), 1) // A report may have taken a position.
+	require.Equal(t, 20, db.start(new(tally)).count())
+}
+
+// deafStream breaks reads of the log while deaf is set.
+type deafStream struct {
+	grpc.ClientStream
+	deaf *atomic.Bool
+}
+
+func (s deafStream) RecvMsg(m any) error {
+	err := s.ClientStream.RecvMsg(m)
+	if s.deaf.Load() {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+func TestOvertakenReplicaRestoresBeforeItAnswers(t *testing.T) {
+	cluster := switchyardtest.Start(t)
+	db := newDatabase(t, cluster.Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, ReportInterval: math.MaxInt64})
+	ahead := db.start(new(tally))
+
+	var deaf atomic.Bool
+	cutOff := cluster.Client(client.WithDialOptions(grpc.WithStreamInterceptor(
+		func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, desc, conn, method, opts...)
+			if err == nil && method == api.Log_Read_FullMethodName {
+				stream = deafStream{stream, &deaf}
+			}
+			return stream, err
+		})))
+	db.config.Log = cutOff.Log(db.config.Log.Name())
+	behind := db.start(new(tally))
+	deaf.Store(true)
+
+	proposed := make(chan error)
+	go func() {
+		_, err := behind.Propose(db.ctx, nil)
+		proposed <- err
+	}()
+	require.Eventually(t, func() bool { return ahead.count() == 1 }, patience, time.Millisecond)
+	ahead.add(9)
+	trimPoint := ahead.snapshot()
+	ahead.add(10)
+	ahead.snapshot()
+	ahead.add(10)
+	for _, endpoint := range cluster.Endpoints() { // It must not find a node that still serves the old entries.
+		c, err := client.Dial([]string{endpoint})
+		require.NoError(t, err)
+		defer c.Close()
+		db.config.Log = c.Log(db.config.Log.Name())
+		db.awaitTrim(trimPoint)
+	}
+
+	soon, cancel := context.WithTimeout(db.ctx, 100*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, behind.Read(soon, func() { t.Error("a read ran on a stale state") }), context.DeadlineExceeded)
+	deaf.Store(false)
+	require.Equal(t, 30, behind.count())
+	require.ErrorIs(t, <-proposed, replica.ErrResultLost)
+	require.Equal(t, replica.Status{Position: 30, Checksum: ahead.Status().Checksum, Restores: 1}, behind.Status())
+}
+
+func TestDamageToAnyByteFallsBackOnTheOlderSnapshot(t *testing.T) {
+	dir := t.TempDir()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(dir), Trim: true})
+	m := db.start(new(tally))
+	for range 2 {
+		m.add(3)
+		m.snapshot()
+	}
+	paths, err := filepath.Glob(filepath.Join(dir, "snapshot-*"))
+	require.NoError(t, err)
+	intact, err := os.ReadFile(paths[1])
+	require.NoError(t, err)
+
+	for i := range len(intact) - 8 { // The tally stops reading before the empty frame at the end.
+		flipped := slices.Clone(intact)
+		flipped[i] ^= 1
+		for _, damaged := range [][]byte{flipped, intact[:i]} {
+			require.NoError(t, os.WriteFile(paths[1], damaged, 0o600))
+			replayed := 0
+			fresh := db.start(&tally{onApply: func() { replayed++ }})
+			require.Equal(t, 6, fresh.count())
+			require.Equal(t, 3, replayed)
+			fresh.Close()
+		}
+	}
+}
+
+func TestSnapshotOfAnotherLogIsRefused(t *testing.T) {
+	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir())}
+	m := newDatabase(t, cluster, config).start(new(tally))
+	m.add(3)
+	m.snapshot()
+
+	other := newDatabase(t, cluster, replica.Config{})
+	writer := other.start(new(tally))
+	other.config.Snapshots = config.Snapshots
+	for range 2 { // when it is shorter, and when it is longer
+		_, err := replica.Start(other.ctx, new(tally), other.config)
+		require.ErrorIs(t, err, replica.ErrWrongSnapshot)
+		writer.add(10)
+	}
+}
+
+func TestReplicasTakeTurnsToSnapshot(t *testing.T) {
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SnapshotBytes: 1000})
+	var (
+		writes  atomic.Int32
+		members []member
+	)
+	for range 5 {
+		members = append(members, db.start(&tally{onWriting: func() { writes.Add(1) }}))
+	}
+	for round, m := range members {
+		_, err := m.Propose(db.ctx, make([]byte, 1000))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return int(writes.Load()) > round }, patience, time.Millisecond)
+	}
+	for _, m := range members {
+		m.Close()
+	}
+	require.EqualValues(t, len(members), writes.Load())
+}
