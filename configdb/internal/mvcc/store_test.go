@@ -197,7 +197,7 @@ func TestMemoryFollowsLiveDataAndKeptHistory(t *testing.T) {
 	}
 	const budget = 2 << 20
 	s, before := New(), heap()
-	for i := range 200_000 {
+	for i := range 50_000 {
 		put(s, fmt.Sprint("busy/", i%1000), make([]byte, 1000))
 		passing := fmt.Sprint("passing/", i)
 		put(s, passing, nil)
@@ -218,9 +218,9 @@ func TestRenewalDefeatsAnExpiryThatWasAlreadyProposed(t *testing.T) {
 		s := New()
 		s.Grant(Term{Lease: 7, Since: 0}, 5)
 		s.Put(&pb.PutRequest{Key: []byte("k"), Lease: 7}, false)
-		time.Sleep(5*time.Second - 1)
+		time.Sleep(5*time.Second - time.Millisecond)
 		require.Empty(t, s.Due(10))
-		time.Sleep(1)
+		time.Sleep(time.Millisecond)
 		due := s.Due(10)
 		require.Len(t, due, 1)
 

@@ -1,0 +1,77 @@
+package configdb_test
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+// patience only keeps a failed test from hanging.
+const patience = time.Minute
+
+func testContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func dial(t *testing.T, endpoints []string) *client.Client {
+	c, err := client.Dial(endpoints)
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// newLog makes a log of the test's own on a cluster.
+func newLog(t *testing.T, c *client.Client) *client.Log {
+	name := "db-" + strings.ToLower(rand.Text())
+	require.NoError(t, c.CreateLog(testContext(t), name, nil))
+	return c.Log(name)
+}
+
+func startCluster(t *testing.T) *client.Client { return switchyardtest.Start(t).Client() }
+
+// serve starts a replica in this process, and returns its address.
+func serve(t *testing.T, log *client.Log, config configdb.Config) string {
+	config.Replica.Log, config.Replica.Logger = log, slog.New(slog.NewTextHandler(t.Output(), nil))
+	db, err := configdb.Start(testContext(t), config)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := db.NewServer()
+	go server.Serve(listener)
+	t.Cleanup(func() {
+		server.Stop()
+		require.Empty(t, db.Status().Diverged)
+		db.Close()
+	})
+	return listener.Addr().String()
+}
+
+func connect(t *testing.T, endpoints ...string) *clientv3.Client {
+	c, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(), MaxCallSendMsgSize: 4 << 20})
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// must returns the result of a call that has to succeed.
+func must[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		require.NoError(t, err)
+		return value
+	}
+}
