@@ -1,0 +1,84 @@
+// Leader is a database with one writer at a time, which needs no lease and no
+// clock to be safe. Start a second, and the first finds that it has been deposed.
+//
+//	switchyard log create ledger
+//	go run ./examples/leader 127.0.0.1:7400
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// A leader numbers invoices from memory, which is right only while nobody else writes.
+type leader struct {
+	writer *client.Writer
+	term   uint64
+	issued int
+}
+
+// takeOver raises the log's fence, which shuts out every earlier leader, and then
+// reads what they wrote. A fence lets its equals through, so no two leaders may
+// share a term: each takes its own from a position in the log.
+func takeOver(ctx context.Context, ledger *client.Log) (*leader, error) {
+	bounds, err := ledger.Bounds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l := &leader{writer: ledger.NewWriter()}
+	// This fails with client.ErrFenced if another candidate has won meanwhile.
+	position, err := l.writer.Append(ctx, client.Batch{Entries: [][]byte{[]byte("candidate")}, Fence: bounds.Fence})
+	if l.term = position + 1; err == nil {
+		_, err = l.writer.Append(ctx, client.Batch{Fence: l.term})
+	}
+	if err == nil {
+		err = l.catchUp(ctx, ledger)
+	}
+	if err != nil {
+		l.writer.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *leader) catchUp(ctx context.Context, ledger *client.Log) error {
+	for entry, err := range ledger.Read(ctx) {
+		if err != nil {
+			return err
+		}
+		fmt.Sscanf(string(entry.Data), "invoice %d", &l.issued)
+	}
+	return nil
+}
+
+// issue fails with client.ErrFenced once there is a later leader, however long
+// this one has slept. After any error, the leader must take over again.
+func (l *leader) issue(ctx context.Context) (invoice int, err error) {
+	l.issued++
+	_, err = l.writer.Append(ctx, client.Batch{Entries: [][]byte{fmt.Append(nil, "invoice ", l.issued)}, Fence: l.term})
+	return l.issued, err
+}
+
+func main() {
+	ctx := context.Background()
+	cluster, err := client.Dial(os.Args[1:])
+	if err != nil {
+		log.Fatal(err)
+	}
+	l, err := takeOver(ctx, cluster.Log("ledger"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	for range time.Tick(time.Second) {
+		invoice, err := l.issue(ctx)
+		if err != nil {
+			log.Fatalf("term %d is over: %v", l.term, err)
+		}
+		log.Printf("term %d issued invoice %d", l.term, invoice)
+	}
+}

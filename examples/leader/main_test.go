@@ -1,0 +1,38 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+func TestDeposedLeaderCannotIssueAnInvoiceTwice(t *testing.T) {
+	ctx, cluster := t.Context(), switchyardtest.Start(t).Client()
+	require.NoError(t, cluster.CreateLog(ctx, "ledger", nil))
+	ledger := cluster.Log("ledger")
+	issues := func(l *leader, want int) {
+		invoice, err := l.issue(ctx)
+		require.NoError(t, err)
+		require.Equal(t, want, invoice)
+	}
+
+	first, err := takeOver(ctx, ledger)
+	require.NoError(t, err)
+	issues(first, 1)
+	second, err := takeOver(ctx, ledger)
+	require.NoError(t, err)
+
+	_, err = ledger.Swap(ctx, &api.Layout{}) // The fence outlives its segment.
+	require.NoError(t, err)
+	_, err = first.issue(ctx)
+	require.ErrorIs(t, err, client.ErrFenced)
+	issues(second, 2)
+
+	third, err := takeOver(ctx, ledger)
+	require.NoError(t, err)
+	issues(third, 3)
+}
