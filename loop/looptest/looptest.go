@@ -1,0 +1,62 @@
+// Package looptest runs a test on a loop whose clock jumps to whatever is next,
+// so that it waits for nothing and takes the same steps every time.
+package looptest
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// patience is how far the clock may go before a test counts as stuck.
+const patience = time.Hour
+
+// Run runs body as a task, on the test's own goroutine, and then halts the loop.
+func Run(t testing.TB, body func(*loop.Task)) {
+	t.Helper()
+	began := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	d := &driver{now: began}
+	l := loop.New(d, rand.NewPCG(1, 2))
+	defer l.Halt()
+	for task := l.Go(body); task.Running(); {
+		if len(d.events) == 0 || d.now.Sub(began) > patience {
+			t.Fatal("the test waits for something that never happens")
+		}
+		next := d.events[0]
+		d.now, d.events = next.at, d.events[1:]
+		next.f()
+	}
+}
+
+type driver struct {
+	now    time.Time
+	events []*event // soonest first
+}
+
+type event struct {
+	at time.Time
+	f  func()
+}
+
+func (d *driver) Now() time.Time { return d.now }
+
+func (d *driver) Soon(f func()) { d.After(0, f) }
+
+func (d *driver) After(delay time.Duration, f func()) func() {
+	e := &event{d.now.Add(max(delay, 0)), f}
+	i := sort.Search(len(d.events), func(i int) bool { return d.events[i].at.After(e.at) })
+	d.events = slices.Insert(d.events, i, e)
+	return func() { d.events = slices.DeleteFunc(d.events, func(other *event) bool { return other == e }) }
+}
+
+func (d *driver) Offload(work func(context.Context), done func()) {
+	d.Soon(func() {
+		work(context.Background())
+		d.Soon(done)
+	})
+}
