@@ -24,6 +24,10 @@ type Offset uint64
 // Batches are never empty, and nobody modifies one after handing it over.
 const MaxBatch = 1<<20 + 64<<10
 
+// BulkRead is the limit from which a read is taken for a reader that is catching
+// up, and should keep out of the way of appends.
+const BulkRead = 1 << 20
+
 // ErrSealed means that the segment takes no more appends.
 var ErrSealed = errors.New("the segment is sealed")
 

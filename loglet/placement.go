@@ -41,8 +41,11 @@ type Request struct {
 	// Location is the operator's choice, where the protocol takes one.
 	Location string
 	// Candidates are the nodes to choose from, best first, without their Copy.
-	// Those that are down come last and have no Run.
+	// Those that are down come last and have no Run. Any beyond the first Replicas
+	// are in good health, so a protocol may spread over them all.
 	Candidates []Member
+	// Zones gives the zone of each candidate that has one.
+	Zones map[string]string
 }
 
 // AllMembers lists the members of p and of its children.

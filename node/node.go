@@ -25,6 +25,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/writers"
 	etcdloglet "github.com/switchyard-log/switchyard/loglet/etcd"
 	"github.com/switchyard-log/switchyard/loglet/quorum"
+	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -242,7 +243,8 @@ func (n *Node) startEngine() error {
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
 				replica := &quorum.Replica{Run: e.Run, Disk: n.folder.Disk, Store: store, Standing: func() quorum.Standing { return quorum.Unsure }}
 				replica.Serve(e.Endpoint)
-				protocols := virtuallog.Protocols{"quorum": quorum.New(e.Endpoint, e.Peers), "etcd": etcdLoglet}
+				fast := quorum.New(e.Endpoint, e.Peers)
+				protocols := virtuallog.Protocols{"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet}
 				for name, build := range c.Loglets {
 					protocols[name] = build(t.Loop)
 				}

@@ -15,6 +15,7 @@ const completionPatience = time.Second
 
 var completeProtocol = cobra.FixedCompletions([]cobra.Completion{
 	cobra.CompletionWithDesc("quorum", "fast: synced on a majority of nodes"),
+	cobra.CompletionWithDesc("striped", "for a log that outgrows one disk: several quorums, in turn"),
 	cobra.CompletionWithDesc("etcd", "simple and slow: keys in an etcd cluster"),
 }, cobra.ShellCompDirectiveNoFileComp)
 

@@ -11,9 +11,9 @@ import (
 // unset stays zero, for the cluster to fill in.
 func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 	layout := new(api.Layout)
-	cmd.Flags().StringVar(&layout.Protocol, protocolFlag, "", "the `name` of the replication protocol, such as quorum or etcd")
+	cmd.Flags().StringVar(&layout.Protocol, protocolFlag, "", "the `name` of the replication protocol, such as quorum, striped or etcd")
 	cmd.Flags().Uint32Var(&layout.Replicas, "replicas", 0, "how many copies to keep: 3 or 5")
-	cmd.Flags().Uint32Var(&layout.Stripes, "stripes", 0, "how many stripes the striped protocol deals batches over")
+	cmd.Flags().Uint32Var(&layout.Stripes, "stripes", 0, "how many stripes the striped protocol deals batches over; at first, 4")
 	cmd.Flags().StringSliceVar(&layout.Nodes, "nodes", nil, "the `names` of the nodes to prefer, separated by commas; the first is the sequencer")
 	cmd.Flags().Var((*byteSize)(&layout.SegmentBytes), "segment-bytes", "the size at which a segment rolls, such as 64MiB")
 	must(cmd.RegisterFlagCompletionFunc(protocolFlag, completeProtocol))

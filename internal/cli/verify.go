@@ -72,7 +72,7 @@ and its timeline. An interrupt ends the faults early.`,
 	flags.IntVar(&config.Nodes, "nodes", local.DefaultNodes, "how many nodes to start")
 	flags.IntVar(&config.Rate, "rate", 5000, "appends a second")
 	flags.IntVar(&config.Size, "size", 256, "the mean size of an entry in `bytes`")
-	flags.StringSliceVar(&config.Protocols, "protocols", []string{"quorum", "etcd"}, "the `names` of the protocols to swap between")
+	flags.StringSliceVar(&config.Protocols, "protocols", []string{"quorum", "striped", "etcd"}, "the `names` of the protocols to swap between")
 	flags.StringSliceVar(&config.Faults, "faults", verify.FaultKinds(), "the `kinds` of fault to inject")
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long a cluster that ought to work may take over anything")
 	flags.StringVar(&config.Dir, "dir", "", "an empty `folder` for the cluster, which is kept (default a temporary one)")

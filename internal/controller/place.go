@@ -113,9 +113,12 @@ func (c *Controller) plan(layout chain.Layout, candidates []Candidate, origin ch
 	if err != nil {
 		return chain.Segment{}, nil, err
 	}
-	request := loglet.Request{Replicas: layout.Replicas, Stripes: layout.Stripes}
-	for _, candidate := range candidates {
-		request.Candidates = append(request.Candidates, candidate.Member)
+	request := loglet.Request{Replicas: layout.Replicas, Stripes: layout.Stripes, Zones: map[string]string{}}
+	for i, candidate := range candidates {
+		// A segment that spread onto an unwell node would be replaced at once, by another that did.
+		if i < layout.Replicas || candidate.Fit() {
+			request.Candidates, request.Zones[candidate.Node] = append(request.Candidates, candidate.Member), candidate.Zone
+		}
 	}
 	placement, err := protocol.Place(request)
 	if err != nil {

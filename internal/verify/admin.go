@@ -66,7 +66,7 @@ func (w *workload) watchChain(t *target, rng *rand.Rand) {
 }
 
 func (w *workload) randomLayout(t *target, rng *rand.Rand) *api.Layout {
-	layout := &api.Layout{Protocol: oneOf(rng, w.Protocols), Replicas: 3, SegmentBytes: t.segmentBytes}
+	layout := &api.Layout{Protocol: oneOf(rng, w.Protocols), Replicas: 3, Stripes: 2 + rng.Uint32N(3), SegmentBytes: t.segmentBytes}
 	if len(w.gateways) >= 5 && oneIn(rng, 4) {
 		layout.Replicas = 5
 	}

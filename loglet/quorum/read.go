@@ -11,11 +11,9 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
+// The next member is asked too if one has not answered in minHedge, plus the
+// time that the bytes would take on a slow link.
 const (
-	// A read of this size is a reader catching up, and keeps out of the appends' lane.
-	bulkRead = 1 << 20
-	// The next member is asked too if one has not answered in minHedge, plus the
-	// time that the bytes would take on a slow link.
 	minHedge     = 10 * time.Millisecond
 	hedgePerByte = 100 * time.Nanosecond
 )
@@ -23,7 +21,7 @@ const (
 // Read implements [loglet.Store].
 func (q *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
 	method := readMethod
-	if limit >= bulkRead {
+	if limit >= loglet.BulkRead {
 		method = bulkReadMethod
 	}
 	return q.readAny(t, method, p.Members, from, to, limit)
