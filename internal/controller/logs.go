@@ -79,6 +79,10 @@ func (c *Controller) Create(t *loop.Task, name string, wish chain.Wish) (*virtua
 }
 
 func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtuallog.Log, error) {
+	// In a cluster that is just starting, this node may not have heard of the others.
+	if err := c.logs.Store.Sync(t); err != nil {
+		return nil, err
+	}
 	if len(wish.Nodes) == 0 {
 		wish.Nodes = c.leastLoaded()
 	}
