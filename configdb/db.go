@@ -68,7 +68,7 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	background, db.stop = context.WithCancel(context.Background())
 	db.running.Go(func() { db.prune(background) }) // A long replay needs it too.
 	var err error
-	if db.replica, err = replica.Start(ctx, machine{db.store}, config.Replica); err != nil {
+	if db.replica, err = replica.Start(ctx, &machine{Store: db.store}, config.Replica); err != nil {
 		db.stop()
 		db.running.Wait()
 		return nil, err

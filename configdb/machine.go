@@ -37,29 +37,32 @@ type result struct {
 var errMalformed = status.Error(codes.Internal, "the command is malformed")
 
 // machine is the store as a [replica.StateMachine].
-type machine struct{ *mvcc.Store }
+type machine struct {
+	*mvcc.Store
+	decoder decoder
+}
 
-func (m machine) Apply(c replica.Command) result {
+func (m *machine) Apply(c replica.Command) result {
 	if len(c.Data) == 0 {
 		return result{err: errMalformed}
 	}
 	switch body := c.Data[1:]; op(c.Data[0]) {
 	case opPut:
-		return run(body, func(req *pb.PutRequest) (response, error) { return m.Put(req, c.Awaited) })
+		return run(body, m.decoder.put, func(req *pb.PutRequest) (response, error) { return m.Put(req, c.Awaited) })
 	case opDeleteRange:
-		return run(body, func(req *pb.DeleteRangeRequest) (response, error) { return m.DeleteRange(req, c.Awaited), nil })
+		return run(body, decode, func(req *pb.DeleteRangeRequest) (response, error) { return m.DeleteRange(req, c.Awaited), nil })
 	case opTxn:
-		return run(body, func(req *pb.TxnRequest) (response, error) { return m.Txn(req, c.Awaited) })
+		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.Txn(req, c.Awaited) })
 	case opCompact:
-		return run(body, func(req *pb.CompactionRequest) (response, error) { return m.Compact(req.Revision) })
+		return run(body, decode, func(req *pb.CompactionRequest) (response, error) { return m.Compact(req.Revision) })
 	case opGrant:
-		return run(body, func(req *pb.LeaseGrantRequest) (response, error) {
+		return run(body, decode, func(req *pb.LeaseGrantRequest) (response, error) {
 			return m.Grant(mvcc.Term{Lease: req.ID, Since: c.Position}, req.TTL)
 		})
 	case opRevoke:
-		return run(body, func(req *pb.LeaseRevokeRequest) (response, error) { return m.Revoke(req.ID) })
+		return run(body, decode, func(req *pb.LeaseRevokeRequest) (response, error) { return m.Revoke(req.ID) })
 	case opRenew:
-		return run(body, func(req *pb.LeaseKeepAliveRequest) (response, error) {
+		return run(body, decode, func(req *pb.LeaseKeepAliveRequest) (response, error) {
 			return m.Renew(mvcc.Term{Lease: req.ID, Since: c.Position}), nil
 		})
 	case opExpire:
@@ -71,12 +74,9 @@ func (m machine) Apply(c replica.Command) result {
 	return result{err: errMalformed}
 }
 
-func run[T any, Request interface {
-	*T
-	proto.Message
-}](body []byte, apply func(Request) (response, error)) result {
-	req := Request(new(T))
-	if proto.Unmarshal(body, req) != nil {
+func run[Request any](body []byte, decode func([]byte) (*Request, error), apply func(*Request) (response, error)) result {
+	req, err := decode(body)
+	if err != nil {
 		return result{err: errMalformed}
 	}
 	resp, err := apply(req)

@@ -22,6 +22,7 @@ const overhead = 128
 
 // A Store is safe for concurrent use. Requests must be valid, and the values in
 // requests and responses are shared with the store: nobody may modify them.
+// It keeps nothing else of a request.
 type Store struct {
 	mu sync.RWMutex
 	state

@@ -118,10 +118,11 @@ func (w write) txn(req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	resp := w.run(chosen)
 	if !w.answer {
+		w.runSilently(chosen)
 		return nil, nil
 	}
+	resp := w.run(chosen)
 	resp.Header = w.header()
 	return resp, nil
 }
@@ -165,9 +166,7 @@ func (w write) run(b branch) *pb.TxnResponse {
 		result := new(pb.ResponseOp)
 		switch op := op.Request.(type) {
 		case *pb.RequestOp_RequestRange:
-			if w.answer {
-				result.Response = &pb.ResponseOp_ResponseRange{ResponseRange: w.find(op.RequestRange).response(op.RequestRange)}
-			}
+			result.Response = &pb.ResponseOp_ResponseRange{ResponseRange: w.find(op.RequestRange).response(op.RequestRange)}
 		case *pb.RequestOp_RequestPut:
 			result.Response = &pb.ResponseOp_ResponsePut{ResponsePut: w.put(op.RequestPut)}
 		case *pb.RequestOp_RequestDeleteRange:
@@ -179,6 +178,20 @@ func (w write) run(b branch) *pb.TxnResponse {
 		resp.Responses = append(resp.Responses, result)
 	}
 	return resp
+}
+
+func (w write) runSilently(b branch) {
+	for _, op := range b.ops {
+		switch op := op.Request.(type) {
+		case *pb.RequestOp_RequestPut:
+			w.put(op.RequestPut)
+		case *pb.RequestOp_RequestDeleteRange:
+			w.deleteRange(op.RequestDeleteRange)
+		case *pb.RequestOp_RequestTxn:
+			w.runSilently(b.nested[0])
+			b.nested = b.nested[1:]
+		}
+	}
 }
 
 // fails reports whether any key in c's span fails it. Where there is no key, its
