@@ -171,7 +171,7 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 	t.try(func() error {
 		ctx, cancel := context.WithTimeout(t.ctx, patience)
 		defer cancel()
-		job := Job{Endpoints: endpointsOf(servers), Keys: t.scaled(100_000, 100)}
+		job := Job{Endpoints: endpointsOf(servers), Keys: t.scaled(100_000, 100), Batch: 1}
 		workers, err := hire(ctx, t.scaled(8, 1), job)
 		if err != nil {
 			return err
@@ -200,9 +200,6 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 		result.Sample, err = everyone.take()
 		result.to = time.Since(began).Seconds()
 		cores := cpu.used(pids) / result.to
-		if violations := slices.Concat(warmup.Violations, result.Violations); len(violations) > 0 {
-			err = errors.New(violations[0])
-		}
 
 		waits, visible, count := result.Puts, "", fmt.Sprint(len(servers))
 		waits.add(result.Reads)
@@ -215,7 +212,7 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 		t.rows = append(t.rows, fmt.Sprintf("%s\t%s\t%s\t%.0f\t%s\t%s\t%.1f\t%d MB",
 			t.system, count, title, result.perSecond(waits.count()), waits, visible, cores, largestMemory(pidsOf(servers))/1e6))
 		log.Print(t.rows[len(t.rows)-1])
-		return errors.Join(warmupErr, sleepErr, err, everyone.drain())
+		return errors.Join(warmupErr, sleepErr, err, warmup.broken(), result.broken(), everyone.drain())
 	})
 	return result
 }

@@ -1,7 +1,8 @@
-// Command kestrel puts the config database under load, on real processes on this machine.
+// Command kestrel puts the config database under load,.
 //
 //	kestrel story     a company's worst day, checked and plotted (make kestrel)
 //	kestrel compare   the database beside a three-member etcd (make compare-etcd)
+//	kestrel load      the story's clients alone, for replicas on other machines
 //
 // The load comes from copies of this program, since one process cannot hold enough
 // connections. They speak only etcd's API.
@@ -20,13 +21,15 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// settings are what both commands take.
+// settings are the flags that the commands share.
 type settings struct {
 	binary, out string
 	// scale is the share of the full size, which is made for 32 cores.
 	scale float64
 	// phase is how long each steady stretch of load lasts.
 	phase time.Duration
+	// batch is how many puts the story's writers send in one request.
+	batch int
 }
 
 func (s settings) scaled(full, least int) int { return max(least, int(float64(full)*s.scale)) }
@@ -48,7 +51,13 @@ func main() {
 		return runComparison(ctx, s, args[0])
 	}}
 	worker := &cobra.Command{Use: "worker", Hidden: true, RunE: func(*cobra.Command, []string) error { return serveWorker() }}
-	root.AddCommand(story, compare, worker)
+	load := newLoadCommand(ctx, &s)
+	for _, cmd := range []*cobra.Command{story, load} {
+		// A request costs its replica and its client far more than the put in it does.
+		// With one to a request, the full size needs more than one machine.
+		cmd.Flags().IntVar(&s.batch, "batch", 10, "how many puts go in one request, up to 128")
+	}
+	root.AddCommand(story, compare, load, worker)
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "kestrel:", err)
 		os.Exit(1)

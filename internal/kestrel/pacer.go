@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// maxCallers bounds a pacer's requests in flight, and maxBacklog those that wait behind them.
-	maxCallers = 2048
+	// maxCallers bounds a pacer's operations in flight, and maxBacklog those that wait behind them.
+	maxCallers = 4096
 	maxBacklog = 100_000
 )
 
@@ -20,10 +20,11 @@ type pacer struct {
 	unanswered sync.WaitGroup
 }
 
-func startPacer(m *meter, request func(due time.Time)) *pacer {
+// startPacer takes requests that each count as weight operations.
+func startPacer(m *meter, weight int, request func(due time.Time)) *pacer {
 	p := new(pacer)
-	backlog := make(chan time.Time, maxBacklog)
-	for range maxCallers {
+	backlog := make(chan time.Time, maxBacklog/weight)
+	for range maxCallers / weight {
 		go func() {
 			for due := range backlog {
 				request(due)
@@ -36,7 +37,7 @@ func startPacer(m *meter, request func(due time.Time)) *pacer {
 			p.mu.Lock()
 			for now := time.Now(); p.interval > 0 && p.next.Before(now); p.next = p.next.Add(p.interval) {
 				if len(backlog) == cap(backlog) {
-					m.add(Sample{Shed: 1})
+					m.add(Sample{Shed: int64(weight)})
 					continue
 				}
 				p.unanswered.Add(1)

@@ -23,6 +23,19 @@ func table(rows ...string) string {
 	return text.String()
 }
 
+// broken reports the promises that were broken.
+func (s Sample) broken() error {
+	if len(s.Violations) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(s.Violations, "\n"))
+}
+
+func (s Sample) findings() string {
+	return fmt.Sprintf("- Reads: %d stale of %d\n- Events: %d missed of %d; %d watches moved, and %d were told that history was compacted",
+		s.StaleReads, s.Reads.count(), s.MissedEvents, s.Events, s.Moves, s.Compacted)
+}
+
 // report writes and prints what happened. It fails if the story did, or if a promise was broken.
 func (s *story) report(failure error) error {
 	var (
@@ -45,9 +58,7 @@ func (s *story) report(failure error) error {
 	if len(checksums) > 1 {
 		failure = errors.Join(failure, errors.New("the replicas' checksums differ"))
 	}
-	for _, violation := range whole.Violations {
-		failure = errors.Join(failure, errors.New(violation))
-	}
+	failure = errors.Join(failure, whole.broken())
 	verdict := "no promise was broken"
 	if failure != nil {
 		verdict = "FAILED: " + failure.Error()
@@ -58,10 +69,9 @@ func (s *story) report(failure error) error {
 	line("# Kestrel's story\n")
 	line("Waits are p50 / p99 / max in milliseconds, from when a request was due.\n\n%s", table(rows...))
 	line("- Size: %.2f of full, on %d cores: %d replicas, %d services, %d keys of %d bytes", s.scale, runtime.NumCPU(), s.replicas, s.connections, s.keys, valueBytes)
-	line("- Peak: %.0f puts/s carried of %d offered; %d requests shed in the whole run", peak.perSecond(peak.Puts.count()), s.peakRate, whole.Shed)
+	line("- Peak: %.0f puts/s carried of %d offered, %d to a request; %d shed in the whole run", peak.perSecond(peak.Puts.count()), s.peakRate, s.putsPerRequest, whole.Shed)
 	line("- Memory: at most %d MB in a replica, for a log of %d MB", whole.memory/1e6, whole.Puts.count()*valueBytes/1e6)
-	line("- Reads: %d stale of %d", whole.StaleReads, whole.Reads.count())
-	line("- Events: %d missed of %d; %d watches moved, and %d were told that history was compacted", whole.MissedEvents, whole.Events, whole.Moves, whole.Compacted)
+	line("%s", whole.findings())
 	line("- Checksums of %d replicas: %s", len(s.checksums), strings.Join(checksums, "; "))
 	line("- Verdict: %s", verdict)
 

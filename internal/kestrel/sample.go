@@ -14,7 +14,7 @@ type Sample struct {
 	// wait is from its put until every replica has sent the event.
 	Puts, Reads, Probes Waits
 	Events              int64
-	// Shed counts the requests that were due, and dropped because too many were waiting.
+	// Shed counts the puts and reads that were due, and dropped because too many were waiting.
 	Shed int64
 	// Moves counts the watches that went to another replica. Compacted counts those
 	// that were then told that history had moved on, and so read their key again.
@@ -87,11 +87,11 @@ func newMeter() *meter {
 	return &meter{puts: newHistogram(), reads: newHistogram(), probes: newHistogram()}
 }
 
-func (m *meter) since(h *hdrhistogram.Histogram, due time.Time) {
+func (m *meter) since(h *hdrhistogram.Histogram, due time.Time, count int) {
 	wait := min(time.Since(due), longestWait)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	h.RecordValue(wait.Microseconds())
+	h.RecordValues(wait.Microseconds(), int64(count))
 }
 
 func (m *meter) add(s Sample) {

@@ -100,8 +100,7 @@ func (s *service) missed(format string, args ...any) {
 	s.meter.add(Sample{MissedEvents: 1, Violations: []string{fmt.Sprintf("a watch of %s ", s.keys[s.key]) + fmt.Sprintf(format, args...)}})
 }
 
-// Settle checks that every service comes to see its key's last version. The puts
-// of all workers must have been drained.
+// Settle checks that every service comes to see its key's last version.
 func (w *Worker) Settle(patience time.Duration, _ *bool) error {
 	final, deadline := map[int]int64{}, time.Now().Add(patience)
 	for _, s := range w.services {

@@ -31,15 +31,18 @@ const (
 type Job struct {
 	Endpoints []string
 	Keys      int
+	// Batch is how many puts go in one request, which is a transaction if there are several.
+	Batch int
 	// Services is how many services to run, each with its own connection.
 	Services int
 	// Probe makes the puts probes, which measure how soon one is visible on every replica.
 	Probe bool
 }
 
-// A Load is requests to all the endpoints in turn. Puts choose keys evenly.
+// A Load is requests to all the endpoints in turn. Puts choose keys evenly, and so
+// do reads, unless they are a service's.
 type Load struct {
-	// Requests a second. The loop is open: a wait counts from when a request was due.
+	// Puts and reads a second. The loop is open: a wait counts from when a request was due.
 	PutRate, ReadRate float64
 	// Callers that each make one request after another.
 	Putters, Readers int
@@ -107,7 +110,7 @@ func (w *Worker) Start(job Job, _ *bool) error {
 	if job.Probe {
 		put = w.startProber().probe
 	}
-	w.puts, w.reads = startPacer(w.meter, put), startPacer(w.meter, w.read)
+	w.puts, w.reads = startPacer(w.meter, job.Batch, put), startPacer(w.meter, 1, w.read)
 	return w.startServices()
 }
 
@@ -115,7 +118,7 @@ func (w *Worker) Start(job Job, _ *bool) error {
 func (w *Worker) Set(load Load, _ *bool) error {
 	w.stopCallers()
 	w.callers.Wait()
-	w.puts.set(load.PutRate)
+	w.puts.set(load.PutRate / float64(w.job.Batch))
 	w.reads.set(load.ReadRate)
 	var ctx context.Context
 	ctx, w.stopCallers = context.WithCancel(context.Background())
@@ -149,24 +152,33 @@ func (w *Worker) Take(_ bool, sample *Sample) error {
 
 // persist makes a request of one replica after another until it succeeds.
 func (w *Worker) persist(request func(*grpc.ClientConn) error) {
-	first := int(w.turn.Add(1) / runLength)
-	for i := first; request(w.conns[i%len(w.conns)]) != nil; i++ {
-		if i-first >= len(w.conns) {
+	next := int(w.turn.Add(1)/runLength) % len(w.conns)
+	for failures := 1; request(w.conns[next]) != nil; failures++ {
+		if next = rand.N(len(w.conns)); failures > len(w.conns) {
 			time.Sleep(retryPause)
 		}
 	}
 }
 
 func (w *Worker) put(due time.Time) {
-	key := rand.N(len(w.keys))
-	w.persist(func(conn *grpc.ClientConn) error {
-		resp, err := pb.NewKVClient(conn).Put(context.Background(), &pb.PutRequest{Key: w.keys[key], Value: w.value})
-		if err == nil {
-			w.saw(key, resp.Header.Revision)
+	first := rand.N(len(w.keys) - w.job.Batch + 1)
+	var ops []*pb.RequestOp
+	for _, key := range w.keys[first:][:w.job.Batch] {
+		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: w.value}}})
+	}
+	var resp interface{ GetHeader() *pb.ResponseHeader }
+	w.persist(func(conn *grpc.ClientConn) (err error) {
+		if kv := pb.NewKVClient(conn); len(ops) == 1 {
+			resp, err = kv.Put(context.Background(), ops[0].GetRequestPut())
+		} else {
+			resp, err = kv.Txn(context.Background(), &pb.TxnRequest{Success: ops})
 		}
 		return err
 	})
-	w.meter.since(w.meter.puts, due)
+	for i := range ops {
+		w.saw(first+i, resp.GetHeader().Revision)
+	}
+	w.meter.since(w.meter.puts, due, len(ops))
 }
 
 // read reads on behalf of a service, if the worker has any.
@@ -176,12 +188,12 @@ func (w *Worker) read(due time.Time) {
 		s := w.services[rand.N(len(w.services))]
 		key = s.key
 		if _, err := w.get(s.conn.Load(), key); err == nil {
-			w.meter.since(w.meter.reads, due)
+			w.meter.since(w.meter.reads, due, 1)
 			return
 		}
 	}
 	w.getAnywhere(key)
-	w.meter.since(w.meter.reads, due)
+	w.meter.since(w.meter.reads, due, 1)
 }
 
 // A reading is a key as it was at a revision.
