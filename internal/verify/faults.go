@@ -21,6 +21,7 @@ type faultKind struct {
 	// survivable is set if a healthy cluster must go on working while it lasts.
 	survivable bool
 	// inject does the harm and says what it did. It may find other faults in force.
+	// It says nothing if it had nothing to hit, and has no undo if it is over at once.
 	inject func(n *nemesis, rng *rand.Rand) (what string, undo func())
 }
 
@@ -41,7 +42,7 @@ var faultKinds = []faultKind{
 	{name: "restart", weight: 2, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		p, role := n.victim(rng)
 		n.kill([]*local.Process{p})()
-		return p.Name + role, func() {}
+		return p.Name + role, nil
 	}},
 	{name: "terminate", weight: 1, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		p, role := n.victim(rng)

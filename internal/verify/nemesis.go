@@ -77,19 +77,27 @@ func (n *nemesis) outlast(kind faultKind, rng *rand.Rand) bool {
 		return false
 	}
 	defer n.inject(kind, fork(rng))()
-	return n.workload.probe("during one fault, " + kind.name)
+	works := n.workload.probe("during one fault, " + kind.name)
+	// The victim has been replaced by now, and this is its chance to answer as if it had not.
+	time.Sleep(between(rng, 200*time.Millisecond, time.Second))
+	return works
 }
 
 func (n *nemesis) inject(kind faultKind, rng *rand.Rand) (undo func()) {
 	began := n.now()
 	what, undoFault := kind.inject(n, rng)
-	if undoFault == nil {
-		return func() {} // this cluster has nothing for it to hit
+	if what == "" {
+		return func() {}
 	}
 	n.sayf("%s: %s", kind.name, what)
+	note := func() { n.history.Note(history.Event{Kind: kind.name, Text: what, Began: began, Ended: n.now()}) }
+	if undoFault == nil {
+		note()
+		return func() {}
+	}
 	return func() {
 		undoFault()
-		n.history.Note(history.Event{Kind: kind.name, Text: what, Began: began, Ended: n.now()})
+		note()
 		n.sayf("  undone %s: %s", kind.name, what)
 	}
 }

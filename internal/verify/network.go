@@ -44,6 +44,12 @@ type relay struct {
 	link           link // from is empty until it has been traced
 }
 
+// mayUse errs towards yes for a relay that is still being traced.
+func (r *relay) mayUse(l link) bool {
+	calls := func(from, to string) bool { return r.link.to == to && (r.link.from == from || r.link.from == "") }
+	return calls(l.from, l.to) || calls(l.to, l.from)
+}
+
 func newNetwork() (*network, error) {
 	if _, err := listSockets(); err != nil {
 		return nil, fmt.Errorf("cutting links needs Linux's /proc: %w", err)
@@ -190,7 +196,7 @@ func (n *network) cut(links []link) (heal func(reset bool)) {
 			}
 		}
 		for r := range n.relays {
-			if reset && (slices.Contains(links, r.link) || slices.Contains(links, link{from: r.link.to, to: r.link.from})) {
+			if reset && slices.ContainsFunc(links, r.mayUse) {
 				n.drop(r)
 			}
 		}

@@ -26,8 +26,9 @@ type workload struct {
 	*run
 	gateways []*gateway
 	// orders takes the load. Conditions and fences are kept to leaders, where
-	// there are few enough calls to search for a linearization.
-	orders, leaders *target
+	// there are few enough calls to search for a linearization. audit is
+	// mostly idle, so that no failing append tells its sequencer of a successor.
+	orders, leaders, audit *target
 
 	// Clients begin calls until loading ends, and wait for them until waiting does.
 	loading, waiting         context.Context
@@ -73,6 +74,7 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 	// Segments roll about once a second.
 	w.orders = w.newTarget("orders", max(1<<20, r.Rate*r.Size))
 	w.leaders = w.newTarget("leaders", 1<<20)
+	w.audit = w.newTarget("audit", 1<<20)
 	err := w.connect()
 	if err == nil {
 		err = w.createLogs(ctx)
@@ -89,14 +91,18 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 		w.spawn(w.contend)
 	}
 	for _, g := range w.gateways {
-		w.every(10*time.Millisecond, func(rng *rand.Rand) { w.appendTokenless(g, rng) })
+		w.every(10*time.Millisecond, func(rng *rand.Rand) { w.appendTokenless(g, w.orders, rng) })
 		w.every(5*time.Millisecond, func(rng *rand.Rand) { w.checkTailAt(g, w.orders, rng) })
 		w.every(50*time.Millisecond, func(rng *rand.Rand) { w.checkTailAt(g, w.leaders, rng) })
+		w.every(20*time.Millisecond, func(rng *rand.Rand) { w.checkTailAt(g, w.audit, rng) })
 	}
 	w.every(10*time.Millisecond, w.streamTokenless)
-	for _, t := range w.targets() {
+	w.every(300*time.Millisecond, func(rng *rand.Rand) { w.appendTokenless(oneOf(rng, w.gateways), w.audit, rng) })
+	for _, t := range []*target{w.orders, w.leaders} {
 		w.spawn(func(rng *rand.Rand) { w.repeatTokens(t, true, rng) })
 		w.spawn(func(rng *rand.Rand) { w.repeatTokens(t, false, rng) })
+	}
+	for _, t := range w.targets() {
 		w.spawn(func(rng *rand.Rand) { w.trim(t, rng) })
 		w.every(50*time.Millisecond, func(rng *rand.Rand) { w.catchUp(t, rng) })
 		w.every(50*time.Millisecond, func(rng *rand.Rand) { w.watchChain(t, rng) })
@@ -109,13 +115,10 @@ func (w *workload) newTarget(name string, segmentBytes int) *target {
 	return &target{Log: w.history.Log(name), name: name, segmentBytes: uint64(segmentBytes), followed: map[string]*atomic.Uint64{}}
 }
 
-func (w *workload) targets() []*target { return []*target{w.orders, w.leaders} }
+func (w *workload) targets() []*target { return []*target{w.orders, w.leaders, w.audit} }
 
 func (w *workload) anyTarget(rng *rand.Rand) *target {
-	if oneIn(rng, 3) {
-		return w.leaders
-	}
-	return w.orders
+	return oneOf(rng, []*target{w.orders, w.orders, w.leaders, w.audit})
 }
 
 func (w *workload) connect() error {

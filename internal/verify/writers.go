@@ -103,10 +103,9 @@ func (w *workload) contend(rng *rand.Rand) {
 	}
 }
 
-func (w *workload) appendTokenless(g *gateway, rng *rand.Rand) {
+func (w *workload) appendTokenless(g *gateway, t *target, rng *rand.Rand) {
 	ctx, cancel := w.briefly(rng)
 	defer cancel()
-	t := w.orders
 	entries, size := w.draw(rng)
 	id := t.BeginAppend(w.now(), history.Batch{Entries: entries})
 	answer, err := g.Append(ctx, &api.AppendRequest{Log: t.name, Batch: &api.Batch{Entries: t.Entries(id, entries, size)}})

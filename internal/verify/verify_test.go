@@ -1,0 +1,25 @@
+package verify
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/local/localtest"
+)
+
+func TestAClusterKeepsItsPromisesThroughFaults(t *testing.T) {
+	requireLinux(t)
+	h, err := Run(t.Context(), Config{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Progress: t.Output(),
+		Seed: 1, Duration: 20 * time.Second, Patience: 2 * time.Minute,
+		Nodes: 4, Rate: 500, Size: 256, Protocols: []string{"quorum", "etcd"}, Faults: FaultKinds(),
+	})
+	require.NoError(t, err)
+	result := Judge(h)
+	t.Logf("%+v, %d faults, %d swaps", *result.Report, result.Faults, result.Swaps)
+	require.Empty(t, result.Examples)
+	require.Positive(t, result.Appends)
+	require.Positive(t, result.Faults)
+}
