@@ -63,7 +63,11 @@ func (n *nemesis) pileUp(ctx context.Context, first faultKind, rng *rand.Rand) {
 		sleep(ctx, between(rng, 5*time.Millisecond, 500*time.Millisecond))
 		undos = append(undos, n.inject(n.draw(rng), fork(rng)))
 	}
-	sleep(ctx, between(rng, 100*time.Millisecond, 3*time.Second))
+	hold := between(rng, 100*time.Millisecond, 3*time.Second)
+	if oneIn(rng, 16) {
+		hold = between(rng, 5*time.Second, 15*time.Second) // long enough for nodes to give up on things
+	}
+	sleep(ctx, hold)
 	for _, undo := range shuffled(rng, undos) {
 		undo()
 		sleep(ctx, between(rng, time.Millisecond, 300*time.Millisecond))
