@@ -45,6 +45,15 @@ const (
 	fixedHead = 10
 )
 
+// Parse takes the head apart. The kind is zero if it is too short.
+func (f Frame) Parse() (kind byte, call uint64, name, body []byte) {
+	if len(f.Head) < fixedHead || len(f.Head) < fixedHead+int(f.Head[9]) {
+		return 0, 0, nil, nil
+	}
+	rest := f.Head[fixedHead:]
+	return f.Head[0], binary.LittleEndian.Uint64(f.Head[1:]), rest[:f.Head[9]], rest[f.Head[9]:]
+}
+
 // A Transport carries frames to other nodes, without blocking.
 type Transport interface {
 	Send(to string, f Frame)
@@ -85,11 +94,7 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 
 // Receive takes a frame from the transport. It drops one that makes no sense.
 func (e *Endpoint) Receive(from string, f Frame) {
-	if len(f.Head) < fixedHead || len(f.Head) < fixedHead+int(f.Head[9]) {
-		return
-	}
-	kind, id := f.Head[0], binary.LittleEndian.Uint64(f.Head[1:])
-	name, body := f.Head[fixedHead:][:f.Head[9]], f.Head[fixedHead+int(f.Head[9]):]
+	kind, id, name, body := f.Parse()
 	if kind == kindRequest {
 		if handle, ok := e.handlers[string(name)]; ok {
 			handle(from, id, body, f.Blobs)

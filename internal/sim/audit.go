@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// An auditor checks what clients cannot see, at the moment at which it goes wrong.
+// Most of it would reach a client only after one more fault of just the right kind.
+type auditor struct {
+	w *world
+	// truth is the metadata store as it is now.
+	truth    *metastore.Store
+	versions map[int64]*chain.Chain
+	logs     map[uint64]*auditedLog // by the ID of the chain
+
+	dossiers map[uint64]*dossier // by the ID of the placement
+	// proposals are the placements that have been prepared, oldest first.
+	proposals []*dossier
+	// handingOver is broadcast when a handover begins, for those who want to be in its way.
+	handingOver loop.Signal
+}
+
+type auditedLog struct {
+	chain *chain.Chain
+	// table has had every batch of every sealed segment, and never a checkpoint.
+	table *writers.Table
+}
+
+func newAuditor(w *world) *auditor {
+	a := &auditor{w: w, versions: map[int64]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
+	a.truth = metastore.New(rpc.NewEndpoint(w.outside.loop, "auditor", nil), omniscient{w.store}, slog.New(slog.DiscardHandler))
+	a.truth.OnChain(a.chainChanged)
+	w.net.addRule(func(m *message) bool {
+		w.reachIf(Repaired, m.method == "quorum.repair")
+		return false
+	})
+	return a
+}
+
+func (a *auditor) chainChanged(name string) {
+	w, c := a.w, a.truth.Chain(name)
+	if c == nil {
+		return
+	}
+	a.versions[c.Version] = c
+	log := a.logs[c.ID]
+	if log == nil {
+		log = &auditedLog{chain: c, table: writers.NewTable(w.plan.Limits)}
+		a.logs[c.ID] = log
+		a.opened(log)
+		return
+	}
+	old := log.chain
+	log.chain = c
+	w.reachIf(Dropped, c.First > old.First)
+	if c.Trim != old.Trim || c.First != old.First {
+		w.tracef(Story, name, "is trimmed to position %d, and starts with segment %d", c.Trim, c.First)
+	}
+	if c.Trim < old.Trim || c.Segments[0].Start > c.Trim {
+		w.violate("log %s went from trim point %d to %d, and its first segment starts at %d", name, old.Trim, c.Trim, c.Segments[0].Start)
+	}
+	for _, was := range old.Segments[:len(old.Segments)-1] {
+		if s := c.Segment(was.Number); s != nil && s != was {
+			if !sameSpan(s, was) {
+				w.violate("sealed segment %d of log %s has changed its span", s.Number, name)
+			}
+			a.checkDurable(s, s.End.Offset)
+		}
+	}
+	if c.Open().ID != old.Open().ID {
+		a.sealed(log, c.Segment(old.Open().Number))
+		a.opened(log)
+	}
+}
+
+func sameSpan(a, b *chain.Segment) bool {
+	return a.ID == b.ID && a.Start == b.Start && (a.End == nil) == (b.End == nil) && (a.End == nil || *a.End == *b.End)
+}
+
+func (a *auditor) opened(log *auditedLog) {
+	open := log.chain.Open()
+	d := a.dossiers[open.Placement.ID]
+	d.log, d.checkpoint = log.chain.Name, log.table.Checkpoint()
+	a.w.reachIf(BornSealed, slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool { return m.Run == 0 }))
+	a.w.tracef(Story, d.log, "opens segment %d at position %d: %s on %v, sequencer %s, standby %s (%s)",
+		open.Number, open.Start, open.Placement.Protocol, open.Placement.Nodes(), open.Sequencer, open.Standby, open.Origin.Reason)
+}
+
+// sealed checks the end that a chain has just given to a segment.
+func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
+	w, d, next := a.w, a.dossiers[s.Placement.ID], log.chain.Open()
+	end, sent := s.End.Offset, loglet.Offset(len(d.batches))
+	w.tracef(Story, d.log, "ends segment %d at offset %d: %d batches were sent, %d committed, and seals found %v", s.Number, end, sent, d.committed, d.tails)
+	if end > sent || end > 0 && d.batches[end-1].End() != *s.End || next.Start != s.End.Position {
+		w.violate("segment %d of log %s ends at %+v, which is not the end of a batch that it was sent", s.Number, d.log, *s.End)
+		return
+	}
+	for _, b := range d.batches[:end] {
+		log.table.Apply(b)
+	}
+	if end > d.committed || w.chance(0.1) {
+		a.checkDurable(s, end)
+	}
+
+	w.reach(Handover)
+	w.reachIf(ProtocolSwap, next.Placement.Protocol != s.Placement.Protocol)
+	w.reachIf(EmptySegment, end == 0)
+	w.reachIf(Ghosts, end < sent)
+	w.reachIf(Adopted, end > d.committed)
+	w.reachIf(SelfClosed, len(d.tails) == 0)
+	w.reachIf(LowerTailWon, slices.Contains(d.tails, end) && slices.Max(d.tails) > end)
+	w.reachIf(HalfDone, strings.Contains(next.Origin.Reason, "half done"))
+}
+
+// watchMirror checks that a node only ever holds chains that the store has held, and never goes back.
+func (a *auditor) watchMirror(n *node) {
+	latest := map[string]int64{}
+	n.engine.Store.OnChain(func(name string) {
+		c := n.engine.Store.Chain(name)
+		if c == nil {
+			return
+		}
+		want := a.versions[c.Version]
+		if want == nil || c.Version <= latest[name] || c.Trim != want.Trim || !slices.EqualFunc(c.Segments, want.Segments, sameSpan) {
+			a.w.violate("%s went from version %d of log %s to a version %d that is older, or not the store's", n.name, latest[name], name, c.Version)
+		}
+		latest[name] = c.Version
+	})
+}
+
+func (a *auditor) checkSeals(d *dossier) {
+	if len(d.tails) > 0 && slices.Min(d.tails) < d.committed {
+		a.w.violate("%d batches of a segment of log %s have committed, and seals found the tails %v", d.committed, d.log, d.tails)
+	}
+}
+
+func (a *auditor) checkCommit(d *dossier) {
+	a.checkSeals(d)
+	if c := a.truth.Chain(d.log); c != nil && c.Open().Placement.ID == d.placement.ID && a.w.chance(0.02) {
+		a.checkDurable(c.Open(), d.committed)
+	}
+}
+
+// checkDurable is promise 1 against the disks: if every machine lost power now, a
+// majority would still have each batch below end. It is too slow to do every time.
+func (a *auditor) checkDurable(s *chain.Segment, end loglet.Offset) {
+	members := s.Placement.Members
+	if len(members) == 0 || end == 0 {
+		return
+	}
+	copies := make([]int, end)
+	for _, member := range members {
+		for _, held := range a.w.machine(member.Node).durable(member.Copy) {
+			for offset := held.From; offset < min(held.To, end); offset++ {
+				copies[offset]++
+			}
+		}
+	}
+	if i := slices.IndexFunc(copies, func(n int) bool { return n <= len(members)/2 }); i >= 0 {
+		a.w.violate("batch %d of segment %d counts as committed, and is synced on %d of %v", i, s.Number, copies[i], s.Placement.Nodes())
+	}
+}
+
+// durable is what a copy would hold after the worst power cut.
+func (m *machine) durable(id uint64) []disk.Range {
+	reports, err := disk.CheckFS(oneCopy{m.fs.Crash(nil), fmt.Sprintf("%016x", id)})
+	if err != nil {
+		panic(err)
+	}
+	for report := range reports {
+		return report.Held
+	}
+	return nil
+}
+
+// oneCopy hides all files but those with a prefix.
+type oneCopy struct {
+	disk.FS
+	prefix string
+}
+
+func (f oneCopy) List() ([]disk.Entry, error) {
+	entries, err := f.FS.List()
+	return slices.DeleteFunc(entries, func(e disk.Entry) bool { return !strings.HasPrefix(e.Name, f.prefix) }), err
+}

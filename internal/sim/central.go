@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	centralName    = "central"
+	centralTimeout = 400 * time.Millisecond
+)
+
+// Central is a second protocol to swap to. It stands in for the etcd loglet: one
+// service outside the cluster that never loses anything, but can be out of reach.
+type central struct {
+	w        *world
+	segments map[uint64]*centralSegment
+}
+
+type centralSegment struct {
+	batches [][]byte
+	sealed  bool
+}
+
+func newCentral(w *world) *central { return &central{w, map[uint64]*centralSegment{}} }
+
+func (c *central) segment(p loglet.Placement) *centralSegment {
+	if c.segments[p.ID] == nil {
+		c.segments[p.ID] = new(centralSegment)
+	}
+	return c.segments[p.ID]
+}
+
+func (s *centralSegment) checkOpen() error {
+	if s.sealed {
+		return loglet.ErrSealed
+	}
+	return nil
+}
+
+// A centralLoglet is one process's [loglet.Loglet] for it.
+type centralLoglet struct {
+	*central
+	p *process
+}
+
+func (c centralLoglet) do(t *loop.Task, method string, p loglet.Placement, serve func(*centralSegment) error) error {
+	_, err := call(t, c.p, centralName, method, centralTimeout, func() (struct{}, error) { return struct{}{}, serve(c.segment(p)) })
+	return err
+}
+
+func (c centralLoglet) Place(loglet.Request) (loglet.Placement, error) {
+	return loglet.Placement{ID: c.p.loop.NewID()}, nil
+}
+
+func (c centralLoglet) Prepare(t *loop.Task, p loglet.Placement) error {
+	return c.do(t, "central.prepare", p, (*centralSegment).checkOpen)
+}
+
+func (c centralLoglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
+	return c.do(t, "central.check", p, (*centralSegment).checkOpen)
+}
+
+func (c centralLoglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	return call(t, c.p, centralName, "central.seal", centralTimeout, func() (loglet.Offset, error) {
+		s := c.segment(p)
+		s.sealed = true
+		return loglet.Offset(len(s.batches)), nil
+	})
+}
+
+func (c centralLoglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
+	return call(t, c.p, centralName, "central.read", centralTimeout, func() (batches [][]byte, err error) {
+		held := c.segment(p).batches
+		for at := from; at < min(to, loglet.Offset(len(held))) && (at == from || limit > 0); at++ {
+			batches, limit = append(batches, held[at]), limit-len(held[at])
+		}
+		if batches == nil {
+			err = errors.New("no such batch")
+		}
+		return batches, err
+	})
+}
+
+func (c centralLoglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
+	var all [][]byte
+	for loglet.Offset(len(all)) < length {
+		batches, err := source(t, loglet.Offset(len(all)), length)
+		if err != nil {
+			return err
+		}
+		all = append(all, batches...)
+	}
+	return c.do(t, "central.fill", p, func(s *centralSegment) error {
+		s.batches, s.sealed = all, true
+		return nil
+	})
+}
+
+func (c centralLoglet) Delete(t *loop.Task, p loglet.Placement) error {
+	return c.do(t, "central.delete", p, func(s *centralSegment) error {
+		s.batches, s.sealed = nil, true
+		return nil
+	})
+}
+
+func (c centralLoglet) Open(p loglet.Placement) loglet.Appender {
+	return &centralAppender{centralLoglet: c, placement: p}
+}
+
+// A centralAppender has one write out at a time, and gives up at its first failure.
+type centralAppender struct {
+	centralLoglet
+	placement loglet.Placement
+
+	batches [][]byte
+	done    []func(error)
+	writer  *loop.Task
+	err     error
+}
+
+func (a *centralAppender) Append(batch []byte, done func(error)) {
+	a.batches, a.done = append(a.batches, batch), append(a.done, done)
+	if !a.writer.Running() {
+		a.writer = a.p.loop.Go(a.write)
+	}
+}
+
+func (a *centralAppender) write(t *loop.Task) {
+	for len(a.batches) > 0 && t.Running() {
+		batches, done := a.batches, a.done
+		a.batches, a.done = nil, nil
+		if a.err == nil {
+			a.err = a.do(t, "central.append", a.placement, func(s *centralSegment) error {
+				if !s.sealed {
+					s.batches = slices.Concat(s.batches, batches)
+				}
+				return s.checkOpen()
+			})
+		}
+		for i := 0; i < len(done) && t.Running(); i++ {
+			done[i](a.err)
+		}
+	}
+}
+
+func (a *centralAppender) Failing() []string { return nil }
+
+func (a *centralAppender) Close() { a.writer.Cancel() }

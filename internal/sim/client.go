@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// forever is a patience that outlasts any run.
+const forever = time.Hour
+
+var errDown = errors.New("the node is down")
+
+// A client makes calls on one log, as package server would for it, and records them.
+// Its methods run on the outside process.
+type client struct {
+	*world
+	name   string
+	record *history.Log
+	// tail and fence are the highest that any call has shown.
+	tail    batch.Position
+	fence   uint64
+	writers uint32
+}
+
+func (w *world) newClient(name string) *client {
+	return &client{world: w, name: name, record: w.history.Log(name)}
+}
+
+// ask runs f on a machine's node. If the caller gives up first, the node takes a while to notice.
+func ask[T any](t *loop.Task, m *machine, patience time.Duration, f func(*loop.Task, *node) (T, error)) (T, error) {
+	var none T
+	if !m.ready() {
+		t.Sleep(min(patience, 20*time.Millisecond))
+		return none, errDown
+	}
+	n := m.node
+	var task *loop.Task
+	stop := func() {}
+	defer func() {
+		if stop(); task.Running() {
+			n.After(m.w.around(20*time.Millisecond), task.Cancel)
+		}
+	}()
+	return loop.Await(t, func(done func(T, error)) {
+		stop = t.After(patience, func() { done(none, loop.ErrTimeout) })
+		task = n.loop.Go(func(t *loop.Task) { done(f(t, n)) })
+		n.onDeath(task, func() { done(none, errDown) })
+	})
+}
+
+// askLog is ask for a call that needs the log.
+func askLog[T any](t *loop.Task, c *client, m *machine, patience time.Duration, f func(*loop.Task, *node, *virtuallog.Log) (T, error)) (T, error) {
+	return ask(t, m, patience, func(t *loop.Task, n *node) (none T, _ error) {
+		log, err := n.engine.Logs.Find(t, c.name)
+		if err != nil {
+			return none, err
+		}
+		return f(t, n, log)
+	})
+}
+
+func (c *client) create(t *loop.Task, m *machine, wish chain.Wish) error {
+	_, err := ask(t, m, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.CreateLog(t, c.name, wish) })
+	return err
+}
+
+func (c *client) checkTail(t *loop.Task, m *machine, patience time.Duration) (batch.Position, error) {
+	id := c.record.BeginTail(c.now)
+	answer, err := askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (*api.TailResponse, error) {
+		tail, err := owe(t, n, n.engine.Gateway.CheckTail, log)
+		if err != nil {
+			return nil, err
+		}
+		return &api.TailResponse{Tail: uint64(tail.Mark.Position), TrimPoint: uint64(min(log.Chain.Trim, tail.Mark.Position)), Fence: tail.Fence}, nil
+	})
+	c.record.EndTail(id, c.now, answer, err)
+	c.tracef(Calls, c.name, "tail check at %s: %d, error %v", m.name, answer.GetTail(), err)
+	tail := batch.Position(answer.GetTail())
+	c.tail, c.fence = max(c.tail, tail), max(c.fence, answer.GetFence())
+	return tail, err
+}
+
+// owe waits for a gateway's answer, which is due even if the caller gives up.
+func owe[T any](t *loop.Task, n *node, start func(*virtuallog.Log, func(T, error)), log *virtuallog.Log) (T, error) {
+	return loop.Await(t, func(done func(T, error)) {
+		n.owed++
+		start(log, func(value T, err error) {
+			n.owed--
+			n.w.reachIf(GaveUp, errors.Is(err, api.Errorf(api.Error_UNKNOWN, "")))
+			done(value, err)
+		})
+	})
+}
+
+// read reads a range, and keeps next at the position that is due.
+func (c *client) read(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position) error {
+	id := c.record.BeginRead(c.now, &api.ReadRequest{From: (*uint64)(r.From), To: (*uint64)(r.To), Follow: r.Follow})
+	listening, err := true, errors.New("the reader has left")
+	defer func() {
+		listening = false
+		c.record.EndRead(id, c.now, err)
+		c.tracef(Calls, c.name, "read %d at %s: ends before %d, error %v", id, m.name, *next, err)
+	}()
+	_, err = askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+		for chunk, err := range n.engine.Gateway.Read(t, log, r) {
+			if err != nil || !listening {
+				return nil, err
+			}
+			var entries [][]byte
+			for _, run := range chunk.Runs {
+				entries = slices.AppendSeq(entries, run.All())
+			}
+			c.record.Got(id, c.now, uint64(chunk.Position), entries)
+			*next = chunk.Position + batch.Position(len(entries))
+		}
+		return nil, nil
+	})
+	if e := api.AsError(err); e.GetCode() == api.Error_TRIMMED {
+		c.reach(Overtaken)
+		*next = batch.Position(e.Value)
+	}
+	return err
+}
+
+// A follower reads through one machine, and starts again only if that tells it to.
+type follower struct {
+	machine *machine
+	next    batch.Position
+	task    *loop.Task
+}
+
+func (c *client) follow(m *machine) *follower {
+	f := &follower{machine: m}
+	f.task = c.outside.loop.Go(func(t *loop.Task) {
+		for {
+			_ = c.read(t, m, gateway.Range{From: new(f.next), Follow: true}, forever, &f.next)
+			t.Sleep(10 * time.Millisecond)
+		}
+	})
+	return f
+}
+
+func (c *client) swap(t *loop.Task, m *machine, wish chain.Wish, patience time.Duration) error {
+	wish.ID = t.NewID()
+	c.tracef(Calls, c.name, "swap at %s to %+v on %v", m.name, wish.Layout, wish.Nodes)
+	_, err := ask(t, m, patience, func(t *loop.Task, n *node) (*chain.Segment, error) { return n.engine.Swap(t, c.name, wish) })
+	return err
+}
+
+func (c *client) trim(t *loop.Task, m *machine, before batch.Position, patience time.Duration) error {
+	c.record.BeginTrim(c.now, uint64(before))
+	_, err := ask(t, m, patience, func(t *loop.Task, n *node) (batch.Position, error) { return n.engine.Trim(t, c.name, before) })
+	return err
+}
+
+// showChain records the chain as the store has it at this instant, as if a client had asked.
+func (c *client) showChain() {
+	var segments []*api.Segment
+	for _, s := range c.chain().Segments {
+		shown := &api.Segment{Number: s.Number, Start: uint64(s.Start)}
+		if s.End != nil {
+			shown.End = new(uint64(s.End.Position))
+		}
+		segments = append(segments, shown)
+	}
+	c.record.SawChain(c.now, c.now, segments)
+}
+
+func (c *client) chain() *chain.Chain { return c.audit.truth.Chain(c.name) }

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/disk/memfs"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A fault is a kind of harm, to or around a machine whose node is running.
+type fault struct {
+	name string
+	do   func(*world, *machine) (undo func())
+}
+
+var faults = []fault{
+	{"kill", func(_ *world, m *machine) func() {
+		m.kill()
+		return m.start
+	}},
+	{"restart", func(_ *world, m *machine) func() {
+		m.kill()
+		m.start()
+		return func() {}
+	}},
+	{"power-cut", func(_ *world, m *machine) func() {
+		m.cutPower()
+		return m.start
+	}},
+	{"blackout", func(w *world, m *machine) func() {
+		var dark []*machine
+		for _, other := range w.machines {
+			if other == m || w.chance(0.7) {
+				other.cutPower()
+				dark = append(dark, other)
+			}
+		}
+		return func() {
+			for _, m := range dark {
+				m.start()
+			}
+		}
+	}},
+	{"shutdown", func(_ *world, m *machine) func() {
+		n := m.node
+		n.loop.Go(func(t *loop.Task) {
+			n.engine.Drain(t, time.Second)
+			m.kill()
+		})
+		return func() {
+			if m.node == n {
+				m.kill()
+			}
+			m.start()
+		}
+	}},
+	{"pause", func(w *world, m *machine) func() { return m.node.paused.close(&w.clock) }},
+
+	{"isolate", func(w *world, m *machine) func() { return w.cut(across(m.name)) }},
+	{"partition", func(w *world, m *machine) func() {
+		side := []string{m.name}
+		for _, name := range w.parties() {
+			if w.chance(0.4) {
+				side = append(side, name)
+			}
+		}
+		w.tracef(Story, "nemesis", "one side is %v", side)
+		return w.cut(across(side...))
+	}},
+	{"deaf", func(w *world, m *machine) func() { return w.cut(func(x *message) bool { return x.to == m.name }) }},
+	{"mute", func(w *world, m *machine) func() { return w.cut(func(x *message) bool { return x.from == m.name }) }},
+	{"one-way-cut", func(w *world, m *machine) func() {
+		ends := []string{m.name, pick(w.dice, w.parties()...)}
+		w.Shuffle(2, func(i, j int) { ends[i], ends[j] = ends[j], ends[i] })
+		w.tracef(Story, "nemesis", "from %s to %s", ends[0], ends[1])
+		return w.cut(func(x *message) bool { return x.from == ends[0] && x.to == ends[1] })
+	}},
+	{"noise", func(w *world, _ *machine) func() {
+		rate := pick(w.dice, 0.02, 0.1, 0.3)
+		return w.net.addRule(func(x *message) bool {
+			if !w.chance(rate) {
+				return false
+			}
+			lost, repeated := w.chance(0.3), x.frame.Head != nil && w.chance(0.4)
+			if !lost {
+				w.net.deliverAfter(w.between(w.plan.Latency, 300*time.Millisecond), x)
+			}
+			return lost || !repeated
+		})
+	}},
+	{"store-outage", func(w *world, _ *machine) func() { return w.cut(across(storeName)) }},
+	{"central-outage", func(w *world, _ *machine) func() { return w.cut(across(centralName)) }},
+	{"stale-chain", func(w *world, m *machine) func() {
+		return w.cut(func(x *message) bool {
+			return x.to == m.name && (x.method == "metastore.hint" || strings.HasPrefix(x.method, "store."))
+		})
+	}},
+
+	{"disk-stall", func(w *world, m *machine) func() { return m.node.stalled.close(&w.clock) }},
+	{"disk-error", func(w *world, m *machine) func() {
+		return m.failDisk(pick(w.dice, memfs.Write, memfs.Sync, memfs.Sync, memfs.SyncDir))
+	}},
+	{"disk-full", func(_ *world, m *machine) func() {
+		m.fs.SetCapacity(0)
+		m.node.diskFailed = true
+		return func() { m.fs.SetCapacity(1 << 40) }
+	}},
+}
+
+// parties names all that send and receive messages.
+func (w *world) parties() []string {
+	names := []string{storeName, centralName}
+	for _, m := range w.machines {
+		names = append(names, m.name)
+	}
+	return names
+}
+
+// across matches the messages between the named parties and the rest.
+func across(side ...string) func(*message) bool {
+	return func(m *message) bool { return slices.Contains(side, m.from) != slices.Contains(side, m.to) }
+}
+
+// cut stops messages, which when it ends are either lost or late.
+func (w *world) cut(match func(*message) bool) (mend func()) {
+	if w.chance(0.5) {
+		return w.net.hold(match)
+	}
+	return w.net.drop(match)
+}

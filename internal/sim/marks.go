@@ -1,0 +1,58 @@
+package sim
+
+// A Mark is something that a run may reach. They are all seen from outside the
+// engine, at its seams, so the shipped code carries no hook for them.
+type Mark string
+
+// marks lists them all. A sweep of seeds that misses one has stopped testing it.
+var marks []Mark
+
+func mark(text string) Mark {
+	marks = append(marks, Mark(text))
+	return Mark(text)
+}
+
+var (
+	Acknowledged = mark("an append was acknowledged")
+	Handover     = mark("a handover")
+	SealInFlight = mark("a seal cut through appends in flight")
+	ProtocolSwap = mark("a handover changed the protocol")
+	BornSealed   = mark("a segment opened with a member down")
+	EmptySegment = mark("a segment was sealed empty")
+	Ghosts       = mark("a chain left out batches that had been sent")
+	Adopted      = mark("a chain took in batches that had not committed")
+	TailsDiffer  = mark("two sealers found different tails")
+	LowerTailWon = mark("the lower of two tails won")
+	Repaired     = mark("a sealer repaired a replica")
+	SelfClosed   = mark("a segment ended at its sequencer's mark, with no seal finished")
+	SealFailed   = mark("a seal could not decide")
+	HalfDone     = mark("a handover that was left half done was finished")
+	Dropped      = mark("a trimmed segment was dropped")
+
+	SwapLost    = mark("a compare-and-swap lost")
+	SwapWonLate = mark("a compare-and-swap won after its caller gave up")
+	WatchBroke  = mark("a watch broke")
+	DeposedTail = mark("a tail check found the loglet sealed")
+
+	DiedWriting = mark("a node died in the middle of a write")
+	DiskFailed  = mark("a write or a sync failed")
+
+	RetryAnswered = mark("a retry got the answer of an earlier attempt")
+	Forgotten     = mark("a retry came after its answer was forgotten")
+	Expired       = mark("a writer expired")
+	TokenReused   = mark("a token was refused for other bytes")
+	WrongTail     = mark("an expected tail was wrong")
+	Fenced        = mark("an append was fenced")
+	Overtaken     = mark("a reader was refused what had been trimmed")
+	GaveUp        = mark("a gateway gave up")
+
+	MinorityAway = mark("a minority stayed away in the liveness phase")
+)
+
+func (w *world) reach(m Mark) { w.result.Reached[m]++ }
+
+func (w *world) reachIf(m Mark, reached bool) {
+	if reached {
+		w.reach(m)
+	}
+}

@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// livenessLimit is how long a healed cluster may take over anything. It outlasts
+// the longest timer that one lost message can leave running.
+const livenessLimit = 20 * time.Second
+
+// direct takes a run through its phases.
+func (w *world) direct(t *loop.Task) {
+	var loads []*workload
+	w.within(t, "start", func(t *loop.Task) {
+		for i := range w.plan.Logs {
+			c, wish := w.newClient(fmt.Sprint("log", i+1)), w.drawWish()
+			for wish.ID = t.NewID(); c.create(t, pick(w.dice, w.machines...), wish) != nil; {
+				t.Sleep(5 * time.Millisecond)
+			}
+			loads = append(loads, &workload{client: c})
+		}
+	})
+
+	w.tracef(Story, "phase", "safety")
+	for _, l := range loads {
+		l.start()
+	}
+	n := w.startNemesis()
+	t.Sleep(w.plan.Length)
+	if w.chance(0.03) { // Whatever is broken stays so, until every patience has run out.
+		n.task.Cancel()
+		n.undoAfter(forever, w.cut(across(n.victim().name)))
+		t.Sleep(7 * time.Second)
+	}
+
+	n.relent()
+	core, healed := w.healMajority(), w.now
+	for _, l := range loads {
+		l.stopping, l.reachable = true, core
+	}
+	for _, l := range loads {
+		w.within(t, "finish the calls that are out", func(t *loop.Task) {
+			w.until(t, func() bool { return !slices.ContainsFunc(l.tasks, (*loop.Task).Running) })
+		})
+	}
+	for _, l := range loads {
+		l.finish(t, core, l.followers)
+	}
+	w.result.Recovery = w.now - healed
+
+	if w.chance(0.15) {
+		w.tracef(Story, "phase", "a last power cut")
+		w.net.rules = nil
+		for _, m := range w.machines {
+			m.cutPower()
+			m.start()
+		}
+		for _, l := range loads {
+			l.finish(t, w.machines, nil)
+		}
+	}
+}
+
+// within fails the run if f takes too long.
+func (w *world) within(t *loop.Task, what string, f func(*loop.Task)) {
+	defer t.After(livenessLimit, func() { w.violate("%s: the cluster did not %s within %v", history.ServiceResumes, what, livenessLimit) })()
+	f(t)
+}
+
+func (w *world) until(t *loop.Task, done func() bool) {
+	for !done() {
+		t.Sleep(5 * time.Millisecond)
+	}
+}
+
+// healMajority loses as many machines for good as the promises allow, and returns the others.
+func (w *world) healMajority() (core []*machine) {
+	for _, m := range w.machines {
+		if m.node != nil && m.node.diskFailed {
+			m.kill()
+		}
+		m.start()
+	}
+	var away []string
+	for _, i := range w.Perm(len(w.machines))[:slices.Min(w.plan.Replicas)/2] {
+		if with := append(away, w.machines[i].name); w.chance(0.8) && w.canDoWithout(with) {
+			away = with
+		}
+	}
+	w.tracef(Story, "phase", "liveness, without %v", away)
+	w.reachIf(MinorityAway, len(away) > 0)
+	for _, m := range w.machines {
+		switch {
+		case !slices.Contains(away, m.name):
+			core = append(core, m)
+		case w.chance(0.5):
+			m.cutPower()
+		default:
+			w.net.drop(across(m.name))
+		}
+	}
+	return core
+}
+
+// canDoWithout reports whether the rest could seal each segment that is open or may yet open.
+// It counts only replicas that have not restarted, whose word needs no witness.
+func (w *world) canDoWithout(away []string) bool {
+	oldest := len(w.audit.proposals)
+	for _, c := range w.audit.truth.Chains() {
+		oldest = min(oldest, slices.Index(w.audit.proposals, w.audit.dossiers[c.Open().Placement.ID]))
+	}
+	for _, d := range w.audit.proposals[oldest:] {
+		members := d.placement.Members
+		sure := d.placement.Filter(func(m loglet.Member) bool {
+			return !slices.Contains(away, m.Node) && (m.Run == 0 || m.Run == w.machine(m.Node).node.engine.Run)
+		})
+		if len(members) > 0 && len(sure.Members) <= len(members)/2 {
+			return false
+		}
+	}
+	return true
+}
+
+// finish requires each of the machines to take an append and a tail check, one to
+// serve the whole log, and none to leave anyone waiting.
+func (c *client) finish(t *loop.Task, machines []*machine, followers []*follower) {
+	for _, m := range machines {
+		c.within(t, "serve "+c.name+" through "+m.name, func(t *loop.Task) {
+			c.retry(t, func() error { _, err := c.checkTail(t, m, forever); return err })
+			w := c.newWriter(false)
+			for w.add(history.Batch{Entries: 1, Fence: c.fence}, 0); !w.flush(t, m, forever); {
+				t.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	c.within(t, "finish its swap of "+c.name, func(t *loop.Task) { c.until(t, func() bool { return c.chain().Wish == nil }) })
+	c.within(t, "answer all calls", func(t *loop.Task) {
+		c.until(t, func() bool { return !slices.ContainsFunc(machines, func(m *machine) bool { return m.node.owed > 0 }) })
+	})
+	c.showChain()
+	for _, f := range followers {
+		if slices.Contains(machines, f.machine) {
+			c.within(t, "bring its follower at "+f.machine.name+" to the tail", func(t *loop.Task) {
+				c.until(t, func() bool { return f.next >= c.tail })
+			})
+		}
+		f.task.Cancel()
+	}
+	c.within(t, "read all of "+c.name, func(t *loop.Task) {
+		m := pick(c.dice, machines...)
+		c.retry(t, func() error { return c.read(t, m, gateway.Range{}, forever, new(batch.Position)) })
+	})
+	if s := pick(c.dice, c.chain().Segments...); s.End != nil {
+		c.audit.checkDurable(s, s.End.Offset)
+	}
+}
+
+func (w *world) retry(t *loop.Task, attempt func() error) {
+	for attempt() != nil {
+		t.Sleep(5 * time.Millisecond)
+	}
+}

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/writers"
+)
+
+// A plan is the character of one run. Each seed leaves out some kinds of fault and
+// of work, because a run that has a little of everything goes deep into nothing.
+type plan struct {
+	Nodes, Logs int
+	// Each swap picks among these.
+	Replicas     []int
+	Protocols    []string
+	SegmentBytes uint64
+	Limits       writers.Limits
+
+	// The mean times of a message and of a disk's operation.
+	Latency, DiskLatency time.Duration
+	// Busy is the chance that a process falls a little behind after a step.
+	Busy float64
+
+	// Length is that of the safety phase. The gaps are means, and zero means never.
+	Length                                         time.Duration
+	AppendGap, ReadGap, SwapGap, TrimGap, FaultGap time.Duration
+	Writers, Window, EntryBytes                    int
+	Conditions                                     bool
+	Faults                                         []string
+	// Aim is the share of faults that wait for a step of a handover.
+	Aim float64
+}
+
+func drawPlan(random *rand.Rand) plan {
+	const ms = time.Millisecond
+	d := dice{random}
+	p := plan{
+		Nodes:        pick(d, 3, 3, 3, 4, 4, 5, 5, 6),
+		Logs:         pick(d, 1, 1, 1, 1, 2),
+		Replicas:     []int{3},
+		Protocols:    pick(d, []string{"quorum"}, []string{"quorum", "quorum", centralName}),
+		SegmentBytes: pick[uint64](d, 4<<10, 16<<10, 1<<30),
+		Limits: writers.Limits{
+			Born: pick(d, 2, 6, 100), Idle: pick(d, time.Second, time.Hour), Unborn: 1 << 16,
+			Answers: pick(d, 2, 8, 64), Spare: pick(d, 4, 1000),
+		},
+		Latency:     d.between(100*time.Microsecond, 3*ms),
+		DiskLatency: d.between(200*time.Microsecond, 8*ms),
+		Busy:        pick(d, 0, 0.02, 0.2),
+		Length:      d.between(300*ms, 2500*ms),
+		AppendGap:   d.between(10*ms, 100*ms),
+		ReadGap:     d.between(20*ms, 200*ms),
+		SwapGap:     pick(d, 0, 30*ms, 100*ms, 300*ms),
+		TrimGap:     pick(d, 0, 0, 50*ms, 300*ms),
+		FaultGap:    d.between(30*ms, 300*ms),
+		Writers:     pick(d, 1, 2, 3, 4),
+		Window:      pick(d, 1, 3, 6),
+		EntryBytes:  pick(d, 12, 12, 100, 600),
+		Conditions:  d.chance(0.3),
+		Aim:         pick(d, 0.2, 0.5, 0.9),
+	}
+	if p.Nodes >= 5 {
+		p.Replicas = pick(d, []int{3}, []int{5}, []int{3, 5})
+	}
+	if d.chance(0.01) { // Batches fill up, and span several groups on a disk.
+		p.EntryBytes, p.SegmentBytes, p.Length = 150<<10, 2<<20, 200*ms
+	}
+	for share := pick(d, 0.15, 0.4, 1); len(p.Faults) == 0; {
+		for _, f := range faults {
+			if d.chance(share) {
+				p.Faults = append(p.Faults, f.name)
+			}
+		}
+	}
+	return p
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seedFlag   = flag.Uint64("seed", 0, "run this seed alone")
+	firstFlag  = flag.Uint64("first-seed", 1, "the first seed of a sweep")
+	seedsFlag  = flag.Uint64("seeds", 20, "how many seeds to sweep")
+	detailFlag = flag.Int("trace-level", int(Story), "how much a trace tells, from 0 to 4")
+)
+
+// markedSeeds is how many seeds must reach every mark.
+const markedSeeds = 2000
+
+func TestSeeds(t *testing.T) {
+	if *seedFlag != 0 {
+		for _, v := range Run(*seedFlag, os.Stdout, Detail(*detailFlag)).Violations {
+			t.Error(v)
+		}
+		return
+	}
+	// A run's heap is a few megabytes, so by default most of the time would go to collecting it.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(200+50*runtime.GOMAXPROCS(0)) << 20))
+
+	var (
+		mu                       sync.Mutex
+		times, seeds             = map[Mark]int{}, map[Mark]int{}
+		simulated, worstRecovery time.Duration
+		worstSeed                uint64
+		taken, failed            atomic.Uint64
+		workers                  sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= *seedsFlag && failed.Load() < 5; n = taken.Add(1) {
+				seed := *firstFlag + n - 1
+				result := Run(seed, io.Discard, Silent)
+				mu.Lock()
+				if len(result.Violations) > 0 {
+					failed.Add(1)
+					t.Errorf("seed %d: %s\nreplay it with: go test ./internal/sim -run TestSeeds -seed %[1]d", seed, result.Violations[0])
+				}
+				for m, n := range result.Reached {
+					times[m] += n
+					seeds[m] += min(n, 1)
+				}
+				if simulated += result.Simulated; result.Recovery > worstRecovery {
+					worstRecovery, worstSeed = result.Recovery, seed
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	if t.Failed() {
+		return
+	}
+
+	t.Logf("%d seeds simulated %v; the slowest recovery, of seed %d, took %v", *seedsFlag, simulated.Round(time.Second), worstSeed, worstRecovery.Round(time.Millisecond))
+	for _, m := range marks {
+		t.Logf("%9d times in %6d seeds: %s", times[m], seeds[m], m)
+		if times[m] == 0 && *seedsFlag >= markedSeeds {
+			t.Errorf("no seed reached this: %s", m)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag/50, 3); seed++ {
+		var first, second bytes.Buffer
+		traced := Run(seed, &first, Everything)
+		Run(seed, &second, Everything)
+		again := strings.Split(second.String(), "\n")
+		for i, line := range strings.Split(first.String(), "\n") {
+			if line != again[i] {
+				t.Fatalf("seed %d parts from itself at line %d:\n%s\n%s", seed, i+1, line, again[i])
+			}
+		}
+		if silent := Run(seed, io.Discard, Silent); silent.Simulated != traced.Simulated {
+			t.Fatalf("seed %d ends at %v with a trace, and at %v without", seed, traced.Simulated, silent.Simulated)
+		}
+	}
+}

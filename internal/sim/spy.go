@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A spy stands between a node and a loglet. It tells the auditor what passes, and
+// holds both sides to the contract.
+type spy struct {
+	loglet.Loglet
+	p *process
+}
+
+// A dossier is what the spies of all nodes have seen of one placement.
+type dossier struct {
+	placement loglet.Placement
+	opened    bool
+	batches   []batch.Batch
+	committed loglet.Offset
+	tails     []loglet.Offset // that seals returned
+
+	// These are set once a chain has the placement: the name of its log, and the
+	// checkpoint with which it must open.
+	log        string
+	checkpoint []byte
+}
+
+func (s spy) Prepare(t *loop.Task, p loglet.Placement) error {
+	a := s.p.w.audit
+	d := &dossier{placement: p}
+	a.dossiers[p.ID], a.proposals = d, append(a.proposals, d)
+	a.handingOver.Broadcast()
+	return s.Loglet.Prepare(t, p)
+}
+
+func (s spy) Open(p loglet.Placement) loglet.Appender {
+	d := s.p.w.audit.dossiers[p.ID]
+	if d.opened || d.log == "" {
+		s.p.w.violate("%s opens a segment that has been opened before, or that no chain has", s.p.name)
+	}
+	d.opened = true
+	return &spiedAppender{s.Loglet.Open(p), s.p.w, d}
+}
+
+func (s spy) CheckOpen(t *loop.Task, p loglet.Placement) error {
+	w := s.p.w
+	sealed := len(w.audit.dossiers[p.ID].tails) > 0
+	err := s.Loglet.CheckOpen(t, p)
+	if sealed && err == nil {
+		w.violate("%s found a segment open after a seal of it had returned", s.p.name)
+	}
+	w.reachIf(DeposedTail, errors.Is(err, loglet.ErrSealed))
+	return err
+}
+
+func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	w, d := s.p.w, s.p.w.audit.dossiers[p.ID]
+	tail, err := s.Loglet.Seal(t, p)
+	w.tracef(Calls, s.p.name, "seal: tail %d, error %v", tail, err)
+	w.reachIf(SealFailed, err != nil)
+	if err == nil {
+		w.reachIf(TailsDiffer, len(d.tails) > 0 && !slices.Contains(d.tails, tail))
+		d.tails = append(d.tails, tail)
+		w.audit.checkSeals(d)
+	}
+	return tail, err
+}
+
+type spiedAppender struct {
+	loglet.Appender
+	w *world
+	*dossier
+}
+
+func (a *spiedAppender) Append(raw []byte, done func(error)) {
+	a.batches = append(a.batches, raw)
+	if batch.Batch(raw).Kind() == batch.CheckpointEnd {
+		var table []byte
+		for _, b := range a.batches {
+			table = append(table, b.Body()...)
+		}
+		if !bytes.Equal(table, a.checkpoint) {
+			a.w.violate("a segment of log %s opens with a writers' table that a replay of the whole log does not give", a.log)
+		}
+	}
+	a.Appender.Append(raw, func(err error) {
+		if err == nil {
+			a.committed++
+			a.w.audit.checkCommit(a.dossier)
+		}
+		done(err)
+	})
+}

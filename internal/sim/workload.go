@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A workload is the clients of one log.
+type workload struct {
+	*client
+	followers []*follower
+	// tasks end by themselves once stopping is set, and their appends have final answers.
+	tasks    []*loop.Task
+	stopping bool
+	// reachable are the machines that clients use.
+	reachable []*machine
+}
+
+func (l *workload) start() {
+	l.reachable = l.machines
+	for range l.plan.Writers {
+		l.tasks = append(l.tasks, l.outside.loop.Go(l.write))
+	}
+	for range 1 + l.IntN(2) {
+		l.followers = append(l.followers, l.follow(l.anyMachine()))
+	}
+	l.every(l.plan.ReadGap, func(t *loop.Task) { _, _ = l.checkTail(t, l.anyMachine(), l.patience()) })
+	l.every(l.plan.ReadGap, l.checkSequencersTail)
+	l.every(2*l.plan.ReadGap, l.readSome)
+	l.every(l.plan.TrimGap, l.trimSome)
+	for range 1 + l.IntN(2) {
+		l.every(l.plan.SwapGap, func(t *loop.Task) { _ = l.swap(t, l.anyMachine(), l.drawWish(), l.patience()) })
+	}
+}
+
+func (l *workload) every(gap time.Duration, f func(*loop.Task)) {
+	if gap > 0 {
+		l.tasks = append(l.tasks, l.outside.loop.Go(func(t *loop.Task) {
+			for t.Sleep(l.around(gap)); !l.stopping; t.Sleep(l.around(gap)) {
+				f(t)
+			}
+		}))
+	}
+}
+
+func (l *workload) anyMachine() *machine { return pick(l.dice, l.reachable...) }
+
+// patience is at times so short that a retry races the attempt before it.
+func (l *workload) patience() time.Duration {
+	if l.stopping {
+		return time.Second
+	}
+	return l.between(5*time.Millisecond, 800*time.Millisecond)
+}
+
+func (w *world) drawWish() chain.Wish {
+	wish := chain.Wish{Layout: chain.Layout{
+		Protocol: pick(w.dice, w.plan.Protocols...), Replicas: pick(w.dice, w.plan.Replicas...), SegmentBytes: w.plan.SegmentBytes,
+	}}
+	for _, i := range w.Perm(len(w.machines))[:w.IntN(3)] {
+		wish.Nodes = append(wish.Nodes, w.machines[i].name)
+	}
+	return wish
+}
+
+func (l *workload) write(t *loop.Task) {
+	var w *writer
+	for m := l.anyMachine(); !l.stopping; {
+		if w == nil || w.expired || l.chance(0.05) {
+			w = l.newWriter(l.chance(0.8))
+			w.forgetful = l.chance(0.5)
+		}
+		for range 1 + l.IntN(l.plan.Window) {
+			w.add(l.drawBatch(), l.plan.EntryBytes)
+		}
+		for !w.flush(t, m, l.patience()) {
+			m = l.anyMachine()
+		}
+		if old := pick(l.dice, w.sent...); l.chance(0.1) {
+			w.send(t, l.anyMachine(), l.patience(), old)
+		} else if l.chance(0.05) && old.answer != nil && old.answer.Code != api.Error_EXPIRED {
+			_ = w.reuse(t, l.anyMachine(), l.patience(), old)
+		}
+		// The load gathers where it matters, and leaves the rest of the run cheap.
+		if l.audit.handingOver.WaitFor(t, l.around(l.plan.AppendGap)) {
+			t.Sleep(l.around(l.plan.DiskLatency))
+		}
+	}
+}
+
+func (l *workload) drawBatch() history.Batch {
+	b := history.Batch{Entries: pick(l.dice, 1, 1, 1, 2, 5)}
+	if !l.plan.Conditions {
+		return b
+	}
+	if b.Fence = l.fence; l.chance(0.05) {
+		b.Fence, b.Entries = l.fence+1, l.IntN(2)
+	}
+	if l.chance(0.3) {
+		b.ExpectTail = new(uint64(l.tail))
+	}
+	return b
+}
+
+// checkSequencersTail asks a node that has been a sequencer lately, and may not know that it no longer is.
+func (l *workload) checkSequencersTail(t *loop.Task) {
+	segments := l.chain().Segments
+	if m := l.machine(pick(l.dice, segments[max(0, len(segments)-3):]...).Sequencer); slices.Contains(l.reachable, m) {
+		_, _ = l.checkTail(t, m, l.patience())
+	}
+}
+
+func (l *workload) readSome(t *loop.Task) {
+	var r gateway.Range
+	from := batch.Position(l.Uint64N(uint64(l.tail) + 3))
+	if l.chance(0.5) {
+		from = l.tail - min(l.tail, batch.Position(l.IntN(10)))
+	}
+	if l.chance(0.9) {
+		r.From = &from
+	}
+	if r.From == nil || from+30 < l.tail || l.chance(0.5) {
+		r.To = new(from + batch.Position(l.IntN(20)))
+	}
+	_ = l.read(t, l.anyMachine(), r, l.patience(), new(batch.Position))
+}
+
+func (l *workload) trimSome(t *loop.Task) {
+	l.showChain()
+	_ = l.trim(t, l.anyMachine(), l.tail-min(l.tail, batch.Position(pick(l.dice, 0, 1, 10, 50))), l.patience())
+}

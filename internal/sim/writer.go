@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A writer gives appends their tokens.
+type writer struct {
+	*client
+	number uint32
+	// token has the writer's identity and its next sequence number.
+	token batch.Record
+	// sent has every append, and those from settled on have no final answer.
+	sent    []*appending
+	settled int
+	// forgetful is set if the writer lets the log forget its settled answers.
+	forgetful bool
+	expired   bool
+}
+
+// An appending is one append, through all its attempts.
+type appending struct {
+	id       history.AppendID
+	record   batch.Record
+	attempts int
+	// answer is set once it is final.
+	answer *writers.Answer
+}
+
+// newWriter returns one that was born at the highest tail seen so far, or that gives no birth.
+func (c *client) newWriter(born bool) *writer {
+	c.writers++
+	w := &writer{client: c, number: c.writers, token: batch.Record{Writer: batch.NameWriter("", fmt.Sprint(c.writers))}}
+	if born {
+		w.token.Birth, w.token.Born = c.tail, true
+	}
+	return w
+}
+
+// add makes the writer's next append, which must be sent at once.
+func (w *writer) add(b history.Batch, entryBytes int) *appending {
+	b.Writer = w.number
+	a := &appending{id: w.record.BeginAppend(w.now, b), record: w.token}
+	w.token.Sequence++
+	r := &a.record
+	r.Count, r.Entries, r.Fence = b.Entries, batch.PackEntries(w.record.Entries(a.id, b.Entries, entryBytes)), b.Fence
+	if b.ExpectTail != nil {
+		r.Conditional, r.ExpectTail = true, batch.Position(*b.ExpectTail)
+	}
+	r.Sign()
+	w.sent = append(w.sent, a)
+	return a
+}
+
+// flush sends all that has no final answer through one machine, and reports whether none is left.
+func (w *writer) flush(t *loop.Task, m *machine, patience time.Duration) bool {
+	w.send(t, m, patience, w.sent[w.settled:]...)
+	for w.settled < len(w.sent) && (w.sent[w.settled].answer != nil || w.expired) {
+		w.settled++
+	}
+	return w.settled == len(w.sent)
+}
+
+// send makes one attempt at each of the appends, in order and without waiting for answers in between.
+func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends ...*appending) {
+	began, first := w.now, make([]bool, len(appends))
+	records := make([]batch.Record, len(appends))
+	for i, a := range appends {
+		records[i], first[i] = a.record, a.attempts == 0
+		a.attempts++
+		if w.forgetful {
+			records[i].Settled = uint64(w.settled)
+		}
+	}
+	tailBefore := w.tail
+	w.submit(t, m, patience, records, func(i int, answer writers.Answer, err error) {
+		a := appends[i]
+		if first[i] {
+			w.record.EndAppend(a.id, w.now, answer.Value, err)
+		} else {
+			w.record.Retried(a.id, began, w.now, answer.Value, err)
+		}
+		w.tracef(Calls, w.name, "append %d (writer %d, sequence %d) at %s: %d, error %v", a.id, w.number, a.record.Sequence, m.name, answer.Value, err)
+		switch api.AsError(err).GetCode() {
+		case api.Error_CODE_UNSPECIFIED:
+			w.reachIf(RetryAnswered, a.answer == nil && batch.Position(answer.Value) < tailBefore)
+			w.tail = max(w.tail, batch.Position(answer.Value)+batch.Position(a.record.Count))
+		case api.Error_WRONG_TAIL:
+			w.reach(WrongTail)
+		case api.Error_FENCED:
+			w.reach(Fenced)
+			w.fence = max(w.fence, answer.Value)
+		case api.Error_ALREADY_LANDED:
+			w.reach(Forgotten)
+		case api.Error_EXPIRED:
+			w.reach(Expired)
+			w.expired = true
+		default:
+			return
+		}
+		a.answer = &answer
+	})
+}
+
+// reuse sends other bytes under the token of an append that has used it up.
+func (w *writer) reuse(t *loop.Task, m *machine, patience time.Duration, a *appending) (err error) {
+	began, record := w.now, a.record
+	record.Count, record.Entries = 1, batch.PackEntries([][]byte{[]byte("other bytes")})
+	record.Sign()
+	w.submit(t, m, patience, []batch.Record{record}, func(_ int, answer writers.Answer, failure error) {
+		err = failure
+		w.reachIf(TokenReused, answer.Code == api.Error_TOKEN_REUSED)
+		w.record.Reused(a.id, began, w.now, answer.Value, err)
+	})
+	return err
+}
+
+// submit gives records to a gateway, a few at a time, and calls answered once for each, in order.
+func (c *client) submit(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, writers.Answer, error)) {
+	heard := 0
+	_, err := askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+		var news loop.Signal
+		out := 0
+		for part := range slices.Chunk(records, 1+c.IntN(max(2, len(records)/4))) {
+			out++
+			n.owed++
+			n.engine.Gateway.Append(log, slices.Clone(part), func(answers []writers.Answer, err error) {
+				out--
+				n.owed--
+				c.reachIf(GaveUp, errors.Is(err, api.Errorf(api.Error_UNKNOWN, "")))
+				for i := 0; i < len(part) && heard < len(records); i, heard = i+1, heard+1 {
+					if err != nil {
+						answered(heard, writers.Answer{}, err)
+					} else if failure := answers[i].Err(); failure != nil {
+						answered(heard, answers[i], failure)
+					} else {
+						answered(heard, answers[i], nil)
+					}
+				}
+				news.Broadcast()
+			})
+			if len(part) < len(records) && c.chance(0.7) {
+				t.Sleep(c.around(c.plan.Latency))
+			}
+		}
+		for out > 0 {
+			news.Wait(t)
+		}
+		return nil, nil
+	})
+	for ; heard < len(records); heard++ {
+		answered(heard, writers.Answer{}, err)
+	}
+}
