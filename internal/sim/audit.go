@@ -155,21 +155,28 @@ func (a *auditor) checkCommit(d *dossier) {
 // checkDurable is promise 1 against the disks: if every machine lost power now, a
 // majority would still have each batch below end. It is too slow to do every time.
 func (a *auditor) checkDurable(s *chain.Segment, end loglet.Offset) {
-	members := s.Placement.Members
-	if len(members) == 0 || end == 0 {
-		return
-	}
-	copies := make([]int, end)
-	for _, member := range members {
-		for _, held := range a.w.machine(member.Node).durable(member.Copy) {
-			for offset := held.From; offset < min(held.To, end); offset++ {
-				copies[offset]++
+	all := stripes(s.Placement)
+	for i, p := range all {
+		copies := make([]int, (int(end)+len(all)-1-i)/len(all))
+		for _, member := range p.Members {
+			for _, held := range a.w.machine(member.Node).durable(member.Copy) {
+				for offset := int(held.From); offset < min(int(held.To), len(copies)); offset++ {
+					copies[offset]++
+				}
 			}
 		}
+		if j := slices.IndexFunc(copies, func(n int) bool { return n <= len(p.Members)/2 }); j >= 0 {
+			a.w.violate("batch %d of segment %d counts as committed, and is synced on %d of %v", j*len(all)+i, s.Number, copies[j], p.Nodes())
+		}
 	}
-	if i := slices.IndexFunc(copies, func(n int) bool { return n <= len(members)/2 }); i >= 0 {
-		a.w.violate("batch %d of segment %d counts as committed, and is synced on %d of %v", i, s.Number, copies[i], s.Placement.Nodes())
+}
+
+// stripes lists the parts of a placement of which each needs a majority of its own.
+func stripes(p loglet.Placement) []loglet.Placement {
+	if len(p.Members) > 0 {
+		return []loglet.Placement{p}
 	}
+	return p.Children
 }
 
 // durable is what a copy would hold after the worst power cut.

@@ -12,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loglet/quorum"
+	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -77,8 +78,10 @@ func (m *machine) start() {
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Standing: func() quorum.Standing { return quorum.Unsure }}
 			replica.Serve(e.Endpoint)
+			fast := quorum.New(e.Endpoint, e.Peers)
 			return virtuallog.Protocols{
-				"quorum":    spy{quorum.New(e.Endpoint, e.Peers), n.process},
+				"quorum":    spy{fast, n.process},
+				"striped":   spy{striped.New(n.loop, "quorum", fast), n.process},
 				centralName: spy{centralLoglet{w.central, n.process}, n.process},
 			}
 		},

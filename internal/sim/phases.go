@@ -118,12 +118,13 @@ func (w *world) canDoWithout(away []string) bool {
 		oldest = min(oldest, slices.Index(w.audit.proposals, w.audit.dossiers[c.Open().Placement.ID]))
 	}
 	for _, d := range w.audit.proposals[oldest:] {
-		members := d.placement.Members
-		sure := d.placement.Filter(func(m loglet.Member) bool {
-			return !slices.Contains(away, m.Node) && (m.Run == 0 || m.Run == w.machine(m.Node).node.engine.Run)
-		})
-		if len(members) > 0 && len(sure.Members) <= len(members)/2 {
-			return false
+		for _, p := range stripes(d.placement) {
+			sure := p.Filter(func(m loglet.Member) bool {
+				return !slices.Contains(away, m.Node) && (m.Run == 0 || m.Run == w.machine(m.Node).node.engine.Run)
+			})
+			if len(sure.Members) <= len(p.Members)/2 {
+				return false
+			}
 		}
 	}
 	return true

@@ -39,7 +39,7 @@ func drawPlan(random *rand.Rand) plan {
 		Nodes:        pick(d, 3, 3, 3, 4, 4, 5, 5, 6),
 		Logs:         pick(d, 1, 1, 1, 1, 2),
 		Replicas:     []int{3},
-		Protocols:    pick(d, []string{"quorum"}, []string{"quorum", "quorum", centralName}),
+		Protocols:    pick(d, []string{"quorum"}, []string{"quorum", "quorum", centralName}, []string{"quorum", "striped", centralName}),
 		SegmentBytes: pick[uint64](d, 4<<10, 16<<10, 1<<30),
 		Limits: writers.Limits{
 			Born: pick(d, 2, 6, 100), Idle: pick(d, time.Second, time.Hour), Unborn: 1 << 16,

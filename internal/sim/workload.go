@@ -62,7 +62,8 @@ func (l *workload) patience() time.Duration {
 
 func (w *world) drawWish() chain.Wish {
 	wish := chain.Wish{Layout: chain.Layout{
-		Protocol: pick(w.dice, w.plan.Protocols...), Replicas: pick(w.dice, w.plan.Replicas...), SegmentBytes: w.plan.SegmentBytes,
+		Protocol: pick(w.dice, w.plan.Protocols...), Replicas: pick(w.dice, w.plan.Replicas...),
+		Stripes: 2 + w.IntN(2), SegmentBytes: w.plan.SegmentBytes,
 	}}
 	for _, i := range w.Perm(len(w.machines))[:w.IntN(3)] {
 		wish.Nodes = append(wish.Nodes, w.machines[i].name)
