@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"iter"
 	"math"
 
@@ -43,11 +44,21 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	if err != nil || !yield(Chunk{Position: from}) || from >= to {
 		return err
 	}
-	cursor, err := log.Seek(t, from)
+	for {
+		// A reader at the trim point may have its place at the end of a segment that is dropped.
+		if err := stream(t, log, &from, to, yield); !errors.Is(err, log.Chain.Trimmed(from)) || from < log.Chain.Trim {
+			return err
+		}
+	}
+}
+
+// stream yields the entries up to a position, and moves from past them.
+func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, to batch.Position, yield func(Chunk) bool) error {
+	cursor, err := log.Seek(t, *from)
 	if err != nil {
 		return err
 	}
-	chunk := Chunk{Position: from}
+	chunk := Chunk{Position: *from}
 	for run, err := range log.Read(t, cursor, virtuallog.Forever) {
 		if err != nil {
 			return err
@@ -64,7 +75,7 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 			if !yield(chunk) || next == to {
 				return nil
 			}
-			chunk = Chunk{Position: next}
+			chunk, *from = Chunk{Position: next}, next
 		}
 	}
 	return nil
