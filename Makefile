@@ -1,7 +1,7 @@
 TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: build demo test lint unit spec kestrel compare-etcd generate clean
+.PHONY: build demo test lint unit sim spec kestrel compare-etcd generate clean
 
 build: ## Build bin/switchyard.
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/switchyard ./cmd/switchyard
@@ -9,7 +9,7 @@ build: ## Build bin/switchyard.
 demo: build ## Watch a log swap its protocol and lose its sequencer, under load.
 	@bin/switchyard demo
 
-test: lint unit spec ## Run every check.
+test: lint unit sim spec ## Run every check.
 
 lint:
 	@unformatted=$$($(TOOL) gofumpt -l .) && test -z "$$unformatted" || { echo "run gofumpt on: $$unformatted"; exit 1; }
@@ -18,6 +18,11 @@ lint:
 
 unit:
 	go test -race ./...
+
+SEEDS ?= 2000
+
+sim: ## Simulate SEEDS clusters under faults, and say which rare events they reached.
+	go test ./internal/sim -v -timeout 0 -run 'TestSeeds|TestASeedReplaysExactly' -seeds $(SEEDS)
 
 spec: ## Check the models of the handover with Spin, and that they catch planted mistakes.
 	spec/check.sh
