@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -43,6 +44,9 @@ type Config struct {
 	// EtcdLoglet lists the endpoints of the etcd cluster that holds etcd segments.
 	EtcdLoglet []string
 
+	// Insecure lets a node that nothing guards listen beyond loopback.
+	Insecure bool
+
 	// Loglets adds protocols, by name. Every node of a cluster needs the same ones.
 	Loglets map[string]func(*loop.Loop) loglet.Loglet
 	Logger  *slog.Logger
@@ -70,6 +74,9 @@ func (c *Config) settle() error {
 		if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > 1<<16-Ports {
 			return fmt.Errorf("%q is not a host and a port with %d more after it", address, Ports-1)
 		}
+	}
+	if err := certs.RequireLoopback(c.Listen); err != nil && !c.Insecure {
+		return err
 	}
 	if host, _, _ := net.SplitHostPort(c.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("others cannot reach this node at %q: advertise an address", c.Advertise)

@@ -18,6 +18,7 @@ import (
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -25,6 +26,7 @@ type dbFlags struct {
 	*clientFlags
 	log, dir, listen, snapshots string
 	history, snapshotEvery      string
+	insecure                    bool
 }
 
 func newDBCommand() *cobra.Command {
@@ -51,6 +53,7 @@ replica can still replay it.`,
 	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
 	cmd.Flags().StringVar(&f.snapshotEvery, "snapshot-every", "1GiB", "the `size` of the writes between two snapshots")
 	cmd.Flags().StringVar(&f.history, "history", humanize.IBytes(configdb.DefaultHistoryBytes), "the `size` of the past revisions to keep")
+	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	f.clientFlags = addClientFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
 	cobra.CheckErr(cmd.Flags().MarkHidden("json"))
@@ -63,6 +66,9 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	config, err := f.config(ctx)
 	if err != nil {
 		return withHelpHint(cmd, err)
+	}
+	if err := certs.RequireLoopback(f.listen); err != nil && !f.insecure {
+		return err
 	}
 	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	cluster, err := client.Dial(f.endpoints)

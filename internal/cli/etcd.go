@@ -11,12 +11,14 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
+	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/etcd"
 )
 
 type etcdFlags struct {
 	name, dir, listen string
 	founders          map[string]string
+	insecure          bool
 }
 
 func newEtcdCommand() *cobra.Command {
@@ -39,6 +41,7 @@ addresses to every node as --etcd-loglet.`,
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the data `folder`")
 	cmd.Flags().StringVar(&f.listen, "listen", "", "the `host:port` to listen on, and the port after it")
 	cmd.Flags().StringToStringVar(&f.founders, "founders", nil, "every member, as `name=host:port,...`")
+	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	for _, name := range []string{"name", "dir", "listen", "founders"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
@@ -50,6 +53,9 @@ func (f *etcdFlags) run(cmd *cobra.Command, _ []string) error {
 	config, err := f.memberConfig()
 	if err != nil {
 		return withHelpHint(cmd, err)
+	}
+	if err := certs.RequireLoopback(f.listen); err != nil && !f.insecure {
+		return err
 	}
 	config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 

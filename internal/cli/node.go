@@ -9,6 +9,8 @@ import (
 	"github.com/switchyard-log/switchyard/node"
 )
 
+const insecureUsage = "listen beyond loopback without TLS or access control, so that anyone who can connect can do anything"
+
 func newNodeCommand() *cobra.Command {
 	var (
 		config node.Config
@@ -49,6 +51,7 @@ the metadata store, which the founders embed.`,
 	flags.StringToStringVar(&config.Founders, "founders", nil, "the three or five nodes that embed the metadata store, as `name=host:port,...`")
 	flags.StringSliceVar(&config.Metadata, "metadata", nil, "`endpoints` of your own etcd, to hold the metadata instead")
 	flags.StringSliceVar(&config.EtcdLoglet, "etcd-loglet", nil, "`endpoints` of the etcd cluster for the etcd protocol")
+	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
