@@ -1,0 +1,166 @@
+package quorum
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/rpc/rpctest"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+	"github.com/switchyard-log/switchyard/loop/looptest"
+)
+
+// A stage is an open segment on replicas a, b and c, and a fourth node that appends and seals.
+type stage struct {
+	*loop.Task
+	*rpctest.Network
+	t         *testing.T
+	disks     map[string]*memfs.FS
+	stores    map[string]*disk.Store
+	caller    *Loglet
+	placement loglet.Placement
+	appender  loglet.Appender
+	committed int
+}
+
+func story(t *testing.T, body func(*stage)) {
+	looptest.Run(t, func(task *loop.Task) {
+		s := &stage{Task: task, Network: rpctest.New(task.Loop), t: t, disks: map[string]*memfs.FS{}, stores: map[string]*disk.Store{}}
+		for _, name := range []string{"a", "b", "c"} {
+			s.placement.Members = append(s.placement.Members, loglet.Member{Node: name, Run: s.boot(name, memfs.New()), Copy: 1})
+		}
+		e := s.Join("caller")
+		s.caller = New(e, peers.New(e, func() peers.Report { return peers.Report{} }))
+		if err := s.caller.Prepare(task, s.placement); err != nil {
+			t.Fatal(err)
+		}
+		task.Sleep(time.Millisecond)
+		s.appender = s.caller.Open(s.placement)
+		body(s)
+	})
+}
+
+func (s *stage) boot(name string, fs *memfs.FS) (run uint64) {
+	store, err := disk.Open(s.Loop, fs, memfs.SmallOptions())
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	r := &Replica{Run: s.NewID(), Store: store, Standing: func() Standing { return Unsure }}
+	r.Serve(s.Join(name))
+	s.disks[name], s.stores[name] = fs, store
+	return r.Run
+}
+
+// only lets nothing but those replicas hear the caller.
+func (s *stage) only(names ...string) {
+	s.Intercept = func(from, to string, _ rpc.Frame, deliver func()) {
+		if from != "caller" || slices.Contains(names, to) {
+			deliver()
+		}
+	}
+}
+
+func (s *stage) append() {
+	s.appender.Append([]byte("batch"), func(err error) {
+		if err == nil {
+			s.committed++
+		}
+	})
+}
+
+func (s *stage) expectTail(want loglet.Offset) {
+	s.t.Helper()
+	if tail, err := s.caller.Seal(s.Task, s.placement); tail != want || err != nil {
+		s.t.Fatalf("Seal returned %d, %v; want %d", tail, err, want)
+	}
+}
+
+// Acknowledgements are cumulative, so one for the second batch would vouch for the first.
+func TestAReplicaThatFailedAWriteAcknowledgesNoMore(t *testing.T) {
+	story(t, func(s *stage) {
+		resize := func(capacity int64) {
+			s.disks["b"].SetCapacity(capacity)
+			for (s.stores["b"].Health().Err == nil) != (capacity > 0) {
+				s.Sleep(time.Millisecond)
+			}
+		}
+		resize(0)
+		s.Intercept = func(from, to string, _ rpc.Frame, deliver func()) {
+			if to != "c" && from != "b" { // The failure is not heard, so the appender goes on sending to b.
+				deliver()
+			}
+		}
+		s.append()
+		s.Sleep(time.Millisecond)
+		resize(1 << 40)
+		s.only("a", "b")
+		s.append()
+		if s.Sleep(time.Minute); s.committed != 0 {
+			t.Errorf("%d batches committed, and only a has the first", s.committed)
+		}
+	})
+}
+
+func TestASealThatComesDuringASyncStopsItsAcknowledgement(t *testing.T) {
+	story(t, func(s *stage) {
+		s.append()
+		tail, err := s.caller.Seal(s.Task, s.placement) // It arrives right behind the batch.
+		if s.Sleep(time.Minute); tail != 0 || err != nil || s.committed != 0 {
+			t.Errorf("Seal returned %d, %v, and %d batches committed", tail, err, s.committed)
+		}
+	})
+}
+
+func TestASealCopiesWhatOnlyOneReplicaHas(t *testing.T) {
+	story(t, func(s *stage) {
+		s.only("a")
+		s.append()
+		s.Sleep(time.Second)
+		s.only("a", "b")
+		s.expectTail(1)
+		s.only("b", "c")
+		s.expectTail(1)
+		if _, err := s.caller.Read(s.Task, s.placement, 0, 1, 1); err != nil || s.committed != 0 {
+			t.Errorf("without a, Read returned %v; %d batches committed", err, s.committed)
+		}
+	})
+}
+
+func TestAReplicaThatReturnsWithAnOlderDiskDecidesNothing(t *testing.T) {
+	story(t, func(s *stage) {
+		older := s.disks["a"].Clone()
+		s.only("a", "b")
+		s.append()
+		s.Sleep(time.Second)
+		s.boot("a", older)
+		s.only("a", "c")
+		if err := s.caller.CheckOpen(s.Task, s.placement); !errors.Is(err, loglet.ErrSealed) {
+			t.Errorf("CheckOpen returned %v", err)
+		}
+		if tail, err := s.caller.Seal(s.Task, s.placement); err == nil || !strings.Contains(err.Error(), "b does not answer") {
+			t.Fatalf("a and c decided %d, %v", tail, err)
+		}
+		s.only("a", "b", "c")
+		s.expectTail(1)
+	})
+}
+
+func TestAReplicaThatFallsBehindIsNamedAndPausesNothing(t *testing.T) {
+	story(t, func(s *stage) {
+		s.only("a", "c")
+		s.append()
+		if s.Sleep(time.Millisecond); s.committed != 1 || len(s.appender.Failing()) > 0 {
+			t.Errorf("at once, %d batches committed and %q are failing", s.committed, s.appender.Failing())
+		}
+		if s.Sleep(2 * maxLagTime); !slices.Equal(s.appender.Failing(), []string{"b"}) {
+			t.Errorf("later, %q are failing", s.appender.Failing())
+		}
+	})
+}
