@@ -1,0 +1,163 @@
+package batch
+
+import (
+	"bytes"
+	"encoding/hex"
+	"hash/crc32"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+var (
+	edge    = Edge{Offset: 3, Position: 40, Bytes: 500, Sum: 6}
+	records = []Record{
+		{
+			Writer: NameWriter("", "w"), Sequence: 300, Birth: 2, Born: true, Settled: 299, Fence: 4, Digest: 5,
+			Count: 2, Entries: PackEntries([][]byte{[]byte("entry"), nil}),
+		},
+		{ExpectTail: 41, Conditional: true, Verdict: WrongTail, Entries: Entries{}},
+	}
+)
+
+func sample() Batch { return Encode(7, edge, time.Unix(1, 0), records) }
+
+// Batches stay on disk for as long as a log is kept, so these bytes must always mean this.
+func TestTheFormatStays(t *testing.T) {
+	const stored = "4f5d7cae01030000070000000000000003000000000000002800000000000000f40100000000000000ca9a3b000000000200000006000000" +
+		"df43c7b495c27e782821685017da9a060500000001ac0202ab02000402090a05656e7472790a00" +
+		"00000000000000000000000000000000000000000600000029000000"
+	if got := hex.EncodeToString(sample()); got != stored {
+		t.Fatalf("the sample is now\n%s", got)
+	}
+	b, err := Check(sample(), 7, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []Record
+	for r := range b.Records() {
+		got = append(got, *r)
+	}
+	if end := b.End(); !reflect.DeepEqual(got, records) || b.Start() != edge || end.Offset != 4 || end.Position != 42 {
+		t.Errorf("it holds %+v, from %+v to %+v", got, b.Start(), end)
+	}
+}
+
+func TestCheckRefusesAnyDamageAndAnyOtherPlace(t *testing.T) {
+	for bit := range 8 * len(sample()) {
+		damaged := sample()
+		damaged[bit/8] ^= 1 << (bit % 8)
+		for _, b := range []Batch{damaged, sample()[:bit/8]} {
+			if _, err := Check(b, 7, 3); err == nil {
+				t.Fatalf("%x passed", b)
+			}
+		}
+	}
+	if _, err := Check(sample(), 8, 3); err == nil {
+		t.Error("it passed in another segment")
+	}
+	if _, err := Check(sample(), 7, 4); err == nil {
+		t.Error("it passed at another offset")
+	}
+}
+
+func TestACheckpointIsSplitIntoChainedBatchesThatTakeNoPosition(t *testing.T) {
+	for size, parts := range map[int]int{0: 1, MaxBody: 1, MaxBody + 1: 2, 3 * MaxBody: 3} {
+		table, at := bytes.Repeat([]byte("abcdefg"), size)[:size], Edge{Position: 9}
+		batches := Checkpoint(7, 9, time.Now(), table)
+		var joined []byte
+		for i, b := range batches {
+			if len(b) > loglet.MaxBatch || b.Start() != at || (b.Kind() == CheckpointEnd) != (i == parts-1) {
+				t.Fatalf("part %d of %d bytes has kind %d, %d bytes, and starts at %+v", i, size, b.Kind(), len(b), b.Start())
+			}
+			joined, at = append(joined, b.Body()...), b.End()
+		}
+		if len(batches) != parts || !bytes.Equal(joined, table) || at.Position != 9 {
+			t.Errorf("%d bytes became %d in %d parts, which end at %+v", size, len(joined), len(batches), at)
+		}
+	}
+}
+
+// A record that did not fit would never leave the sequencer's queue.
+func TestTheLargestAppendFitsInABatch(t *testing.T) {
+	entries := slices.Repeat([][]byte{make([]byte, api.MaxBatchBytes/api.MaxBatchEntries)}, api.MaxBatchEntries)
+	r := Record{
+		Sequence: math.MaxUint64, Birth: math.MaxUint64, Settled: math.MaxUint64, ExpectTail: math.MaxUint64, Fence: math.MaxUint64,
+		Count: len(entries), Entries: PackEntries(entries),
+	}
+	head := r.AppendHead(nil)
+	if _, _, err := new(Record).ParseHead(head); err != nil || len(head)+len(r.Entries) > r.MaxSize() || r.MaxSize() > MaxBody {
+		t.Errorf("it takes %d bytes, claims at most %d of %d, and parses with %v", len(head)+len(r.Entries), r.MaxSize(), MaxBody, err)
+	}
+}
+
+func TestTheDigestCoversEntriesTheirBoundsAndConditions(t *testing.T) {
+	pack := func(entries string) Entries { return PackEntries(bytes.Split([]byte(entries), []byte(","))) }
+	seen := map[uint32]bool{}
+	for _, r := range []Record{
+		{},
+		{Entries: pack("")},
+		{Entries: pack("ab")},
+		{Entries: pack("a,b")},
+		{Fence: 1},
+		{Conditional: true},
+		{Conditional: true, ExpectTail: 1},
+	} {
+		if r.Sign(); seen[r.Digest] {
+			t.Errorf("%+v has the digest of another record", r)
+		}
+		seen[r.Digest] = true
+	}
+	if NameWriter("a", "bc") == NameWriter("ab", "c") {
+		t.Error("one principal can name another's writer")
+	}
+}
+
+func TestEntriesAreTheAPIsOwnEncodingWhereverTheyAreCut(t *testing.T) {
+	entries := [][]byte{[]byte("a"), {}, make([]byte, 300), []byte("d")}
+	for n := range len(entries) + 1 {
+		before, after := PackEntries(entries).Cut(n)
+		var response api.ReadResponse
+		if err := proto.Unmarshal(before, &response); err != nil || len(response.Entries) != n ||
+			!slices.EqualFunc(slices.AppendSeq(response.Entries, after.All()), entries, bytes.Equal) {
+			t.Errorf("cut at %d, they are %x and %x: %v", n, before, after, err)
+		}
+	}
+}
+
+func FuzzRecordHead(f *testing.F) {
+	for _, r := range records {
+		f.Add(r.AppendHead(nil))
+	}
+	f.Fuzz(func(t *testing.T, head []byte) {
+		var r, again Record
+		size, _, err := r.ParseHead(head)
+		if err != nil {
+			return
+		}
+		r.Entries = make(Entries, size)
+		sizeAgain, rest, err := again.ParseHead(r.AppendHead(nil))
+		if again.Entries = r.Entries; err != nil || sizeAgain != size || len(rest) > 0 || !reflect.DeepEqual(r, again) || r.MaxSize() > MaxBody {
+			t.Errorf("%x does not survive being encoded again: %v", head, err)
+		}
+	})
+}
+
+// FuzzCheck mends the checksum, as a fuzzer would never get past it. A batch's
+// body is trusted once that holds, so only the header is looked into.
+func FuzzCheck(f *testing.F) {
+	f.Add([]byte(sample()[4:]))
+	f.Fuzz(func(t *testing.T, summed []byte) {
+		b, err := Check(append(le.AppendUint32(nil, crc32.Checksum(summed, castagnoli)), summed...), 7, 3)
+		if err == nil && (b.End().Offset != 4 || b.Kind() > Records || len(b.Body()) != len(b)-headerSize) {
+			t.Errorf("%x passed", b)
+		}
+	})
+}
