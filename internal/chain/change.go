@@ -38,19 +38,29 @@ func (c *Chain) Apply(name string, version int64, change *Change) (*Chain, error
 		next.Segments = slices.Grow(slices.Clone(next.Segments), 1)
 	}
 	for _, s := range change.Segments {
-		switch i := int(s.Number) - int(next.First); {
-		case i == len(next.Segments):
-			next.Segments = append(next.Segments, s)
-		case i >= 0 && i < len(next.Segments):
-			next.Segments[i] = s
-		default:
+		switch i := s.Number - next.First; {
+		case s.Number < next.First || i > uint64(len(next.Segments)):
 			return nil, fmt.Errorf("segment %d of log %q does not touch its chain", s.Number, name)
+		case i == uint64(len(next.Segments)):
+			next.Segments = append(next.Segments, s)
+		default:
+			next.Segments[i] = s
+		}
+	}
+	for _, s := range change.Segments {
+		if !meet(next.Segment(s.Number-1), s) || !meet(s, next.Segment(s.Number+1)) {
+			return nil, fmt.Errorf("segment %d of log %q does not meet its neighbours", s.Number, name)
 		}
 	}
 	if len(next.Segments) == 0 || next.Open().End != nil {
 		return nil, fmt.Errorf("log %q has no open segment", name)
 	}
 	return next, nil
+}
+
+// meet reports whether a ends where b starts, if there are both.
+func meet(a, b *Segment) bool {
+	return a == nil || b == nil || a.End != nil && a.End.Position == b.Start
 }
 
 // Create is the change that makes a log.

@@ -175,8 +175,8 @@ func encode(value any) []byte {
 }
 
 func decode(pair Pair, value any) error {
-	if pair.Value[0] != '0'+format {
-		return fmt.Errorf("%s has format %q, and this version knows %d", pair.Key, pair.Value[0], format)
+	if len(pair.Value) == 0 || pair.Value[0] != '0'+format {
+		return fmt.Errorf("%s has format %.1q, and this version knows %d", pair.Key, pair.Value, format)
 	}
 	if err := json.Unmarshal(pair.Value[1:], value); err != nil {
 		return fmt.Errorf("%s: %w", pair.Key, err)
