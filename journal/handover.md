@@ -1,0 +1,37 @@
+# Choices inside the handover
+
+**The next sequencer drives.** The alternative was one elected controller. It would add an election to the worst failure, a hop
+to every handover, and a way to move the writers' table. The standby already has the table and is already watching the sequencer.
+
+**Planned swaps seal too.** A live sequencer could simply close at its mark and skip the seal, which saves a round trip. Then
+the seal and its repair would run only in failures. Closing is kept for when the seal cannot finish.
+
+**Winning starts nothing.** A node takes its part from the chain, never from the result of its own compare-and-swap. A swap
+that timed out can win later, and with an earlier tail than the one that its driver found on a second try.
+
+**A segment is empty or opens with a whole checkpoint.** A checkpoint can span several batches. The first sketch recorded in the
+chain which segments had a whole one, and walked back through the rest. It is simpler never to publish a mark inside a
+checkpoint: a sealer that lands in one may then propose length 0, and a cold start reads exactly one segment.
+
+**Every answer waits for a commit**, even "that is a duplicate" or "your sequence skips", and an empty batch is written if need
+be. A deposed sequencer's table is stale, and its refusals would be wrong. One rule replaced a case for each kind of answer.
+
+**Loglets know only offsets.** Giving them positions would make a seek one call, and every loglet would need an index. A reader
+seeks once and then streams, so `Seek` searches by interpolation instead.
+
+**Readers get the mark from the sequencer and the bytes from a replica.** Pushing batches from the sequencer would save a round
+trip on a gateway that holds no copy, and would put every follower on the one link that limits the log.
+
+**Nobody takes over from a sequencer that only they cannot reach.** On paper, two nodes cut off from each other took the log from
+one another for ever. Heartbeats now say whom their sender finds unreachable, and a node defers to any earlier successor
+that still hears the sequencer. One that gets no answers asks the sequencer first, so a long replay is not interrupted for ever.
+
+## What the first review found
+
+An independent reading against the model found these before any test did.
+
+- **A lost append.** Acknowledgements are cumulative, but a replica went on after a write had failed on a full disk. Its next
+  acknowledgement covered the hole, so a batch could commit with one copy. A failure now lasts for the segment.
+- **A log made twice.** A creation that won unheard, was deleted, and was then retried reused the identities of its segment.
+- **A deletion despite a failed seal.** The reasoning was that a log too broken to seal acknowledges nothing. That is false when
+  it is the deleter that is cut off.
