@@ -25,17 +25,17 @@ type curve struct {
 }
 
 var charts = []chart{
-	{"rates.svg", "Thousands a second", false, []curve{
+	{"rates.png", "Thousands a second", false, []curve{
 		{"puts", func(s stretch) float64 { return s.perSecond(s.Puts.count()) / 1000 }},
 		{"events sent to services", func(s stretch) float64 { return s.perSecond(s.Events) / 1000 }},
 		{"linearizable reads", func(s stretch) float64 { return s.perSecond(s.Reads.count()) / 1000 }},
 	}},
-	{"waits.svg", "Waits in milliseconds", true, []curve{
+	{"waits.png", "Waits in milliseconds", true, []curve{
 		{"put, max", func(s stretch) float64 { return s.Puts.at(100) }},
 		{"visible on every replica, p99", func(s stretch) float64 { return s.Probes.at(99) }},
 		{"put, p50", func(s stretch) float64 { return s.Puts.at(50) }},
 	}},
-	{"memory.svg", "Resident memory in MB", false, []curve{
+	{"memory.png", "Resident memory in MB", false, []curve{
 		{"largest replica", func(s stretch) float64 { return float64(s.memory) / 1e6 }},
 	}},
 }
@@ -43,14 +43,16 @@ var charts = []chart{
 func (c chart) draw(t *timeline, dir string) error {
 	p := plot.New()
 	p.Title.Text, p.X.Label.Text = c.title, "seconds"
-	p.Y.Min, p.Y.Max = 0, 1
+	p.Y.Min, p.Y.Max, p.Legend.Top, p.Legend.Left, p.Legend.XOffs = 0, 1, true, true, 2.2*vg.Inch
 	if c.logarithmic {
 		p.Y.Min, p.Y.Scale, p.Y.Tick.Marker = 0.1, plot.LogScale{}, plot.LogTicks{Prec: -1}
 	}
 	for i, curve := range c.curves {
 		var points plotter.XYs
 		for _, tick := range t.ticks[min(1, len(t.ticks)):] { // The first includes the setting up.
-			points = append(points, plotter.XY{X: tick.to, Y: max(p.Y.Min, curve.value(tick))})
+			if value := curve.value(tick); value > 0 || !c.logarithmic {
+				points = append(points, plotter.XY{X: tick.to, Y: value})
+			}
 		}
 		line, err := plotter.NewLine(points)
 		if err != nil {
@@ -70,5 +72,5 @@ func (c chart) draw(t *timeline, dir string) error {
 		style.Rotation, style.XAlign, style.YAlign, style.Color = math.Pi/2, text.XRight, text.YTop, color.Gray{Y: 110}
 		p.Add(label, &plotter.Line{XYs: plotter.XYs{{X: top.X, Y: p.Y.Min}, top}, LineStyle: plotter.DefaultGridLineStyle})
 	}
-	return p.Save(11*vg.Inch, 3.5*vg.Inch, filepath.Join(dir, c.file))
+	return p.Save(11*vg.Inch, 4*vg.Inch, filepath.Join(dir, c.file))
 }

@@ -44,6 +44,7 @@ func runStory(ctx context.Context, settings settings) error {
 	}{
 		{"on etcd", s.calm},
 		{"swap to quorum", s.swap},
+		{"history fills", s.fill},
 		{"load rises", s.rise},
 		{"peak", s.hold},
 		{"node killed and retired", s.loseNode},
@@ -97,10 +98,17 @@ func (s *story) swap(ctx context.Context) error {
 	return sleep(ctx, s.phase/2)
 }
 
+// fill brings the replicas' memory to its full size, as in a database that has been
+// running for a while. Some virtual machines hand out fresh memory at only half a
+// gigabyte a second, and at the peak twelve growing replicas would want two.
+func (s *story) fill(ctx context.Context) error {
+	return errors.Join(s.write(s.peakRate/5), sleep(ctx, 5*s.phase))
+}
+
 func (s *story) rise(ctx context.Context) (err error) {
 	const steps = 20
-	for step := 1; step <= steps && err == nil; step++ {
-		err = errors.Join(s.write(s.calmRate+(s.peakRate-s.calmRate)*step/steps), sleep(ctx, 2*s.phase/steps))
+	for step := steps / 5; step <= steps && err == nil; step++ {
+		err = errors.Join(s.write(s.peakRate*step/steps), sleep(ctx, 2*s.phase/steps))
 	}
 	return err
 }

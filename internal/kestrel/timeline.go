@@ -46,9 +46,9 @@ type timeline struct {
 func startTimeline(s *story) *timeline {
 	t := &timeline{story: s, started: time.Now(), stop: make(chan struct{}), cpu: cpuMeter{}}
 	t.ticker.Go(func() {
-		for ticks := time.Tick(tickInterval); ; {
+		for {
 			select {
-			case <-ticks:
+			case <-time.After(tickInterval):
 				t.cut(&t.tick, &t.ticks, "")
 			case <-t.stop:
 				return

@@ -1,0 +1,56 @@
+# The config database
+
+The problem: every replica applies every put, 150,000 a second of 1 KB, on one goroutine. That leaves 6.7 µs for each, beside
+5,000 watches and a snapshot.
+
+**Every figure here is from a shared 32-core machine while other work ran**, with a load average of 50 to 150 unless it says
+otherwise. They compare options. They do not say what the database can do; `make kestrel` and `make compare-etcd` on a quiet machine do.
+
+## The store
+
+- **Not etcd's `mvcc` package.** It marshals each version into bbolt, and is built around that file. It was not measured here. Only etcd's API types
+  and its interval tree are reused, and the same random requests go to both to keep the answers equal. That test's one finding: I had
+  guessed wrong about how etcd's check for duplicate keys treats a delete whose range is empty.
+- **A hash map for puts, and a B-tree only for ranges.** A copy-on-write tree alone would make snapshots trivial, but puts a tree
+  descent on the applying goroutine. Versions are immutable anyway, so a snapshot only pauses pruning while it gathers pointers.
+- **A put costs cache misses.** 1.6 µs in the store's benchmark on an idle machine; 2.9 to 3.9 µs with random keys, decoding and
+  pruning; 7.5 µs in a loaded replica, where the profile was all first touches of memory. Keeping a key's few versions inside its record
+  gave 5.4 µs in the next profile. Plain puts have since been decoded by hand, which was not measured alone.
+- **Huge pages for the heap were not kept.** With two of four replicas using them in one run, those took 8.0 s of CPU against
+  8.8 s. That is not worth tricking the Go runtime; set transparent huge pages on the host instead.
+- **Compaction only moves a number**, and pruning follows in steps of 512. So no compaction stalls a write, and a watch that is
+  a moment behind is not canceled by one.
+
+## Watches have no queues
+
+A watch is idle, or knows the revision from which to read history, and a put only wakes the idle ones. Catching up and following are
+then the same code, and a key with 8,000 watches that are all behind costs a put nothing.
+
+History is short at peak: about three seconds in the story. A quiet watch that resumed from its last event would be told that it was compacted. So
+progress notices come every five seconds, and once more as a replica shuts down. In a full-size run 4,998 watches moved from a stopped replica,
+and none was compacted. After a crash at that rate many would be, and would have to read their key again.
+
+## Leases go through the log
+
+etcd renews at its leader, in memory. There is no leader here, and electing one only for leases would bring back its failover. So a renewal is a command,
+and any replica may propose an expiry, which names the renewal that it saw last. The price is one small entry for each renewal.
+
+## What one machine carries
+
+| Run | Offered | Carried | Cores: nodes, replicas, clients |
+|---|---|---|---|
+| 3 replicas, 6,000 services, puts in tens | 15,000/s | 14,960/s | 2.4, 1.4, 0.7 |
+| 3 replicas, 6,000 services, single puts | 15,000/s | 14,505/s | 3.7, 3.4, 2.0 |
+| 6 replicas, 30,000 services, single puts | 75,000/s | 69,030/s | 4.5, 11.1, 5.3 |
+| 12 replicas, 60,000 services, puts in tens | 150,000/s | 49,190/s | 2.7, 10.5, 3.0 |
+
+No run saw a stale read or a missed event, and in those that ran to the end the checksums agreed. In none was the killed node retired.
+
+- **The gRPC call is the cost, not the put**: about 80 µs in the replica and 60 µs in the client, for each request or event. By that
+  sum the full story with single puts needs some 44 cores, so its writers send ten puts to a transaction unless told otherwise.
+- **The last row was held back by something else.** Other work took half the cores. Also, a quarter of a replica's CPU went to touching fresh memory,
+  and memory grew in a straight line, at about 0.65 GB/s over all twelve, which is near what this virtual machine hands out. The
+  story now fills history at a fifth of the peak before it rises. That has not been run at full size.
+- **Beside etcd 3.7.5**, at a tenth of full size for one second each, which is a check of the tool and little more: with 409 callers,
+  35,500 puts/s on 12.1 cores against 64,700 on 14.0. Both were limited by the number of callers. A put was visible on three replicas in 4.3 to 6.0 ms at p99,
+  from 100 to 15,000 a second.
