@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/apijson"
 )
 
 func newLogCommand() *cobra.Command {
@@ -59,7 +60,7 @@ func newLogListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.print(cmd, map[string]any{"logs": jsonList(logs)}, func(w io.Writer) { printLogs(w, logs) })
+			return flags.print(cmd, map[string]any{"logs": apijson.List(logs)}, func(w io.Writer) { printLogs(w, logs) })
 		})
 	}
 	return cmd
