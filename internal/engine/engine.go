@@ -77,7 +77,7 @@ func New(config Config) *Engine {
 		e.Peers.SetNodes(names)
 	})
 	problemsMethod.Handle(endpoint, func(_ string, _ *rpc.Nothing, reply func(*[]string, error)) {
-		problems := e.Controller.Problems()
+		problems := append(e.Controller.Problems(), e.Gateway.Problems()...)
 		reply(&problems, nil)
 	})
 	return e

@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"container/list"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -27,12 +28,17 @@ type Gateway struct {
 	endpoint *rpc.Endpoint
 	peers    *peers.Table
 	doors    map[*virtuallog.Log]*door
+	traffic  Traffic
+	readers  list.List // of *Reader
 }
 
 // A door is the gateway's state for one log.
 type door struct {
 	outbox outbox
 	tails  tails
+
+	traffic     Traffic
+	readFailure readFailure
 }
 
 // New returns a node's gateway.
@@ -47,14 +53,15 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table) *Gateway {
 			delete(g.doors, log)
 		}
 	})
+	e.Every(time.Second, g.reviewReaders)
 	return g
 }
 
 func (g *Gateway) door(log *virtuallog.Log) *door {
 	if g.doors[log] == nil {
 		g.doors[log] = &door{
-			outbox{Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()}},
-			tails{Gateway: g, log: log},
+			outbox: outbox{Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()}},
+			tails:  tails{Gateway: g, log: log},
 		}
 	}
 	return g.doors[log]
@@ -78,6 +85,7 @@ func (g *Gateway) CheckTail(log *virtuallog.Log, done func(*sequencer.Tail, erro
 		return
 	}
 	g.door(log).tails.add(done)
+	g.count(log, func(t *Traffic) { t.TailChecks++ })
 }
 
 // Tail is [Gateway.CheckTail] for a task.

@@ -54,6 +54,7 @@ type request struct {
 	records  []batch.Record
 	bytes    int
 	attempts int
+	arrived  time.Time
 	done     func([]writers.Answer, error)
 }
 
@@ -66,7 +67,7 @@ func (o *outbox) add(records []batch.Record, done func([]writers.Answer, error))
 	if len(o.queue) == 0 {
 		o.progress, o.lastErr = o.endpoint.Now(), loop.ErrTimeout
 	}
-	r := &request{records: records, done: done}
+	r := &request{records: records, arrived: o.endpoint.Now(), done: done}
 	for i := range records {
 		r.bytes += records[i].MaxSize()
 	}
@@ -173,6 +174,7 @@ func (o *outbox) deliver() {
 					answers[i].Value = 1 // No earlier attempt from here can have landed.
 				}
 			}
+			o.countAppends(r, answers, o.progress)
 			r.done(answers, nil)
 		}
 		clear(answered)
@@ -198,6 +200,7 @@ func (o *outbox) failAll(err error) {
 	failed := o.queue
 	o.queue, o.unsentBytes = nil, 0
 	for _, r := range failed {
+		o.countAppends(r, nil, o.endpoint.Now())
 		r.done(nil, err)
 	}
 }

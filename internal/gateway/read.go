@@ -16,6 +16,8 @@ type Range struct {
 	From, To *batch.Position
 	// Follow waits at the tail instead of ending there.
 	Follow bool
+	// Client names the reader to operators.
+	Client string
 }
 
 // A Chunk is consecutive entries.
@@ -33,7 +35,10 @@ const chunkBytes = 1 << 20
 // where it starts. It ends after any error.
 func (g *Gateway) Read(t *loop.Task, log *virtuallog.Log, r Range) iter.Seq2[Chunk, error] {
 	return func(yield func(Chunk, error) bool) {
-		if err := g.read(t, log, r, func(c Chunk) bool { return yield(c, nil) }); err != nil {
+		var err error
+		reader := &Reader{Log: log, Client: r.Client}
+		defer func() { g.dismiss(reader, err) }()
+		if err = g.read(t, log, r, func(c Chunk) bool { return g.offer(reader, c, yield) }); err != nil {
 			yield(Chunk{}, err)
 		}
 	}

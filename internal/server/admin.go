@@ -95,13 +95,17 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 }
 
 func wish(ctx context.Context, id uint64, l *api.Layout) chain.Wish {
-	w := chain.Wish{ID: id, Nodes: l.GetNodes(), Layout: chain.Layout{
+	return chain.Wish{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Layout: chain.Layout{
 		Protocol: l.GetProtocol(), Replicas: int(l.GetReplicas()), Stripes: int(l.GetStripes()), SegmentBytes: l.GetSegmentBytes(),
 	}}
+}
+
+// caller names a client to operators.
+func caller(ctx context.Context) string {
 	if p, ok := peer.FromContext(ctx); ok {
-		w.By = p.Addr.String()
+		return p.Addr.String()
 	}
-	return w
+	return ""
 }
 
 func swappingTo(c *chain.Chain) string {

@@ -26,8 +26,9 @@ var errOverloaded = api.Errorf(api.Error_REFUSED, "this node is overloaded; try 
 // A budget bounds the memory of appends. It is first come, first served, and each
 // stream waits with one request at a time, so a greedy writer gets no more turns than any other.
 type budget struct {
-	held    *semaphore.Weighted
-	waiting atomic.Int64
+	held     *semaphore.Weighted
+	waiting  atomic.Int64
+	refusals atomic.Uint64
 }
 
 func newBudget() *budget { return &budget{held: semaphore.NewWeighted(nodeBudget)} }
@@ -38,14 +39,19 @@ func (b *budget) acquire(ctx context.Context, bytes int64) error {
 	}
 	defer b.waiting.Add(-bytes)
 	if b.waiting.Add(bytes) > maxWaiting {
-		return errOverloaded
+		return b.refuse()
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	if b.held.Acquire(ctx, bytes) != nil {
-		return errOverloaded
+		return b.refuse()
 	}
 	return nil
+}
+
+func (b *budget) refuse() error {
+	b.refusals.Add(1)
+	return errOverloaded
 }
 
 func (b *budget) release(bytes int64) { b.held.Release(bytes) }

@@ -17,6 +17,17 @@ const readHeartbeat = 250 * time.Millisecond
 
 // Read implements [api.LogServer].
 func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
+	return s.ReadChunks(stream.Context(), req, func(chunk *gateway.Chunk) error {
+		response := &api.ReadResponse{Position: uint64(chunk.Position), Entries: make([][]byte, 0, chunk.Count)}
+		for _, run := range chunk.Runs {
+			response.Entries = slices.AppendSeq(response.Entries, run.All())
+		}
+		return stream.Send(response)
+	})
+}
+
+// ReadChunks is Read for any transport. An empty chunk is a heartbeat.
+func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func(*gateway.Chunk) error) error {
 	// The task reads no further than its read-ahead until a chunk is taken, so a
 	// reader that stalls holds up nobody else.
 	type offer struct {
@@ -27,7 +38,7 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 	var task *loop.Task
 	s.Loop.Post(func() {
 		task = s.Loop.Go(func(t *loop.Task) {
-			ended <- s.read(t, req, func(chunk gateway.Chunk) {
+			ended <- s.read(t, req, caller(ctx), func(chunk gateway.Chunk) {
 				_ = t.Wait(func(taken func(error)) { offers <- offer{chunk, taken} })
 			})
 		})
@@ -36,40 +47,37 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 
 	heartbeat := time.NewTicker(readHeartbeat)
 	defer heartbeat.Stop()
-	var next *uint64
+	var next *batch.Position
 	for quiet := true; ; {
-		var response *api.ReadResponse
+		var chunk gateway.Chunk
 		select {
 		case o := <-offers:
 			s.Loop.Post(func() { o.taken(nil) })
-			response = &api.ReadResponse{Position: uint64(o.chunk.Position), Entries: make([][]byte, 0, o.chunk.Count)}
-			for _, run := range o.chunk.Runs {
-				response.Entries = slices.AppendSeq(response.Entries, run.All())
-			}
-			next, quiet = new(response.Position+uint64(o.chunk.Count)), false
+			chunk = o.chunk
+			next, quiet = new(chunk.Position+batch.Position(chunk.Count)), false
 		case <-heartbeat.C:
 			if !quiet || next == nil {
 				quiet = true
 				continue
 			}
-			response = &api.ReadResponse{Position: *next}
+			chunk.Position = *next
 		case err := <-ended:
 			return public(err)
-		case <-stream.Context().Done():
-			return public(stream.Context().Err())
+		case <-ctx.Done():
+			return public(ctx.Err())
 		}
-		if err := stream.Send(response); err != nil {
+		if err := send(&chunk); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Server) read(t *loop.Task, req *api.ReadRequest, deliver func(gateway.Chunk)) error {
+func (s *Server) read(t *loop.Task, req *api.ReadRequest, client string, deliver func(gateway.Chunk)) error {
 	log, err := s.find(t, req.Log)
 	if err != nil {
 		return err
 	}
-	wanted := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Follow: req.Follow}
+	wanted := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Follow: req.Follow, Client: client}
 	for chunk, err := range s.Engine.Gateway.Read(t, log, wanted) {
 		if err != nil {
 			return err

@@ -35,6 +35,8 @@ type Server struct {
 
 	budget  *budget
 	writers writerPool
+
+	connections connections
 }
 
 // New returns a server for an engine.
