@@ -35,6 +35,8 @@ type Config struct {
 	Listen, Advertise string
 	// Zone names what the node may fail together with. Copies are spread over zones.
 	Zone string
+	// HTTPHosts are further DNS names by which the JSON API may be asked.
+	HTTPHosts []string
 
 	// Founders gives the advertised address of each node that embeds a member of
 	// the metadata store, by name. Every node of a cluster is given the same.

@@ -1,31 +1,32 @@
 package node
 
 import (
-	"fmt"
-	"net/http"
-	"time"
+	"net"
+
+	"github.com/switchyard-log/switchyard/internal/monitor"
+	"github.com/switchyard-log/switchyard/internal/server"
+	"github.com/switchyard-log/switchyard/internal/web"
 )
 
+// serveHTTP opens the HTTP port, so that probes are answered while the node looks for its cluster.
 func (n *Node) serveHTTP() error {
 	listener, err := n.listen(httpPort)
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		select {
-		case <-n.ready:
-			if !n.draining.Load() {
-				fmt.Fprintln(w, "ok")
-				return
-			}
-		default:
-		}
-		http.Error(w, "not serving", http.StatusServiceUnavailable)
-	})
-	httpServer := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	advertised, _, _ := net.SplitHostPort(n.config.Advertise)
+	n.site = web.New(web.Config{Hosts: append([]string{advertised}, n.config.HTTPHosts...), Logger: n.config.Logger})
+	httpServer := n.site.Server()
 	n.onClose(func() { httpServer.Close() })
 	go func() { n.cancel(httpServer.Serve(listener)) }()
 	return nil
+}
+
+// attachHTTP adds the API and the metrics.
+func (n *Node) attachHTTP(s *server.Server) error {
+	m, err := monitor.Start(n.ctx, s, n.kv.Requests)
+	if err == nil {
+		n.site.Attach(s, m)
+	}
+	return err
 }

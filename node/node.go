@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
@@ -22,6 +21,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/server"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/web"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	etcdloglet "github.com/switchyard-log/switchyard/loglet/etcd"
 	"github.com/switchyard-log/switchyard/loglet/quorum"
@@ -40,12 +40,12 @@ type Node struct {
 	member *etcd.Member // nil unless it embeds the metadata store
 	kv     *etcd.KV
 	engine *engine.Engine
+	site   *web.Site
 
 	ctx      context.Context // ends with the reason why the node stopped
 	cancel   context.CancelCauseFunc
 	starting sync.WaitGroup
 	ready    chan struct{}
-	draining atomic.Bool
 	closing  sync.Once
 	closers  []func() // run last to first
 }
@@ -84,7 +84,7 @@ func (n *Node) Endpoint() string { return n.config.Advertise }
 
 // Shutdown hands the node's logs to others, and then closes it.
 func (n *Node) Shutdown(ctx context.Context) {
-	n.draining.Store(true)
+	n.site.Drain()
 	select {
 	case <-n.ready:
 		_ = n.loop.Do(ctx, func(t *loop.Task) error { // If ctx cuts it short, the others take over anyway.
@@ -192,9 +192,13 @@ func (n *Node) join() error {
 	if len(n.config.Metadata) == 0 {
 		leader = n.kv.Leader
 	}
-	grpcServer := server.New(server.Config{Loop: n.loop, Engine: n.engine, MetadataLeader: leader}).GRPC()
+	s := server.New(server.Config{Loop: n.loop, Engine: n.engine, MetadataLeader: leader})
+	if err := n.attachHTTP(s); err != nil {
+		return err
+	}
+	grpcServer := s.GRPC()
 	n.onClose(grpcServer.Stop)
-	go func() { n.cancel(grpcServer.Serve(listener)) }()
+	go func() { n.cancel(grpcServer.Serve(s.Counted(listener))) }()
 	close(n.ready)
 	n.config.Logger.Info("ready", "endpoint", n.config.Advertise, "cluster", cluster)
 	return nil

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ func newNodeCommand() *cobra.Command {
 	var (
 		config node.Config
 		level  slog.Level
+		format string
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -27,7 +29,14 @@ the metadata store, which the founders embed.`,
       --founders a=10.0.0.1:7400,b=10.0.0.2:7400,c=10.0.0.3:7400`,
 		Args: takes(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			switch options := (&slog.HandlerOptions{Level: level}); format {
+			case "text":
+				config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+			case "json":
+				config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+			default:
+				return fmt.Errorf("--log-format is text or json, not %q", format)
+			}
 			n, err := node.Start(config)
 			if err != nil {
 				return err
@@ -53,6 +62,8 @@ the metadata store, which the founders embed.`,
 	flags.StringSliceVar(&config.EtcdLoglet, "etcd-loglet", nil, "`endpoints` of the etcd cluster for the etcd protocol")
 	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&format, "log-format", "text", "text or json")
+	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one")
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	takeSettings(cmd)

@@ -1,0 +1,98 @@
+// Polls the node that served the page, and redraws.
+
+import * as api from "./api.js";
+import { maxSpan } from "./charts.js";
+import { drawHealth, drawLogs, drawNodes, drawRedundancy } from "./cluster.js";
+import { askRetire, askSwap, askToken } from "./dialogs.js";
+import { $ } from "./dom.js";
+import { browse, drawEntries } from "./entries.js";
+import { drawLog } from "./log.js";
+import { rates, sample, tails } from "./samples.js";
+
+// A chain is fetched when it changes, and also this often, since a segment can lose a copy without a change.
+const chainMaxAge = 5000;
+
+let status, logRates = new Map();
+let log; // what is known of the selected log
+
+// every runs a step at an interval while the page is visible, never two at once.
+async function every(interval, step) {
+  for (;;) {
+    const pause = new Promise((resolve) => setTimeout(resolve, interval));
+    if (!document.hidden) await step();
+    await pause;
+  }
+}
+
+async function pollStatus() {
+  try {
+    status = await api.get("status");
+  } catch (error) {
+    drawHealth(status, error);
+    return;
+  }
+  drawHealth(status);
+  drawNodes(status);
+  drawRedundancy(status);
+  select();
+}
+
+function select() {
+  if (!status) return;
+  const name = (status.logs.find((l) => `#${l.name}` === location.hash) ?? status.logs.find((l) => l.name === log?.name) ?? status.logs[0])?.name;
+  if (name !== log?.name) {
+    log = name && { name, samples: [], tail: 0 };
+    browse(null);
+    pollLog();
+  }
+  $("empty").hidden = Boolean(log);
+  draw();
+}
+
+// pollLog ignores failures, which the status explains, and keeps what it last knew.
+async function pollLog() {
+  const polled = log;
+  if (!polled || polled.polling) return;
+  polled.polling = true;
+  const activity = await api.get(api.logPath(polled.name, "activity")).catch(() => null);
+  if (activity) {
+    if (polled.activity) {
+      const next = sample(polled.activity, activity);
+      polled.samples = [...polled.samples.filter((s) => next.time - s.time < maxSpan), next];
+      logRates = rates(polled.activity, activity);
+    }
+    polled.activity = activity;
+    polled.tail = tails(activity).get(polled.name) ?? polled.tail;
+    pollChain(polled);
+  }
+  polled.polling = false;
+  draw();
+}
+
+// pollChain is not awaited, so that the charts go on while the metadata store is down.
+async function pollChain(polled) {
+  const current = polled.chain?.version >= polled.activity.chain_version && Date.now() - polled.fetched < chainMaxAge;
+  if (current || polled.fetching) return;
+  polled.fetching = true;
+  polled.chain = await api.get(api.logPath(polled.name, "chain")).catch(() => polled.chain);
+  Object.assign(polled, { fetching: false, fetched: Date.now() });
+  draw();
+}
+
+function draw() {
+  if (status) drawLogs(status, logRates, log?.name);
+  $("log").hidden = !log?.chain;
+  if (log?.chain) {
+    drawLog(log);
+    drawEntries(log);
+  }
+}
+
+$("open-swap").onclick = () => askSwap(log.name);
+$("open-token").onclick = askToken;
+$("nodes").onclick = (event) => event.target.matches("button") && askRetire(event.target.closest(".node").dataset.node);
+$("filter").oninput = draw;
+addEventListener("resize", draw);
+addEventListener("hashchange", select);
+every(2000, pollStatus);
+every(1000, pollLog);

@@ -1,0 +1,44 @@
+// The selected log: its figures, its handovers and its readers.
+
+import { drawCharts } from "./charts.js";
+import { $, count, duration, html, pill, plural, quiet, show, size, table, when } from "./dom.js";
+import { drawTrack } from "./track.js";
+
+const maxHandovers = 200;
+
+export function drawLog({ name, chain, tail, activity, samples }) {
+  const open = chain.segments.at(-1), latest = samples.at(-1);
+  $("name").textContent = name;
+  show($("protocol"), pill(open.protocol), chain.swapping_to && pill(chain.swapping_to, `swapping to ${chain.swapping_to}`));
+  show($("figures"), Object.entries({
+    "Entries a second": latest ? count(latest.rate) : "–",
+    "Bytes a second": latest ? size(latest.bytes) : "–",
+    "Wait, 99%": duration(latest?.p99),
+    "Tail": count(tail),
+    "Trim point": count(chain.trim_point),
+    "Sequencer": open.sequencer,
+  }).map(([label, value]) => html("div", {}, html("dt", {}, label), html("dd", {}, value))));
+  drawTrack(chain, tail);
+  drawCharts(samples, chain.segments, Date.parse(activity.time));
+  drawHandovers(chain);
+  drawReaders(chain, tail, activity);
+}
+
+function drawHandovers(chain) {
+  const rows = chain.segments.slice(-maxHandovers).reverse().map((s) => [
+    quiet(s.number), when(s.opened), pill(s.protocol), s.reason, quiet(s.by), s.sequencer, count(s.start), duration(s.pause_ms),
+  ]);
+  show($("history"), table(["Segment", "When", "Protocol", "Why", "By", "Sequencer", "From", "Pause"], rows));
+}
+
+function drawReaders(chain, tail, activity) {
+  const all = [
+    ...Object.entries(chain.cursors).map(([name, position]) => ({ name, at: "cursor", position })),
+    ...activity.nodes.flatMap((node) => node.readers.map((r) => ({ name: r.client, at: node.name, position: r.position }))),
+  ];
+  const rows = all.map((r) => [r.name, quiet(r.at), count(Math.max(0, tail - r.position))]);
+  const unlisted = activity.nodes.reduce((n, node) => n + node.reader_count - node.readers.length, 0);
+  if (unlisted > 0) rows.push([quiet(`and ${plural(unlisted, "reader")} further ahead`), "", ""]);
+  if (rows.length === 0) rows.push([quiet("Nobody is reading."), "", ""]);
+  show($("readers"), table(["Reader", "At", "Entries behind"], rows));
+}

@@ -1,0 +1,42 @@
+// Turns the nodes' running counts into rates and quantiles.
+
+// sample describes the time between two activities. A node counts only if it is
+// in both, in the same run, so that one which comes or goes makes no spike.
+export function sample(before, after) {
+  const time = Date.parse(after.time);
+  const seconds = (time - Date.parse(before.time)) / 1000;
+  const waits = new Array(after.wait_bounds_ms.length + 1).fill(0);
+  let entries = 0, bytes = 0;
+  for (const node of after.nodes) {
+    const earlier = before.nodes.find((other) => other.run === node.run);
+    if (!earlier || earlier.entries > node.entries) continue;
+    entries += node.entries - earlier.entries;
+    bytes += node.bytes - earlier.bytes;
+    node.waits.forEach((n, i) => (waits[i] += n - earlier.waits[i]));
+  }
+  const at = (q) => quantile(waits, after.wait_bounds_ms, q);
+  return { time, rate: entries / seconds, bytes: bytes / seconds, p50: at(0.5), p99: at(0.99), worst: at(1) };
+}
+
+// quantile is the upper bound of the bucket that holds it, or null if nothing was counted.
+function quantile(counts, bounds, q) {
+  let rank = Math.ceil(q * counts.reduce((a, b) => a + b));
+  if (rank <= 0) return null;
+  return bounds[counts.findIndex((n) => (rank -= n) <= 0)] ?? bounds.at(-1);
+}
+
+// tails maps each log to its tail. During a handover two nodes may both give one.
+export function tails(activity) {
+  const all = new Map();
+  for (const [log, tail] of activity.nodes.flatMap((node) => Object.entries(node.tails))) {
+    all.set(log, Math.max(tail, all.get(log) ?? 0));
+  }
+  return all;
+}
+
+// rates maps each log to how fast its tail moved.
+export function rates(before, after) {
+  const earlier = tails(before);
+  const seconds = (Date.parse(after.time) - Date.parse(before.time)) / 1000;
+  return new Map([...tails(after)].map(([log, tail]) => [log, Math.max(0, tail - (earlier.get(log) ?? tail)) / seconds]));
+}

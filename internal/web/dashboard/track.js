@@ -1,0 +1,103 @@
+// A chain drawn as a track: each protocol has a siding, and a swap switches between them.
+
+import { $, compact, count, duration, plural, show, size, svg } from "./dom.js";
+
+const left = 62, right = 26, top = 20, laneHeight = 38, thickness = 20;
+const minStretch = 14, switchWidth = 26, jointWidth = 3;
+
+// stretches joins like segments until the chain fits, and then leaves out the oldest.
+function stretches(segments, tail, room) {
+  const join = segments.length > room, all = [];
+  for (const s of segments) {
+    const last = all.at(-1), end = s.end ?? Math.max(tail, s.start);
+    if (join && s.end != null && last?.protocol === s.protocol && last.under_replicated === s.under_replicated) {
+      Object.assign(last, { end, last: s.number, bytes: last.bytes + s.bytes });
+    } else {
+      all.push({ ...s, end, last: s.number, open: s.end == null });
+    }
+  }
+  return all.slice(-room);
+}
+
+// place gives each stretch its x and width. Width goes with the root of the
+// number of entries, so that a short segment beside a long one still shows.
+function place(all, width) {
+  const gaps = all.map((s, i) => (i === 0 ? 0 : s.protocol === all[i - 1].protocol ? jointWidth : switchWidth));
+  const weights = all.map((s) => Math.sqrt(1 + s.end - s.start));
+  const sum = (numbers) => numbers.reduce((a, b) => a + b);
+  const spare = Math.max(0, width - left - right - sum(gaps) - minStretch * all.length);
+  let x = left;
+  all.forEach((s, i) => {
+    s.x = x + gaps[i];
+    s.width = minStretch + (spare * weights[i]) / sum(weights);
+    x = s.x + s.width;
+  });
+}
+
+export function drawTrack(chain, tail) {
+  const track = $("track"), width = track.clientWidth;
+  const all = stretches(chain.segments, tail, Math.max(2, Math.floor((width - left - right) / (minStretch + switchWidth))));
+  place(all, width);
+  const lanes = [...new Set(all.map((s) => s.protocol))].sort();
+  const y = (protocol) => top + thickness / 2 + laneHeight * lanes.indexOf(protocol);
+  const axis = y(lanes.at(-1)) + thickness + 4, open = all.at(-1);
+  track.setAttribute("height", axis + 20);
+  show(track,
+    svg("g", {}, lanes.flatMap((protocol) => [
+      svg("path", { class: "siding", d: `M${left} ${y(protocol)}H${width}` }),
+      svg("text", { class: "lane", "data-protocol": protocol, x: 0, y: y(protocol) + 4 }, protocol),
+    ])),
+    svg("path", { class: "ahead", "data-protocol": open.protocol, d: `M${width - right} ${y(open.protocol)}H${width}` }),
+    svg("g", {}, all.slice(1).flatMap((s, i) => points(all[i], s, y))),
+    svg("g", {}, all.map((s) => stretch(s, y(s.protocol)))),
+    svg("g", {}, positions(all, axis, width - right)),
+    svg("g", {}, Object.entries(chain.cursors).map(([name, position]) => cursor(all, name, position, axis))));
+}
+
+// points leads from one stretch to the next, and says how long appends paused there.
+function points(from, to, y) {
+  if (from.protocol === to.protocol) return [];
+  const x = from.x + from.width, middle = (x + to.x) / 2;
+  return [
+    svg("path", { class: "switch", d: `M${x} ${y(from.protocol)}C${middle + 4} ${y(from.protocol)} ${middle - 4} ${y(to.protocol)} ${to.x} ${y(to.protocol)}` }),
+    to.pause_ms != null && to.width > 34 &&
+      svg("text", { class: "pause", x: to.x, y: y(to.protocol) - thickness / 2 - 4 }, duration(to.pause_ms)),
+  ];
+}
+
+function stretch(s, y) {
+  const name = s.last === s.number ? `${s.number}` : `${s.number}–${s.last}`;
+  const nodes = s.last === s.number ? s.nodes.join(" ") : "";
+  const label = [`${name}${nodes && " · "}${nodes}`, name].find((text) => 6.2 * text.length + 12 < s.width);
+  const details = [
+    `Segment ${name}, ${s.protocol}`,
+    `${plural(s.end - s.start, "position")} from ${count(s.start)}, ${s.open ? "open" : size(s.bytes)}`,
+    nodes && `on ${nodes}`,
+    s.under_replicated && "lacks a copy",
+  ];
+  return svg("g", { class: `segment${s.under_replicated ? " lacking" : ""}`, "data-protocol": s.protocol, "data-start": s.start },
+    svg("title", {}, details.filter(Boolean).join("\n")),
+    svg("rect", { x: s.x, y: y - thickness / 2, width: s.width, height: thickness, rx: 5 }),
+    label && svg("text", { x: s.x + 7, y: y + 4 }, label));
+}
+
+function positions(all, axis, end) {
+  const parts = [
+    svg("path", { class: "grid", d: `M${left} ${axis}H${end}v5` }),
+    svg("text", { x: end, y: axis + 17, "text-anchor": "end" }, compact(all.at(-1).end)),
+  ];
+  let labelled = -Infinity;
+  for (const s of all) {
+    if (s.x - labelled < 48 || end - s.x < 80) continue;
+    parts.push(svg("path", { class: "grid", d: `M${s.x} ${axis}v5` }), svg("text", { x: s.x, y: axis + 17 }, compact(s.start)));
+    labelled = s.x;
+  }
+  return parts;
+}
+
+function cursor(all, name, position, axis) {
+  const s = all.find((s) => position < s.end) ?? all.at(-1);
+  const x = s.x + s.width * Math.min(1, Math.max(0, (position - s.start) / (s.end - s.start || 1)));
+  return svg("polygon", { class: "cursor", points: `${x - 5},${axis - 8} ${x + 5},${axis - 8} ${x},${axis}` },
+    svg("title", {}, `Cursor ${name}, at ${count(position)}`));
+}

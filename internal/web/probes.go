@@ -1,0 +1,57 @@
+package web
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+var errStarting = api.Errorf(api.Error_REFUSED, "this node is starting, and has not yet found its cluster")
+
+func probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			fmt.Fprintln(w, "ok")
+		}
+	}
+}
+
+func (s *Site) serving() error {
+	switch {
+	case s.node.Load() == nil:
+		return errStarting
+	case s.draining.Load():
+		return errors.New("this node is stopping")
+	}
+	return nil
+}
+
+// live passes while the node waits for its cluster, which a restart would not hasten.
+func (s *Site) live() error {
+	if n := s.node.Load(); n != nil {
+		return n.monitor.Live()
+	}
+	return nil
+}
+
+func (s *Site) ready() error {
+	if err := s.serving(); err != nil {
+		return err
+	}
+	return s.node.Load().monitor.Ready()
+}
+
+func (s *Site) healthy() error {
+	if err := s.serving(); err != nil {
+		return err
+	}
+	monitor := s.node.Load().monitor
+	if err := monitor.Healthy(); err != nil {
+		return err
+	}
+	return monitor.Ready()
+}
