@@ -71,6 +71,17 @@ var faultKinds = []faultKind{
 		one, rest := n.split(rng, 1)
 		return n.cut(rng, one, rest[:1+rng.IntN(len(rest)-1)], oneIn(rng, 2))
 	}},
+	{name: "cut-metadata", weight: 3, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
+		// Nodes go on with a stale chain, and their changes to it win unheard.
+		from, to := n.split(rng, 1)
+		if oneIn(rng, 3) {
+			from, to = n.cluster.Nodes(), n.cluster.Nodes()
+		} else if !oneIn(rng, 3) {
+			from, to = to, from
+		}
+		heal := n.network.cut(slices.DeleteFunc(links(from, to), func(l link) bool { return !l.metadata }))
+		return names(from) + " to " + names(to), func() { heal(oneIn(rng, 3)) }
+	}},
 	{name: "flicker", weight: 2, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		// Loopback is too quick for most races. This delays, reorders and loses messages.
 		return "random links, for milliseconds each", repeat(rng, 3, func(ctx context.Context, rng *rand.Rand) {
@@ -126,7 +137,7 @@ func (n *nemesis) cut(rng *rand.Rand, from, to []*local.Process, bothWays bool) 
 func links(from, to []*local.Process) (all []link) {
 	for _, a := range from {
 		for _, b := range to {
-			all = append(all, link{a.Name, b.Name})
+			all = append(all, link{a.Name, b.Name, false}, link{a.Name, b.Name, true})
 		}
 	}
 	return all

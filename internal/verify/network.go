@@ -11,13 +11,17 @@ import (
 )
 
 const (
-	portsPerNode = 5
+	// A node's last two ports are those of the metadata store.
+	portsPerNode, firstMetadataPort = 5, 3
 	// outsider is the origin of a connection that a client made. It is never cut.
 	outsider = "client"
 )
 
-// A link is one direction between two nodes.
-type link struct{ from, to string }
+// A link is one direction between two nodes, for the metadata store's traffic or for the rest.
+type link struct {
+	from, to string
+	metadata bool
+}
 
 // A network is a TCP proxy in front of every port of every node.
 //
@@ -47,7 +51,7 @@ type relay struct {
 // mayUse errs towards yes for a relay that is still being traced.
 func (r *relay) mayUse(l link) bool {
 	calls := func(from, to string) bool { return r.link.to == to && (r.link.from == from || r.link.from == "") }
-	return calls(l.from, l.to) || calls(l.to, l.from)
+	return r.link.metadata == l.metadata && (calls(l.from, l.to) || calls(l.to, l.from))
 }
 
 func newNetwork() (*network, error) {
@@ -78,7 +82,7 @@ func (n *network) front(name string, port int) (int, error) {
 				if err != nil {
 					return
 				}
-				n.workers.Go(func() { n.relay(caller, name, port+i) })
+				n.workers.Go(func() { n.relay(caller, link{to: name, metadata: i >= firstMetadataPort}, port+i) })
 			}
 		})
 	}
@@ -92,13 +96,13 @@ func (n *network) know(name string, pid int) {
 	n.pids[name] = pid
 }
 
-func (n *network) relay(caller net.Conn, to string, port int) {
+func (n *network) relay(caller net.Conn, l link, port int) {
 	callee, err := net.Dial("tcp4", fmt.Sprint("127.0.0.1:", port))
 	if err != nil {
 		caller.Close()
 		return
 	}
-	r := &relay{caller: caller, callee: callee, link: link{to: to}}
+	r := &relay{caller: caller, callee: callee, link: l}
 	n.mu.Lock()
 	n.relays[r] = true
 	if n.closed {
@@ -138,7 +142,7 @@ func (n *network) pass(r *relay, fromCaller bool) bool {
 	}
 	l := r.link
 	if !fromCaller {
-		l = link{from: l.to, to: l.from}
+		l.from, l.to = l.to, l.from
 	}
 	for n.cuts[l] > 0 && n.relays[r] {
 		n.changed.Wait()

@@ -86,7 +86,7 @@ func startNetwork(t *testing.T) *network {
 func TestACutSilencesOneDirectionOfOneLink(t *testing.T) {
 	n := startNetwork(t)
 	a, c, outside := connect(t, n, "a"), connect(t, n, "c"), connect(t, n, "")
-	heal := n.cut([]link{{"a", "b"}})
+	heal := n.cut([]link{{from: "a", to: "b"}, {from: "c", to: "b", metadata: true}})
 
 	say(t, a.caller, "held")
 	say(t, a.callee, "back")
@@ -103,7 +103,7 @@ func TestACutSilencesOneDirectionOfOneLink(t *testing.T) {
 
 func TestACutHoldsNewConnectionsAndCanLoseWhatItHeld(t *testing.T) {
 	n := startNetwork(t)
-	heal := n.cut([]link{{"a", "b"}})
+	heal := n.cut([]link{{from: "a", to: "b"}})
 	a := connect(t, n, "a")
 	say(t, a.caller, "lost")
 	hearsNothing(t, a.callee)
@@ -115,7 +115,7 @@ func TestACutHoldsNewConnectionsAndCanLoseWhatItHeld(t *testing.T) {
 func TestACloseDoesNotCrossACut(t *testing.T) {
 	n := startNetwork(t)
 	a := connect(t, n, "a")
-	heal := n.cut([]link{{"a", "b"}})
+	heal := n.cut([]link{{from: "a", to: "b"}})
 	require.NoError(t, a.caller.(*net.TCPConn).CloseWrite())
 	hearsNothing(t, a.callee)
 
