@@ -1,0 +1,209 @@
+package vouch
+
+import (
+	"maps"
+	"slices"
+)
+
+// patience is for how many ticks a node may be silent and still be in sight.
+const patience = 4
+
+// A Record is what a ledger keeps on the disk.
+type Record struct {
+	Own   []Mark
+	Heard map[string]hearsay
+	// InSight lists, for each node, the others with which it could not have worked
+	// without this one hearing of it.
+	InSight map[string][]string
+}
+
+// A Word is what one node tells another, in a question or in its answer.
+type Word struct {
+	// Marks are about the speaker and the listener. An answer adds those that were wanted.
+	Marks map[string]hearsay
+	// Wants, in a question, names the nodes that the speaker cannot hear for itself.
+	Wants []string `cbor:",omitempty"`
+
+	// Doubts, in an answer, names the nodes that may know more of the speaker's disk
+	// than it does, and for which the listener has not stood in.
+	Doubts []string `cbor:",omitempty"`
+	// StandsIn, in an answer, names the nodes whose word the listener can do without:
+	// until the speaker went down, it would have heard if they had worked together.
+	StandsIn []string `cbor:",omitempty"`
+}
+
+// A pair is a node, and another that it might work with. It is in sight while
+// either answers: the node gives its own mark, and the other passes it on.
+type pair struct{ node, other string }
+
+// A peer is what this run has had from another node.
+type peer struct {
+	// tried is set once a question has ended, and answered once one has been answered.
+	tried, answered bool
+	heard           int      // the tick of its last answer
+	doubting        bool     // that answer had doubts
+	standsIn        []string // all that it has stood in for
+}
+
+// A Ledger is one run's evidence, about its own disk and as a witness of the
+// others. It is a state machine, with no clock, socket or file.
+type Ledger struct {
+	name  string
+	own   history // as the disk has it; until Saved is first called, the last mark is not yet there
+	heard map[string]hearsay
+	peers map[string]*peer
+	nodes []string // the others, in order
+	now   int
+
+	// sighted has the tick at which this run last had each pair in sight.
+	sighted map[pair]int
+	// inherited are the pairs that were in sight when the node went down, and that
+	// it has not sighted since. Only these can be stood in for: a witness that was
+	// running when it lost sight of a pair cannot tell their end from a cut.
+	inherited map[pair]bool
+
+	refutedBy string
+	byHand    bool
+	// news is set when there is something that should not wait a tick to be saved.
+	news bool
+}
+
+// NewLedger starts a run on a disk, from the record that was found there. The
+// run must say nothing until its first [Ledger.Record] is on the disk.
+func NewLedger(name string, disk, run uint64, found Record) *Ledger {
+	l := &Ledger{
+		name: name, heard: map[string]hearsay{}, peers: map[string]*peer{},
+		sighted: map[pair]int{}, inherited: map[pair]bool{},
+	}
+	mark := Mark{Disk: disk, Run: run}
+	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
+		l.own, mark.Boot = slices.Clone(last(own, ownRuns-1)), own.current().Boot+1
+		for node, others := range found.InSight {
+			for _, other := range others {
+				l.inherited[pair{node, other}] = true
+			}
+		}
+	}
+	l.own = append(l.own, mark)
+	l.absorb(name, found.Heard)
+	return l
+}
+
+// SetNodes says which nodes there are.
+func (l *Ledger) SetNodes(names []string) {
+	l.nodes = slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return name == l.name })
+	for _, name := range l.nodes {
+		if l.peers[name] == nil {
+			l.peers[name] = new(peer)
+		}
+	}
+}
+
+// Tick notes that time has passed. The time for which the process was frozen counts.
+func (l *Ledger) Tick(ticks int) {
+	l.now += ticks
+	maps.DeleteFunc(l.sighted, func(_ pair, at int) bool { return l.now-at > patience })
+}
+
+// Record returns what to write next, with the count one further.
+func (l *Ledger) Record() Record {
+	r := Record{Own: slices.Clone(l.own), Heard: maps.Clone(l.heard), InSight: map[string][]string{}}
+	r.Own[len(r.Own)-1].Count++
+	for p := range l.sighted {
+		r.InSight[p.node] = append(r.InSight[p.node], p.other)
+	}
+	for p := range l.inherited {
+		r.InSight[p.node] = append(r.InSight[p.node], p.other)
+	}
+	for _, others := range r.InSight {
+		slices.Sort(others)
+	}
+	l.news = false
+	return r
+}
+
+// Saved notes that a record is on the disk, so that its count may be told.
+func (l *Ledger) Saved(r Record) {
+	l.own = r.Own
+	l.heard[l.name] = l.heard[l.name].with(l.own.current())
+}
+
+// Ask returns the question for a node.
+func (l *Ledger) Ask(to string) *Word {
+	question := &Word{Marks: l.marks(l.name, to)}
+	for _, name := range l.nodes {
+		if p := l.peers[name]; name != to && (!p.answered || p.doubting || l.now-p.heard > 1) {
+			question.Wants = append(question.Wants, name)
+		}
+	}
+	return question
+}
+
+// Answer takes a node's question, and returns the answer.
+func (l *Ledger) Answer(from string, question *Word) *Word {
+	l.absorb(from, question.Marks)
+	answer := &Word{Marks: l.marks(append([]string{l.name, from}, question.Wants...)...)}
+	for _, name := range l.nodes {
+		if l.inherited[pair{from, name}] {
+			answer.StandsIn = append(answer.StandsIn, name)
+		}
+		if name != from && !l.accounts(from, name) {
+			answer.Doubts = append(answer.Doubts, name)
+		}
+	}
+	return answer
+}
+
+// Hear takes the answer to a question that this run asked within the last few ticks.
+func (l *Ledger) Hear(from string, answer *Word) {
+	l.absorb(from, answer.Marks)
+	p := l.peers[from]
+	p.tried, p.answered, p.heard, p.doubting = true, true, l.now, len(answer.Doubts) > 0
+	for _, name := range answer.StandsIn {
+		if !slices.Contains(p.standsIn, name) {
+			p.standsIn = append(p.standsIn, name)
+		}
+	}
+	for _, name := range l.nodes {
+		if name == from {
+			continue
+		}
+		if !slices.Contains(answer.Doubts, name) {
+			l.sight(pair{from, name})
+		}
+		if _, told := answer.Marks[name]; told {
+			l.sight(pair{name, from})
+		}
+	}
+}
+
+// Unanswered notes that a question to a node got no answer.
+func (l *Ledger) Unanswered(to string) { l.peers[to].tried = true }
+
+func (l *Ledger) sight(p pair) {
+	_, was := l.sighted[p]
+	l.news = l.news || !was
+	l.sighted[p] = l.now
+	delete(l.inherited, p)
+}
+
+func (l *Ledger) marks(names ...string) map[string]hearsay {
+	marks := make(map[string]hearsay, len(names))
+	for _, name := range names {
+		marks[name] = l.heard[name]
+	}
+	return marks
+}
+
+// absorb keeps marks, this node's own among them: what refuted a disk has to
+// reach the other witnesses, in case that disk is put back once more.
+func (l *Ledger) absorb(from string, marks map[string]hearsay) {
+	for name, heard := range marks {
+		for _, m := range heard {
+			if name == l.name && l.refutedBy == "" && l.own.lacks(m) {
+				l.refutedBy = from
+			}
+			l.heard[name] = l.heard[name].with(m)
+		}
+	}
+}

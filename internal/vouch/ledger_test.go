@@ -1,0 +1,339 @@
+package vouch
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A world is ledgers that a test starts, kills and cuts off, a tick at a time.
+type world struct {
+	names []string
+	nodes map[string]*machine
+	cut   map[string]bool
+	ids   uint64
+}
+
+type machine struct {
+	disk   image
+	ledger *Ledger // nil while it is down
+}
+
+// An image is a disk at one moment.
+type image struct {
+	id     uint64
+	record Record
+}
+
+var abc = Group{Members: []string{"a", "b", "c"}, Majority: 2}
+
+// newWorld returns nodes that have been running together for a while.
+func newWorld(names ...string) *world {
+	w := &world{names: names, nodes: map[string]*machine{}, cut: map[string]bool{}}
+	for _, name := range names {
+		w.nodes[name] = &machine{disk: image{id: w.newID()}}
+	}
+	w.start(names...)
+	w.run(3)
+	return w
+}
+
+func (w *world) newID() uint64 { w.ids++; return w.ids }
+
+func (w *world) start(names ...string) {
+	for _, name := range names {
+		m := w.nodes[name]
+		m.ledger = NewLedger(name, m.disk.id, w.newID(), m.disk.record)
+		m.ledger.SetNodes(w.names)
+		m.save()
+	}
+}
+
+func (w *world) kill(names ...string) {
+	for _, name := range names {
+		w.nodes[name].ledger = nil
+	}
+}
+
+func (w *world) restartFrom(name string, old image) {
+	w.nodes[name].disk = old
+	w.start(name)
+}
+
+func (m *machine) save() {
+	m.disk.record = m.ledger.Record()
+	m.ledger.Saved(m.disk.record)
+}
+
+func (w *world) up(name string) bool { return w.nodes[name].ledger != nil }
+
+func (w *world) linked(a, b string) bool { return w.up(a) && w.up(b) && !w.cut[a] && !w.cut[b] }
+
+func (w *world) run(ticks int) {
+	for range ticks {
+		running := slices.DeleteFunc(slices.Clone(w.names), func(name string) bool { return !w.up(name) })
+		for _, name := range running {
+			w.nodes[name].ledger.Tick(1)
+			w.nodes[name].save()
+		}
+		for _, from := range running {
+			l := w.nodes[from].ledger
+			for _, to := range l.nodes {
+				if w.linked(from, to) {
+					l.Hear(to, w.nodes[to].ledger.Answer(from, l.Ask(to)))
+				} else {
+					l.Unanswered(to)
+				}
+			}
+		}
+	}
+}
+
+func (w *world) verdict(name string) Verdict { return w.nodes[name].ledger.Verdict(abc) }
+
+// long outlasts a witness's patience.
+const long = patience + 2
+
+var vouched = Verdict{Vouched: true}
+
+func waits(t *testing.T, v Verdict) {
+	t.Helper()
+	require.False(t, v.Vouched || v.Refuted, "%+v", v)
+}
+
+func TestPowerCutWithOneMachineLost(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	w.kill("a", "b", "c")
+	w.start("c")
+	w.run(long)
+	waits(t, w.verdict("c"))
+
+	w.start("a")
+	w.run(long)
+	require.Equal(t, vouched, w.verdict("a"))
+	require.Equal(t, vouched, w.verdict("c"))
+
+	w.kill("a", "c")
+	w.start("a", "c")
+	w.run(1)
+	require.Equal(t, vouched, w.verdict("a"), "after a second power cut")
+}
+
+func TestPowerCutWhileOneMachineIsAway(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	w.cut["a"] = true
+	w.run(long)
+	w.kill("a", "b", "c")
+	clear(w.cut)
+	w.start("a", "c")
+	w.run(1)
+	require.Equal(t, vouched, w.verdict("a"), "c heard b to the end")
+	waits(t, w.verdict("c"))
+}
+
+func TestWitnessThatWasCutOffSaysWait(t *testing.T) {
+	for _, restarts := range [][]string{nil, {"c"}, {"a"}, {"a", "c"}} {
+		t.Run(fmt.Sprint("then restart ", restarts), func(t *testing.T) {
+			w := newWorld("a", "b", "c")
+			w.cut["c"] = true
+			old := w.nodes["a"].disk
+			w.run(long)
+			w.cut = map[string]bool{"b": true}
+			w.restartFrom("a", old)
+			w.run(long)
+			w.start(restarts...)
+			w.run(10 * long) // far past the count that was lost
+			waits(t, w.verdict("a"))
+			require.Contains(t, w.verdict("a").Why, "word from b")
+
+			clear(w.cut)
+			w.run(1)
+			require.True(t, w.verdict("a").Refuted)
+		})
+	}
+}
+
+func TestRunningWitnessSaysWaitHoweverShortTheCut(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	w.cut["b"] = true
+	w.start("a")
+	w.run(1)
+	waits(t, w.verdict("a"))
+
+	w.nodes["a"].ledger.VouchByHand()
+	require.Equal(t, vouched, w.verdict("a"))
+}
+
+func TestWitnessPassesOnWhatItHeardFromTheLostMachine(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	old := w.nodes["a"].disk
+	a, b, c := w.nodes["a"], w.nodes["b"].ledger, w.nodes["c"]
+	for range long { // Only a and c cannot hear each other.
+		a.save()
+		b.Answer("a", a.ledger.Ask("b"))
+		c.ledger.Tick(1)
+		c.ledger.Hear("b", b.Answer("c", c.ledger.Ask("b")))
+		c.save()
+	}
+	w.kill("b")
+	w.start("c")
+	w.restartFrom("a", old)
+	w.run(1)
+	require.True(t, w.verdict("a").Refuted)
+}
+
+func TestNodeThatStaysAwayHoldsUpOnlyItsOwnGroups(t *testing.T) {
+	w := newWorld("a", "b", "c", "d")
+	w.kill("d")
+	w.run(long)
+	w.start("a")
+	w.run(1)
+	require.Equal(t, vouched, w.verdict("a"))
+	waits(t, w.nodes["a"].ledger.Verdict(Group{Members: []string{"a", "b", "d"}, Majority: 2}))
+}
+
+func TestOutsiderRefutesWhatTheGroupMissed(t *testing.T) {
+	w := newWorld("a", "b", "c", "d")
+	w.kill("c")
+	old := w.nodes["a"].disk
+	w.run(1)
+	w.kill("b")
+	w.start("c")
+	w.restartFrom("a", old)
+	a := w.nodes["a"].ledger
+	a.Hear("c", w.nodes["c"].ledger.Answer("a", a.Ask("c")))
+	a.Unanswered("b")
+	waits(t, w.verdict("a"))
+	w.run(1)
+	require.True(t, w.verdict("a").Refuted)
+}
+
+func TestRefutedDiskStaysRefuted(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	w.cut["c"] = true
+	old := w.nodes["a"].disk
+	w.run(long)
+	w.restartFrom("a", old)
+	w.run(2)
+	require.True(t, w.verdict("a").Refuted)
+
+	w.kill("b")
+	clear(w.cut)
+	for range 8 {
+		w.nodes["a"].disk.id = w.newID()
+		for range 2 * keptRuns {
+			w.start("a")
+			w.run(2)
+		}
+	}
+	w.restartFrom("a", old)
+	w.run(1)
+	require.True(t, w.verdict("a").Refuted, "c never met b, but has been told")
+}
+
+var seeds = flag.Uint64("seeds", 1500, "how many stories to judge by the twin")
+
+// The twin knows everything: which ticks of a's work its disk has lost, and what
+// b and c were doing at the time. It allows a wrong vouch only in the stated window.
+func TestAgainstATwinThatKnowsEverything(t *testing.T) {
+	var refuted, excused, rightlyVouched int
+	for seed := range *seeds {
+		rng, w := rand.New(rand.NewPCG(seed, 0)), newWorld("a", "b", "c")
+		// A witness is awake from when it hears a or the other witness until it is
+		// killed. It is blind if that goes on, for long, with neither in reach.
+		awake, blind := map[string]bool{"b": true, "c": true}, map[string]bool{}
+		var (
+			old          *image
+			worked, lost bool
+			story        []string
+			seenBy       = map[string]bool{} // since old was taken
+		)
+		for range 14 {
+			name, step := w.names[rng.IntN(3)], rng.IntN(5)
+			story = append(story, []string{"kill " + name, "start " + name, "cut or heal " + name, "copy or put back a", "heal"}[step])
+			switch step {
+			case 0:
+				w.kill(name)
+				awake[name] = false
+			case 1:
+				w.start(name)
+				awake[name] = false
+			case 2:
+				w.cut[name] = !w.cut[name]
+			case 3:
+				if old == nil {
+					old = new(w.nodes["a"].disk)
+				} else if !lost {
+					w.restartFrom("a", *old)
+					lost = worked
+				}
+			case 4:
+				clear(w.cut)
+			}
+			if rng.IntN(3) == 0 {
+				continue // Several faults land in one tick.
+			}
+			w.run(long)
+			story = append(story, "run;")
+
+			for witness, other := range map[string]string{"b": "c", "c": "b"} {
+				if w.linked(witness, other) {
+					awake[witness], blind[witness] = true, false
+					seenBy[witness] = seenBy[witness] || seenBy[other]
+				} else if !w.linked(witness, "a") {
+					blind[witness] = blind[witness] || awake[witness]
+				}
+				if old != nil && old.id == w.nodes["a"].disk.id && !lost && w.linked(witness, "a") && w.verdict("a").Vouched {
+					worked, seenBy[witness], awake[witness], blind[witness] = true, true, true, false
+				}
+			}
+			if !w.up("a") {
+				continue
+			}
+			switch v := w.verdict("a"); {
+			case v.Refuted:
+				require.NotNil(t, old, "an intact disk is refuted: %q", story)
+				refuted++
+				w.nodes["a"].disk.id, lost = w.newID(), false
+				w.start("a")
+			case lost && v.Vouched:
+				for _, witness := range []string{"b", "c"} {
+					if w.linked(witness, "a") {
+						require.False(t, seenBy[witness] || blind[witness], "%s knew better: %q", witness, story)
+					}
+				}
+				excused++
+			case v.Vouched:
+				rightlyVouched++
+			default:
+				require.False(t, w.linked("a", "b") && w.linked("a", "c"), "it waits with everyone there: %q", story)
+			}
+		}
+	}
+	t.Logf("%d refuted, %d vouched, %d in the window", refuted, rightlyVouched, excused)
+	require.Positive(t, min(refuted, rightlyVouched, excused))
+}
+
+func TestFileSurvivesATornWrite(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "counter")
+	reopen := func(want string, saves ...string) {
+		f, found, err := OpenFile(path)
+		require.NoError(t, err)
+		require.Equal(t, want, string(found))
+		for _, contents := range saves {
+			require.NoError(t, f.Save([]byte(contents)))
+		}
+		require.NoError(t, f.Close())
+	}
+	reopen("", "the first", "second", "third")
+	reopen("third")
+	require.NoError(t, os.Truncate(path+".1", slotHeader+2))
+	reopen("second", "fourth")
+	reopen("fourth")
+}

@@ -1,0 +1,75 @@
+package vouch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Group is the nodes that acknowledge something together.
+type Group struct {
+	// Members may or may not list the node that asks.
+	Members []string
+	// Majority is how many it takes, that node included.
+	Majority int
+}
+
+// A Verdict is what the evidence says of a disk. The zero value is a wait.
+type Verdict struct {
+	Vouched, Refuted bool
+	// Why says, unless the disk is vouched for, who refuted it or what it waits for.
+	Why string
+}
+
+// Verdict judges this node's disk, for its part in a group.
+func (l *Ledger) Verdict(g Group) Verdict {
+	if l.refutedBy != "" {
+		return Verdict{Refuted: true, Why: l.refutedBy + " has heard more from this disk than it holds"}
+	}
+	var present, absent []string
+	for _, name := range g.Members {
+		if l.answered(name) {
+			present = append(present, name)
+		} else if name != l.name {
+			absent = append(absent, name)
+		}
+	}
+	if l.byHand || 1+len(absent) < g.Majority {
+		return Verdict{Vouched: true}
+	}
+
+	// The absent could have made a majority with this node. Those present may stand
+	// in for them, but only all together: one that was down knows no better than
+	// one that was running and lost sight.
+	unaccounted := slices.DeleteFunc(slices.Clone(absent), func(name string) bool {
+		return len(present) > 0 && !slices.ContainsFunc(present, func(witness string) bool { return !l.accounts(witness, name) })
+	})
+	if len(unaccounted) > 0 && 1+len(unaccounted) >= g.Majority {
+		why := "it waits for word from " + strings.Join(unaccounted, " or ")
+		if len(present) > 0 {
+			why += fmt.Sprintf(", because %s cannot say what happened while out of touch", strings.Join(present, " and "))
+		}
+		return Verdict{Why: why}
+	}
+	// That is the weakest evidence, so anyone outside the group may yet refute it.
+	if i := slices.IndexFunc(l.nodes, func(name string) bool { return !l.peers[name].tried }); i >= 0 {
+		return Verdict{Why: "it waits to hear whether " + l.nodes[i] + " answers"}
+	}
+	return Verdict{Vouched: true}
+}
+
+// VouchByHand takes an operator's word for the disk, in every group, for this run.
+// It does not outweigh a refutation.
+func (l *Ledger) VouchByHand() { l.byHand = true }
+
+// Ran reports whether the disk remembers a run.
+func (l *Ledger) Ran(run uint64) bool {
+	return slices.ContainsFunc(l.own, func(m Mark) bool { return m.Run == run })
+}
+
+func (l *Ledger) answered(name string) bool { return l.peers[name] != nil && l.peers[name].answered }
+
+// accounts reports whether, with a witness's help, this run needs no more from a node.
+func (l *Ledger) accounts(witness, name string) bool {
+	return l.byHand || l.answered(name) || l.answered(witness) && slices.Contains(l.peers[witness].standsIn, name)
+}

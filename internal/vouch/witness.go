@@ -1,0 +1,189 @@
+package vouch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// Tick is how often a node counts, and so the least rollback that it is sure to
+	// notice. Every node asks every other, so a large cluster ticks more slowly.
+	Tick        = 250 * time.Millisecond
+	tickPerNode = 25 * time.Millisecond
+
+	// format is the version of a saved record.
+	format = 1
+)
+
+var (
+	askMethod  = rpc.Method[Word, Word]{Name: "vouch.ask"}
+	handMethod = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "vouch.byhand"}
+)
+
+// Config says which disk a witness is on, and how to reach it.
+type Config struct {
+	Disk, Run uint64
+	// Found is the last that Save was given in an earlier run, if anything.
+	Found []byte
+	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
+	Save func([]byte) error
+	// Refuted is called once, on the loop, if the disk is refuted. The node must then
+	// give it a new identity and begin a new run.
+	Refuted func(why string)
+}
+
+// A Witness keeps a node's [Ledger] on its disk, and in touch with the other nodes.
+type Witness struct {
+	*rpc.Endpoint
+	// Changed says when a verdict may have.
+	Changed loop.Signal
+
+	config  Config
+	ledger  *Ledger
+	asking  map[string]bool
+	saving  bool
+	saved   loop.Signal
+	err     error // of the last save
+	refuted bool
+}
+
+// Start records the new run on the disk, and then begins to speak.
+func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
+	var found Record
+	if len(config.Found) > 0 {
+		if config.Found[0] != format {
+			return nil, fmt.Errorf("the disk's counter has format %d, and this version knows %d", config.Found[0], format)
+		}
+		if err := cbor.Unmarshal(config.Found[1:], &found); err != nil {
+			return nil, fmt.Errorf("reading the disk's counter: %w", err)
+		}
+	}
+	w := &Witness{Endpoint: e, config: config, ledger: NewLedger(e.Name, config.Disk, config.Run, found), asking: map[string]bool{}}
+	for w.save(); w.saving; {
+		w.saved.Wait(t)
+	}
+	if w.err != nil {
+		return nil, w.err
+	}
+	askMethod.Handle(e, w.answer)
+	handMethod.Handle(e, w.takeWord)
+	e.Go(w.count)
+	return w, nil
+}
+
+// SetNodes says which nodes there are. It must not wait for the metadata store.
+func (w *Witness) SetNodes(names []string) {
+	w.ledger.SetNodes(names)
+	for _, name := range w.ledger.nodes {
+		if !w.ledger.peers[name].tried {
+			w.ask(name)
+		}
+	}
+}
+
+// Verdict judges this node's disk, for its part in a group.
+func (w *Witness) Verdict(g Group) Verdict { return w.ledger.Verdict(g) }
+
+// Vouched reports whether the disk holds all that an earlier run acknowledged in a group.
+func (w *Witness) Vouched(run uint64, members []string, majority int) bool {
+	return w.ledger.Ran(run) && w.Verdict(Group{members, majority}).Vouched
+}
+
+// Err says why the count is not advancing, if it is not.
+func (w *Witness) Err() error { return w.err }
+
+// ByHand gives a node, which may be this one, an operator's word for its disk.
+func ByHand(t *loop.Task, e *rpc.Endpoint, node string) error {
+	_, err := handMethod.Call(t, e, node, &rpc.Nothing{}, patience*Tick)
+	return err
+}
+
+func (w *Witness) takeWord(_ string, _ *rpc.Nothing, reply func(*rpc.Nothing, error)) {
+	w.ledger.VouchByHand()
+	w.settle()
+	reply(&rpc.Nothing{}, nil)
+}
+
+func (w *Witness) tick() time.Duration {
+	return max(Tick, time.Duration(len(w.ledger.nodes))*tickPerNode)
+}
+
+// count tells the others of each count as soon as it is saved. A disk that stalls
+// holds up the count, but not the questions.
+func (w *Witness) count(t *loop.Task) {
+	for {
+		began, tick := t.Now(), w.tick()
+		t.Sleep(tick)
+		w.ledger.Tick(max(1, int(t.Since(began)/tick)))
+		w.save()
+		w.saved.WaitFor(t, tick)
+		for _, name := range w.ledger.nodes {
+			w.ask(name)
+		}
+	}
+}
+
+func (w *Witness) save() {
+	if w.saving {
+		return
+	}
+	w.saving = true
+	record := w.ledger.Record()
+	var err error
+	w.Offload(func(context.Context) {
+		var encoded []byte
+		if encoded, err = cbor.Marshal(record); err == nil {
+			err = w.config.Save(append([]byte{format}, encoded...))
+		}
+	}, func() {
+		w.saving, w.err = false, nil
+		if err != nil {
+			w.err = fmt.Errorf("writing the disk's counter: %w", err)
+		} else {
+			w.ledger.Saved(record)
+		}
+		w.saved.Broadcast()
+		w.settle()
+	})
+}
+
+func (w *Witness) ask(name string) {
+	asked, timeout := w.Now(), patience*w.tick()
+	w.asking[name] = true
+	askMethod.Go(w.Endpoint, name, w.ledger.Ask(name), timeout, func(answer *Word, err error) {
+		delete(w.asking, name)
+		// An answer that lay waiting while this process was frozen says nothing of the present.
+		if err != nil || w.Since(asked) > timeout {
+			w.ledger.Unanswered(name)
+		} else {
+			w.ledger.Hear(name, answer)
+		}
+		w.settle()
+	})
+}
+
+func (w *Witness) answer(from string, question *Word, reply func(*Word, error)) {
+	reply(w.ledger.Answer(from, question), nil)
+	if p := w.ledger.peers[from]; p != nil && !p.answered && !w.asking[from] {
+		w.ask(from)
+	}
+	w.settle()
+}
+
+// settle acts on whatever the ledger has learnt.
+func (w *Witness) settle() {
+	if w.ledger.news {
+		w.save()
+	}
+	if w.ledger.refutedBy != "" && !w.refuted {
+		w.refuted = true
+		w.config.Refuted(w.Verdict(Group{}).Why)
+	}
+	w.Changed.Broadcast()
+}
