@@ -19,11 +19,11 @@ import (
 type Client struct {
 	closed context.Context
 	close  context.CancelFunc
-	local  *route // may be nil
 	// pace says how long a small read may take before it is worth asking elsewhere.
 	pace pace
 
 	mu      sync.Mutex
+	local   *route    // may be nil
 	remotes []*route  // those that failed lately come last
 	shunned time.Time // when the local member last failed to answer first
 	term    uint64    // the highest Raft term seen
@@ -54,6 +54,17 @@ func NewClient(profile Profile, local *Member, endpoints []string) (*Client, err
 	return c, nil
 }
 
+// SetLocal replaces the local member, which may be nil.
+func (c *Client) SetLocal(local *Member) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if local == nil {
+		c.local = nil
+	} else if c.local == nil || c.local.member != local {
+		c.local = localRoute(local)
+	}
+}
+
 // SetEndpoints replaces the endpoints, and keeps its connections to those that
 // stay. It leaves out, and reports, any that are malformed.
 func (c *Client) SetEndpoints(endpoints []string) error {
@@ -63,7 +74,7 @@ func (c *Client) SetEndpoints(endpoints []string) error {
 		endpoints = nil
 	}
 	c.remotes = slices.DeleteFunc(c.remotes, func(r *route) bool {
-		gone := !slices.Contains(endpoints, r.endpoint)
+		gone := !slices.Contains(endpoints, r.endpoint) || c.local != nil && c.local.endpoint == r.endpoint
 		if gone {
 			r.conn.Close()
 		}

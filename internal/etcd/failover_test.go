@@ -154,7 +154,7 @@ func TestWatchLeavesAMemberThatFallsSilent(t *testing.T) {
 		}
 	}
 	await(write())
-	reader.SetEndpoints(cluster.Endpoints())
+	_ = reader.Client().SetEndpoints(cluster.Endpoints())
 	follower.Freeze()
 	await(write())
 

@@ -51,8 +51,8 @@ func NewKV(local *Member, endpoints []string, prefix string) (*KV, error) {
 	return &KV{client: client, prefix: prefix}, nil
 }
 
-// SetEndpoints replaces the endpoints. It ignores any that are malformed.
-func (kv *KV) SetEndpoints(endpoints []string) { _ = kv.client.SetEndpoints(endpoints) }
+// Client is the store's way to its cluster.
+func (kv *KV) Client() *Client { return kv.client }
 
 // Leader names the store's leader, or is empty if no majority answers. It blocks.
 func (kv *KV) Leader(ctx context.Context) string { return kv.client.Leader(ctx) }

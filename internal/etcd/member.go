@@ -27,6 +27,8 @@ type MemberConfig struct {
 	// Peers gives the advertised peer address of every member, this one included,
 	// by name. It matters only while Dir is empty.
 	Peers map[string]string
+	// Token tells a new cluster from an earlier one at the same addresses.
+	Token string
 	// Existing joins a running cluster that has already added this member.
 	Existing bool
 	Profile  Profile
@@ -113,6 +115,9 @@ func (m *Member) embedConfig() *embed.Config {
 	c.ListenPeerUrls, c.AdvertisePeerUrls = nil, urls(m.config.AdvertisePeer)
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, urls(m.config.AdvertiseClient)
 	c.InitialCluster = strings.Join(peers, ",")
+	c.InitialClusterToken = cmp.Or(m.config.Token, c.InitialClusterToken)
+	// etcd's own check refuses most changes for five seconds after any member connects.
+	c.StrictReconfigCheck = false
 	if m.config.Existing {
 		c.ClusterState = embed.ClusterStateFlagExisting
 	}
@@ -201,7 +206,7 @@ func (m *Member) moveLeader(ctx context.Context, to uint64) error {
 // Close hands over the leadership, if this member has it, and stops.
 func (m *Member) Close() {
 	m.closeOnce.Do(func() {
-		m.handOver()
+		m.HandOver()
 		m.mu.Lock()
 		m.stop()
 		m.mu.Unlock()
@@ -217,9 +222,9 @@ func (m *Member) Close() {
 	})
 }
 
-// handOver spares the others an election. It offers the lead to each in turn,
+// HandOver spares the others an election. It offers the lead to each in turn,
 // since etcd's own choice waits for seconds on one that is frozen.
-func (m *Member) handOver() {
+func (m *Member) HandOver() {
 	self := m.server.MemberID()
 	for _, member := range m.server.Cluster().Members() {
 		if m.server.Leader() == self && member.ID != self && !member.IsLearner {

@@ -22,6 +22,7 @@ type route struct {
 	endpoint string
 	kv       pb.KVClient
 	watch    pb.WatchClient
+	cluster  pb.ClusterClient
 
 	// One of these is set.
 	member *Member
@@ -33,6 +34,7 @@ func localRoute(m *Member) *route {
 		endpoint: m.config.AdvertiseClient,
 		kv:       adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(m.server)),
 		watch:    adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(m.server)),
+		cluster:  adapter.ClusterServerToClusterClient(v3rpc.NewClusterServer(m.server)),
 		member:   m,
 	}
 }
@@ -54,7 +56,9 @@ func dial(endpoint string) (*route, error) {
 		return nil, fmt.Errorf("etcd endpoint %q: %w", endpoint, err)
 	}
 	conn.Connect()
-	return &route{endpoint: endpoint, kv: pb.NewKVClient(conn), watch: pb.NewWatchClient(conn), conn: conn}, nil
+	return &route{
+		endpoint: endpoint, kv: pb.NewKVClient(conn), watch: pb.NewWatchClient(conn), cluster: pb.NewClusterClient(conn), conn: conn,
+	}, nil
 }
 
 // promising reports whether the route is free of any fault that shows without asking.
@@ -92,7 +96,7 @@ func (r *route) leader(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	list, err := pb.NewClusterClient(r.conn).MemberList(ctx, &pb.MemberListRequest{})
+	list, err := r.cluster.MemberList(ctx, &pb.MemberListRequest{})
 	for _, member := range list.GetMembers() {
 		if member.ID == status.Leader {
 			return member.Name, nil

@@ -1,0 +1,87 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// A Seat is a member's place in its cluster.
+type Seat struct {
+	// ID is never used again once the seat has been removed.
+	ID uint64 `json:"id"`
+	// Name is empty until a member that was added has started.
+	Name string `json:"name,omitempty"`
+	// Peer is the host:port of its peer port.
+	Peer    string `json:"peer"`
+	Learner bool   `json:"learner,omitempty"`
+}
+
+func seat(id uint64, name string, peerURLs []string, learner bool) Seat {
+	return Seat{id, name, strings.TrimPrefix(peerURLs[0], "http://"), learner}
+}
+
+func byID(a, b Seat) int { return cmp.Compare(a.ID, b.ID) }
+
+// ID is that of the member's seat.
+func (m *Member) ID() uint64 { return uint64(m.server.MemberID()) }
+
+// Leads reports whether the member takes itself for the leader.
+func (m *Member) Leads() bool { return m.server.Leader() == m.server.MemberID() }
+
+// Seats lists the seats as this member last heard of them, in order of ID.
+func (m *Member) Seats() []Seat {
+	var seats []Seat
+	for _, member := range m.server.Cluster().Members() {
+		seats = append(seats, seat(uint64(member.ID), member.Name, member.PeerURLs, member.IsLearner))
+	}
+	slices.SortFunc(seats, byID)
+	return seats
+}
+
+// Seats is a linearizable read of the seats, in order of ID.
+func (c *Client) Seats(ctx context.Context) ([]Seat, error) {
+	o := race(ctx, c, c.routes(), 0, func(ctx context.Context, r *route) (*pb.MemberListResponse, error) {
+		return r.cluster.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	})
+	var seats []Seat
+	for _, member := range o.answer.GetMembers() {
+		seats = append(seats, seat(member.ID, member.Name, member.PeerURLs, member.IsLearner))
+	}
+	slices.SortFunc(seats, byID)
+	return seats, o.err
+}
+
+// AddLearner makes a seat without a vote. There is at most one at a time.
+func (c *Client) AddLearner(ctx context.Context, peer string) error {
+	return reseat(ctx, c, func(ctx context.Context, r *route) (*pb.MemberAddResponse, error) {
+		return r.cluster.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{"http://" + peer}, IsLearner: true})
+	})
+}
+
+// Promote gives a learner its vote. It fails until the learner has caught up.
+func (c *Client) Promote(ctx context.Context, id uint64) error {
+	return reseat(ctx, c, func(ctx context.Context, r *route) (*pb.MemberPromoteResponse, error) {
+		return r.cluster.MemberPromote(ctx, &pb.MemberPromoteRequest{ID: id})
+	})
+}
+
+// Remove removes a seat. The caller makes sure that a majority of the rest is up.
+func (c *Client) Remove(ctx context.Context, id uint64) error {
+	return reseat(ctx, c, func(ctx context.Context, r *route) (*pb.MemberRemoveResponse, error) {
+		return r.cluster.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: id})
+	})
+}
+
+// reseat sends a change once. After an error it may have been made, or be later still.
+func reseat[T any](ctx context.Context, c *Client, change request[T]) error {
+	o := c.probe(ctx, c.routes())
+	if o.err != nil {
+		return o.err
+	}
+	_, err := change.on(ctx, o.route)
+	return err
+}
