@@ -1027,6 +1027,86 @@ func (x *NodeStatus) GetMetadataMember() bool {
 	return false
 }
 
+type VouchNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchNodeRequest) Reset() {
+	*x = VouchNodeRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchNodeRequest) ProtoMessage() {}
+
+func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchNodeRequest.ProtoReflect.Descriptor instead.
+func (*VouchNodeRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *VouchNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type VouchNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchNodeResponse) Reset() {
+	*x = VouchNodeResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchNodeResponse) ProtoMessage() {}
+
+func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchNodeResponse.ProtoReflect.Descriptor instead.
+func (*VouchNodeResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
 var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_admin_proto_rawDesc = "" +
@@ -1112,14 +1192,18 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"free_bytes\x18\x05 \x01(\x04R\tfreeBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x06 \x01(\x04R\tusedBytes\x12'\n" +
-	"\x0fmetadata_member\x18\a \x01(\bR\x0emetadataMember2\xc9\x03\n" +
+	"\x0fmetadata_member\x18\a \x01(\bR\x0emetadataMember\"&\n" +
+	"\x10VouchNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x13\n" +
+	"\x11VouchNodeResponse2\x99\x04\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
 	"\bListLogs\x12\x1e.switchyard.v1.ListLogsRequest\x1a\x1f.switchyard.v1.ListLogsResponse\x12?\n" +
 	"\x04Swap\x12\x1a.switchyard.v1.SwapRequest\x1a\x1b.switchyard.v1.SwapResponse\x12K\n" +
 	"\bGetChain\x12\x1e.switchyard.v1.GetChainRequest\x1a\x1f.switchyard.v1.GetChainResponse\x12E\n" +
-	"\x06Status\x12\x1c.switchyard.v1.StatusRequest\x1a\x1d.switchyard.v1.StatusResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
+	"\x06Status\x12\x1c.switchyard.v1.StatusRequest\x1a\x1d.switchyard.v1.StatusResponse\x12N\n" +
+	"\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
 var (
 	file_switchyard_v1_admin_proto_rawDescOnce sync.Once
@@ -1133,7 +1217,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),      // 1: switchyard.v1.CreateLogRequest
@@ -1151,9 +1235,11 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),         // 13: switchyard.v1.StatusRequest
 	(*StatusResponse)(nil),        // 14: switchyard.v1.StatusResponse
 	(*NodeStatus)(nil),            // 15: switchyard.v1.NodeStatus
-	nil,                           // 16: switchyard.v1.GetChainResponse.CursorsEntry
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*VouchNodeRequest)(nil),      // 16: switchyard.v1.VouchNodeRequest
+	(*VouchNodeResponse)(nil),     // 17: switchyard.v1.VouchNodeResponse
+	nil,                           // 18: switchyard.v1.GetChainResponse.CursorsEntry
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
@@ -1161,9 +1247,9 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 2: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
 	12, // 3: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	12, // 4: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	16, // 5: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	17, // 6: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	18, // 7: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	18, // 5: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	19, // 6: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	20, // 7: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	15, // 8: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 9: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
 	1,  // 10: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
@@ -1172,14 +1258,16 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	8,  // 13: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
 	10, // 14: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
 	13, // 15: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	2,  // 16: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 17: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 18: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	9,  // 19: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	11, // 20: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	14, // 21: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
+	16, // 16: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	2,  // 17: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 18: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 19: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	9,  // 20: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	11, // 21: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	14, // 22: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	17, // 23: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1197,7 +1285,7 @@ func file_switchyard_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

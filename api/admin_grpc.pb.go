@@ -25,6 +25,7 @@ const (
 	Admin_Swap_FullMethodName      = "/switchyard.v1.Admin/Swap"
 	Admin_GetChain_FullMethodName  = "/switchyard.v1.Admin/GetChain"
 	Admin_Status_FullMethodName    = "/switchyard.v1.Admin/Status"
+	Admin_VouchNode_FullMethodName = "/switchyard.v1.Admin/VouchNode"
 )
 
 // AdminClient is the client API for Admin service.
@@ -46,6 +47,10 @@ type AdminClient interface {
 	GetChain(ctx context.Context, in *GetChainRequest, opts ...grpc.CallOption) (*GetChainResponse, error)
 	// Status reports what this node can see, with or without the metadata store.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	// VouchNode gives the caller's word that a node's folder is as that node left it,
+	// and not an older copy. If that is untrue, acknowledged entries may be lost.
+	// It needs no metadata store.
+	VouchNode(ctx context.Context, in *VouchNodeRequest, opts ...grpc.CallOption) (*VouchNodeResponse, error)
 }
 
 type adminClient struct {
@@ -116,6 +121,16 @@ func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) VouchNode(ctx context.Context, in *VouchNodeRequest, opts ...grpc.CallOption) (*VouchNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VouchNodeResponse)
+	err := c.cc.Invoke(ctx, Admin_VouchNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -135,6 +150,10 @@ type AdminServer interface {
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
 	// Status reports what this node can see, with or without the metadata store.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// VouchNode gives the caller's word that a node's folder is as that node left it,
+	// and not an older copy. If that is untrue, acknowledged entries may be lost.
+	// It needs no metadata store.
+	VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -162,6 +181,9 @@ func (UnimplementedAdminServer) GetChain(context.Context, *GetChainRequest) (*Ge
 }
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedAdminServer) VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method VouchNode not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -292,6 +314,24 @@ func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_VouchNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).VouchNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_VouchNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).VouchNode(ctx, req.(*VouchNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -322,6 +362,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Admin_Status_Handler,
+		},
+		{
+			MethodName: "VouchNode",
+			Handler:    _Admin_VouchNode_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/controller"
@@ -38,13 +40,20 @@ type Config struct {
 	// HTTPHosts are further DNS names by which the JSON API may be asked.
 	HTTPHosts []string
 
-	// Founders gives the advertised address of each node that embeds a member of
-	// the metadata store, by name. Every node of a cluster is given the same.
+	// A node finds its cluster in one of three ways, and then remembers it.
+	//
+	// Founders gives the advertised address, by name, of each node that embeds one of
+	// the first members of the metadata store. All must be up to found the cluster.
 	Founders map[string]string
-	// Metadata lists the endpoints of an operator's own etcd, to use instead.
+	// Join lists the addresses of any nodes of a cluster that is running.
+	Join []string
+	// Metadata lists the endpoints of an operator's own etcd, to hold the metadata.
 	Metadata []string
 	// EtcdLoglet lists the endpoints of the etcd cluster that holds etcd segments.
 	EtcdLoglet []string
+
+	// ReplaceAfter is how long a member of the metadata store may stay away. Zero means the default.
+	ReplaceAfter time.Duration
 
 	// Insecure lets a node that nothing guards listen beyond loopback.
 	Insecure bool
@@ -58,6 +67,9 @@ func (c *Config) settle() error {
 	if c.Advertise == "" {
 		c.Advertise = c.Listen
 	}
+	if c.ReplaceAfter == 0 {
+		c.ReplaceAfter = 20 * time.Second
+	}
 	if c.Logger == nil {
 		c.Logger = slog.Default()
 	}
@@ -68,10 +80,10 @@ func (c *Config) settle() error {
 	if c.Dir == "" {
 		return errors.New("a node needs a folder")
 	}
-	if (len(c.Founders) == 0) == (len(c.Metadata) == 0) {
-		return errors.New("a node needs either the founders or the endpoints of a metadata store, and not both")
+	if min(len(c.Founders), 1)+min(len(c.Join), 1)+min(len(c.Metadata), 1) != 1 {
+		return errors.New("a node needs exactly one of --founders, --join and --metadata")
 	}
-	for _, address := range append([]string{c.Listen, c.Advertise}, slices.Collect(maps.Values(c.Founders))...) {
+	for _, address := range append([]string{c.Listen, c.Advertise}, c.seeds()...) {
 		_, port, err := net.SplitHostPort(address)
 		if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > 1<<16-Ports {
 			return fmt.Errorf("%q is not a host and a port with %d more after it", address, Ports-1)
@@ -87,6 +99,20 @@ func (c *Config) settle() error {
 		return fmt.Errorf("the founders have %s at %s, but it advertises %s", c.Name, address, c.Advertise)
 	}
 	return nil
+}
+
+// seeds lists the addresses at which a node looks for its cluster.
+func (c *Config) seeds() []string {
+	return slices.AppendSeq(slices.Clone(c.Join), maps.Values(c.Founders))
+}
+
+// founding spells the founders in one way.
+func (c *Config) founding() string {
+	var founders []string
+	for _, name := range slices.Sorted(maps.Keys(c.Founders)) {
+		founders = append(founders, name+"="+c.Founders[name])
+	}
+	return strings.Join(founders, ",")
 }
 
 // shift returns the address of another of a node's ports.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,37 +9,74 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+
+	"github.com/switchyard-log/switchyard/internal/members"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 )
 
-const folderFormat = 1
+const (
+	folderFormat = 2
 
-// A folder is a node's data folder, locked against other processes.
+	memoryFile  = "node.json"
+	counterFile = "counter"
+	segmentsDir = "segments"
+	metadataDir = "metadata"
+)
+
+// A folder is a node's data folder, locked against other processes. It is safe for concurrent use.
 type folder struct {
 	dir  string
 	lock *flock.Flock
-	identity
+	// process tells this use of the folder from that of a copy.
+	process uint64
+
+	writing sync.Mutex
+	written []byte
+	memory  atomic.Pointer[memory]
+
+	counterFile *vouch.File
+	lastCounter []byte
 }
 
-// An identity says whose data a folder holds.
-type identity struct {
+// A memory says whose data a folder holds, and how to find the rest of its cluster
+// without the metadata store. Its maps and slices are replaced, never modified.
+type memory struct {
 	Format int    `json:"format"`
 	Node   string `json:"node"`
-	// Disk is drawn when the folder is made, so an empty one never passes for the one that it replaces.
+	// Disk is drawn when the folder is made, so an empty one never passes for the one
+	// that it replaces, and again when it turns out to be an older copy.
 	Disk uint64 `json:"disk"`
-	// Founding is the settings that the cluster was found by, and Cluster its
-	// identity, once the metadata store has been reached.
-	Founding string `json:"founding"`
-	Cluster  string `json:"cluster,omitempty"`
+	// Ticket is what the folder brings to the founding of a cluster, and Founders
+	// the settings that it looked for one with.
+	Ticket   uint64 `json:"ticket"`
+	Founders string `json:"founders,omitempty"`
+	charter
+	Members members.State `json:"members,omitzero"`
 }
 
-func openFolder(dir, node, founding string) (_ *folder, err error) {
+// A charter is what a node needs to know of its cluster to take part in it.
+type charter struct {
+	Cluster string `json:"cluster,omitempty"`
+	// Tickets are those of the folders that founded it.
+	Tickets map[string]uint64 `json:"tickets,omitempty"`
+	// Nodes has the address of each node, by name.
+	Nodes      map[string]string `json:"nodes,omitempty"`
+	Metadata   []string          `json:"metadata,omitempty"`
+	EtcdLoglet []string          `json:"etcd_loglet,omitempty"`
+}
+
+func newID() uint64 { return rand.Uint64() | 1 }
+
+func openFolder(dir, node, founders string) (_ *folder, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	f := &folder{dir: dir, lock: flock.New(filepath.Join(dir, "lock"))}
+	f := &folder{dir: dir, lock: flock.New(filepath.Join(dir, "lock")), process: newID()}
 	if locked, err := f.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
@@ -50,44 +88,85 @@ func openFolder(dir, node, founding string) (_ *folder, err error) {
 		}
 	}()
 
-	text, err := os.ReadFile(f.path("identity.json"))
-	if errors.Is(err, fs.ErrNotExist) {
-		f.identity = identity{Format: folderFormat, Node: node, Disk: rand.Uint64() | 1, Founding: founding}
-		return f, f.save()
-	}
-	if err == nil {
-		err = json.Unmarshal(text, &f.identity)
+	m := new(memory)
+	f.memory.Store(m)
+	if f.written, err = os.ReadFile(f.path(memoryFile)); errors.Is(err, fs.ErrNotExist) {
+		*m, err = memory{Format: folderFormat, Node: node, Disk: newID(), Ticket: newID()}, nil
+	} else if err == nil {
+		err = json.Unmarshal(f.written, m)
 	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("cannot read the identity of the folder %s: %w", dir, err)
-	case f.Format != folderFormat:
-		return nil, fmt.Errorf("the folder %s has format %d, and this version knows %d", dir, f.Format, folderFormat)
-	case f.Node != node:
-		return nil, fmt.Errorf("the folder %s belongs to node %s, not to %s", dir, f.Node, node)
-	case f.Founding != founding:
-		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q", dir, f.Founding)
+	case m.Format != folderFormat:
+		return nil, fmt.Errorf("the folder %s has format %d, and this version knows %d", dir, m.Format, folderFormat)
+	case m.Node != node:
+		return nil, fmt.Errorf("the folder %s belongs to node %s, not to %s", dir, m.Node, node)
+	case m.Cluster == "":
+		m.Founders = founders
+	case m.Founders != founders && m.Founders != "" && founders != "":
+		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q", dir, m.Founders)
 	}
-	return f, nil
+	if _, err := os.Stat(f.path(segmentsDir)); errors.Is(err, fs.ErrNotExist) {
+		// Whatever it held is gone. The new identity is saved before the evidence is.
+		if err := errors.Join(f.renew(), os.Mkdir(f.path(segmentsDir), 0o700)); err != nil {
+			return nil, err
+		}
+	}
+	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
+		return nil, err
+	}
+	return f, errors.Join(f.update(func(*memory) {}), f.sync())
 }
 
-// claim ties the folder to a cluster, for good.
-func (f *folder) claim(cluster string) error {
-	if f.Cluster == "" {
-		f.Cluster = cluster
-		return f.save()
+func (f *folder) get() *memory { return f.memory.Load() }
+
+// update edits a copy of the memory, which takes effect once it is on the disk.
+func (f *folder) update(edit func(*memory)) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	m := *f.get()
+	edit(&m)
+	text, _ := json.MarshalIndent(m, "", "  ")
+	if text = append(text, '\n'); bytes.Equal(text, f.written) {
+		return nil
 	}
-	if f.Cluster != cluster {
-		return fmt.Errorf("the folder %s belongs to another cluster: %s, and this is %s", f.dir, f.Cluster, cluster)
+	f.written = nil
+	if err := renameio.WriteFile(f.path(memoryFile), text, 0o600); err != nil {
+		return err
 	}
+	if err := f.sync(); err != nil {
+		return err
+	}
+	f.written = text
+	f.memory.Store(&m)
 	return nil
 }
 
-func (f *folder) save() error {
-	text, _ := json.MarshalIndent(f.identity, "", "  ")
-	if err := renameio.WriteFile(f.path("identity.json"), append(text, '\n'), 0o600); err != nil {
-		return err
+// renew gives the folder a new identity, for good. What it holds stays, and may be
+// read, but it answers for no segment and no seat of the metadata store.
+func (f *folder) renew() error {
+	return f.update(func(m *memory) { m.Disk, m.Members.Own, m.Members.Founding = newID(), 0, false })
+}
+
+// saveMembers does nothing once the folder has another identity than disk.
+func (f *folder) saveMembers(disk uint64, state members.State) error {
+	return f.update(func(m *memory) {
+		if m.Disk == disk {
+			m.Members = state
+		}
+	})
+}
+
+// counter returns what a run's witness starts from, and how it saves. Runs do not overlap.
+func (f *folder) counter() (found []byte, save func([]byte) error) {
+	return f.lastCounter, func(contents []byte) error {
+		f.lastCounter = contents
+		return f.counterFile.Save(contents)
 	}
+}
+
+func (f *folder) sync() error {
 	dir, err := os.Open(f.dir)
 	if err != nil {
 		return err
@@ -97,4 +176,9 @@ func (f *folder) save() error {
 
 func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
 
-func (f *folder) close() { _ = f.lock.Unlock() }
+func (f *folder) close() {
+	if f.counterFile != nil {
+		_ = f.counterFile.Close() // Every write was synced.
+	}
+	_ = f.lock.Unlock()
+}

@@ -4,29 +4,28 @@ import (
 	"net"
 
 	"github.com/switchyard-log/switchyard/internal/monitor"
-	"github.com/switchyard-log/switchyard/internal/server"
 	"github.com/switchyard-log/switchyard/internal/web"
 )
 
 // serveHTTP opens the HTTP port, so that probes are answered while the node looks for its cluster.
-func (n *Node) serveHTTP() error {
-	listener, err := n.listen(httpPort)
+func (r *run) serveHTTP() error {
+	listener, err := r.listen(httpPort)
 	if err != nil {
 		return err
 	}
-	advertised, _, _ := net.SplitHostPort(n.config.Advertise)
-	n.site = web.New(web.Config{Hosts: append([]string{advertised}, n.config.HTTPHosts...), Logger: n.config.Logger})
-	httpServer := n.site.Server()
-	n.onClose(func() { httpServer.Close() })
-	go func() { n.cancel(httpServer.Serve(listener)) }()
+	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
+	r.site = web.New(web.Config{Hosts: append([]string{advertised}, r.config.HTTPHosts...), Card: r.serveCard, Logger: r.config.Logger})
+	httpServer := r.site.Server()
+	r.onClose(func() { httpServer.Close() })
+	go func() { r.cancel(httpServer.Serve(listener)) }()
 	return nil
 }
 
 // attachHTTP adds the API and the metrics.
-func (n *Node) attachHTTP(s *server.Server) error {
-	m, err := monitor.Start(n.ctx, s, n.kv.Requests)
+func (r *run) attachHTTP() error {
+	m, err := monitor.Start(r.ctx, r.server, r.kv.Requests)
 	if err == nil {
-		n.site.Attach(s, m)
+		r.site.Attach(r.server, m)
 	}
 	return err
 }

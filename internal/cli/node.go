@@ -24,9 +24,11 @@ func newNodeCommand() *cobra.Command {
 		Long: `Run one node until interrupted. It hands its logs to other nodes before it exits.
 
 A node listens on five ports in a row: for clients, HTTP, other nodes, and two for
-the metadata store, which the founders embed.`,
+the metadata store, which the founders embed at first. A member that stays away is
+replaced by another node. Every founder must be up for the first start.`,
 		Example: `  switchyard node --name a --dir /var/lib/switchyard --listen 10.0.0.1:7400 \
-      --founders a=10.0.0.1:7400,b=10.0.0.2:7400,c=10.0.0.3:7400`,
+      --founders a=10.0.0.1:7400,b=10.0.0.2:7400,c=10.0.0.3:7400
+  switchyard node --name d --dir /var/lib/switchyard --listen 10.0.0.4:7400 --join 10.0.0.1:7400`,
 		Args: takes(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			switch options := (&slog.HandlerOptions{Level: level}); format {
@@ -58,8 +60,10 @@ the metadata store, which the founders embed.`,
 	flags.StringVar(&config.Advertise, "advertise", "", "the `host:port` at which others reach --listen, if that differs")
 	flags.StringVar(&config.Zone, "zone", "", "what the node may fail together with; copies are spread over zones")
 	flags.StringToStringVar(&config.Founders, "founders", nil, "the three or five nodes that embed the metadata store, as `name=host:port,...`")
+	flags.StringSliceVar(&config.Join, "join", nil, "the `host:port` of any nodes of a running cluster, to join it instead")
 	flags.StringSliceVar(&config.Metadata, "metadata", nil, "`endpoints` of your own etcd, to hold the metadata instead")
 	flags.StringSliceVar(&config.EtcdLoglet, "etcd-loglet", nil, "`endpoints` of the etcd cluster for the etcd protocol")
+	flags.DurationVar(&config.ReplaceAfter, "replace-after", 0, "how long a member of the metadata store may stay away (default 20s)")
 	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&format, "log-format", "text", "text or json")
@@ -67,5 +71,6 @@ the metadata store, which the founders embed.`,
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	takeSettings(cmd)
+	cmd.AddCommand(newVouchCommand())
 	return cmd
 }

@@ -5,6 +5,7 @@
 package engine
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -54,6 +55,7 @@ type Engine struct {
 
 	config   Config
 	draining bool
+	problems []func() []string
 }
 
 // New starts an engine. It serves its peers at once, and clients after [Engine.Join].
@@ -78,16 +80,28 @@ func New(config Config) *Engine {
 	})
 	problemsMethod.Handle(endpoint, func(_ string, _ *rpc.Nothing, reply func(*[]string, error)) {
 		problems := append(e.Controller.Problems(), e.Gateway.Problems()...)
+		for _, more := range e.problems {
+			problems = append(problems, more()...)
+		}
 		reply(&problems, nil)
 	})
 	return e
 }
 
+// AddProblems adds a source of what this node has to say in a status.
+func (e *Engine) AddProblems(source func() []string) { e.problems = append(e.problems, source) }
+
 // Join records this node in the metadata store, and waits until it has every chain.
 func (e *Engine) Join(t *loop.Task) error {
 	return e.Store.UpdateNode(t, e.Name, func(n *metastore.Node) error {
 		self := e.config.Self
-		n.Name, n.Address, n.Zone, n.Disk, n.Metadata = self.Name, self.Address, self.Zone, self.Disk, self.Metadata
+		if n.State == metastore.Retired {
+			return fmt.Errorf("node %s has been retired: to use this machine again, give it a new name and an empty folder", n.Name)
+		}
+		if n.Name == "" {
+			n.Metadata = self.Metadata // From now on, package members keeps it true.
+		}
+		n.Name, n.Address, n.Zone, n.Disk = self.Name, self.Address, self.Zone, self.Disk
 		return nil
 	})
 }

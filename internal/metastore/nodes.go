@@ -80,6 +80,24 @@ func (s *Store) absorbNode(pair Pair) error {
 	return nil
 }
 
+// ReadNodes lists the nodes, retired or not, for one that has no mirror yet.
+func ReadNodes(t *loop.Task, kv KV) (nodes []Node, err error) {
+	err = Persist(t, func() error {
+		pairs, _, err := kv.Range(t, nodePrefix, 0)
+		if err != nil {
+			return unreachable(err)
+		}
+		nodes = make([]Node, len(pairs))
+		for i, pair := range pairs {
+			if err := decode(pair, &nodes[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return nodes, err
+}
+
 // ClusterID returns the cluster's identity, drawing one if the store is new.
 func ClusterID(t *loop.Task, kv KV) (id string, err error) {
 	const key = "cluster"

@@ -76,7 +76,7 @@ func (m *machine) start() {
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Logger: w.logger(m.name),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Standing: func() quorum.Standing { return quorum.Unsure }}
+			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store}
 			replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			return virtuallog.Protocols{

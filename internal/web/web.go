@@ -31,6 +31,9 @@ const (
 	callPatience = 30 * time.Second
 )
 
+// CardPath is where a node says which cluster it belongs to.
+const CardPath = "/cluster"
+
 //go:embed dashboard
 var dashboard embed.FS
 
@@ -42,7 +45,9 @@ type Config struct {
 	// log concerned, if any, is r.PathValue("log"). The context that it returns
 	// is the one that the server is called with.
 	Authorize func(r *http.Request, need Access) (context.Context, error)
-	Logger    *slog.Logger
+	// Card, if set, answers the nodes that are looking for the cluster, at [CardPath].
+	Card   http.HandlerFunc
+	Logger *slog.Logger
 }
 
 // A Site serves one node's HTTP port, from before the node has found its cluster.
@@ -102,6 +107,9 @@ func (s *Site) routes() http.Handler {
 	route("GET /livez", Public, probe(s.live))
 	route("GET /readyz", Public, probe(s.ready))
 	route("GET /healthz", Public, probe(s.healthy))
+	if s.config.Card != nil {
+		route("GET "+CardPath, Public, s.config.Card)
+	}
 	route("GET /metrics", Metrics, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP)
 
 	route("GET /debug/pprof/", Admin, pprof.Index)

@@ -24,6 +24,8 @@ var (
 type memberRequest struct {
 	Member loglet.Member
 	Busy   bool
+	// Members, in a seal, are all those of the segment.
+	Members []loglet.Member `cbor:",omitempty"`
 }
 
 type writeRequest struct {

@@ -52,7 +52,7 @@ func (s *stage) boot(name string, fs *memfs.FS) (run uint64) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	r := &Replica{Run: s.NewID(), Store: store, Standing: func() Standing { return Unsure }}
+	r := &Replica{Run: s.NewID(), Store: store}
 	r.Serve(s.Join(name))
 	s.disks[name], s.stores[name] = fs, store
 	return r.Run

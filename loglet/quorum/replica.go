@@ -23,8 +23,9 @@ var (
 type Replica struct {
 	Run, Disk uint64
 	Store     *disk.Store
-	// Standing says whether the disk is known to hold all that earlier runs synced.
-	Standing func() Standing
+	// Vouched, if set, says whether the disk is known to hold all that an earlier run
+	// acknowledged as one of a majority of those nodes.
+	Vouched func(run uint64, nodes []string, majority int) bool
 
 	endpoint *rpc.Endpoint
 	// copies outlives seals and deletions, as a tombstone for late messages. It
@@ -113,11 +114,17 @@ func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error))
 			account.Standing = Damaged
 		case m.Run == r.Run || m.Run == 0:
 			account.Standing = Sure
-		default:
-			account.Standing = r.Standing()
+		case r.vouched(m, req.Members):
+			account.Standing = Vouched
 		}
 		reply(account, err)
 	})
+}
+
+func (r *Replica) vouched(m loglet.Member, members []loglet.Member) bool {
+	p := loglet.Placement{Members: members}
+	writers := p.Filter(func(m loglet.Member) bool { return m.Run != 0 }).Nodes()
+	return r.Vouched != nil && len(members) > 0 && r.Vouched(m.Run, writers, majority(p))
 }
 
 // repair seals first, so that what it writes can never count towards an append.

@@ -17,9 +17,12 @@ func (q *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	reports, err := loop.Await(t, func(done func(tally, error)) {
 		reports, out := make(tally, len(p.Members)), len(p.Members)
 		for i, m := range p.Members {
-			sealMethod.Go(q.endpoint, m.Node, &memberRequest{Member: m}, askTimeout, func(r *report, _ error) {
+			sealMethod.Go(q.endpoint, m.Node, &memberRequest{Member: m, Members: p.Members}, askTimeout, func(r *report, _ error) {
 				reports[i] = r
 				out--
+				if _, _, ok := reports.decide(); !ok && out == 0 {
+					reports.trustVouched()
+				}
 				if _, _, ok := reports.decide(); ok {
 					done(slices.Clone(reports), nil)
 				} else if out == 0 {

@@ -15,10 +15,13 @@ const (
 	// Unsure is a replica that has restarted, perhaps with an older disk.
 	Unsure Standing = iota
 	// Sure is one that cannot have forgotten: it is still in the run that took the
-	// appends, or took none, or others have vouched for its disk.
+	// appends, or took none.
 	Sure
 	// Damaged is one that is known to have lost something.
 	Damaged
+	// Vouched is one that has restarted, with a disk that others have vouched for.
+	// They can miss its last moments, so it counts only when a member stays away.
+	Vouched
 )
 
 // A report is a sealed replica's account of itself.
@@ -59,6 +62,15 @@ func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 	return floor, tail, sure >= need || answered == len(reports) && sound >= need
 }
 
+// trustVouched gives up on the members that have not answered.
+func (reports tally) trustVouched() {
+	for _, r := range reports {
+		if r != nil && r.Standing == Vouched {
+			r.Standing = Sure
+		}
+	}
+}
+
 // explain says what an undecided tally waits for.
 func (reports tally) explain(members []loglet.Member) error {
 	var reasons []string
@@ -67,7 +79,8 @@ func (reports tally) explain(members []loglet.Member) error {
 		case r == nil:
 			reasons = append(reasons, node+" does not answer")
 		case r.Standing == Unsure:
-			reasons = append(reasons, node+" has restarted and nobody has vouched for its disk yet")
+			reasons = append(reasons, fmt.Sprintf(
+				"%s has restarted and nobody can vouch for its disk (if you can: switchyard node vouch %[1]s)", node))
 		case r.Standing == Damaged:
 			reasons = append(reasons, node+" has lost data")
 		}

@@ -122,7 +122,7 @@ func (c *Cluster) start(n *node) {
 		if store, err = disk.Open(t.Loop, n.fs, disk.Options{}); err != nil {
 			return err
 		}
-		replica := &quorum.Replica{Run: t.NewID(), Disk: n.disk, Store: store, Standing: func() quorum.Standing { return quorum.Unsure }}
+		replica := &quorum.Replica{Run: t.NewID(), Disk: n.disk, Store: store}
 		endpoint = rpc.NewEndpoint(t.Loop, n.name, transport)
 		replica.Serve(endpoint)
 		table = peers.New(endpoint, func() peers.Report { return peers.Report{Run: replica.Run, Disk: replica.Disk} })

@@ -1,0 +1,203 @@
+// Package members keeps the embedded metadata store fully seated, on sound disks.
+//
+// etcd lets a member vote with whatever its disk holds, and replaces none by
+// itself. So every node follows who has the seats (members.go); each decides
+// whether its own member may run (own.go); and the one whose member leads fills
+// the seats of those that have gone, one change at a time (lead.go, plan.go).
+package members
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/vouch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// reviewEvery is the pace of checks that need no I/O, and rereadEvery the
+	// longest that a node goes without reading the seats.
+	reviewEvery = 250 * time.Millisecond
+	rereadEvery = 5 * time.Second
+	// changeTimeout bounds one change of the seats, and diskTimeout work on the node's own disk.
+	changeTimeout = 2 * time.Second
+	diskTimeout   = time.Minute
+)
+
+// State is what a node must remember of the store across restarts.
+type State struct {
+	// Size is how many members vote when all is well.
+	Size int `json:"size"`
+	// Seats are the last that the node has read.
+	Seats []etcd.Seat `json:"seats"`
+	// Founding is set while the node is due to start one of the first members.
+	Founding bool `json:"founding,omitempty"`
+	// Own is the ID of the seat whose data the folder holds, or zero.
+	Own uint64 `json:"own,omitempty"`
+}
+
+// Config is what a [Host] is made from.
+type Config struct {
+	// Member describes this node's member. Its peers are the founders.
+	Member etcd.MemberConfig
+	// Peer gives the peer port of a node from its address, and Endpoint a client port from a peer port.
+	Peer, Endpoint func(string) string
+	// ReplaceAfter is how long a member may stay away.
+	ReplaceAfter time.Duration
+
+	State State
+	// Save makes a state durable. It blocks.
+	Save func(State) error
+
+	Client  *etcd.Client
+	Store   *metastore.Store
+	Peers   *peers.Table
+	Witness *vouch.Witness
+	Logger  *slog.Logger
+}
+
+// A Host is one node's part in the store. It must be used on the loop.
+type Host struct {
+	Config
+
+	lost    bool // the last attempt to read the seats failed
+	unsaved bool
+	saving  bool
+	saved   loop.Signal
+
+	member *etcd.Member // nil unless one runs here
+	// started is the last that was started, even if the loop stopped before it heard so.
+	started atomic.Pointer[etcd.Member]
+	// failure is why the member's data will not be used again in this run.
+	failure error
+	// held says why a member that has a seat here is not running.
+	held string
+
+	// missing is since when, as far as the leader can tell, each seat has been empty.
+	missing map[uint64]time.Time
+	// short says why the leader is not content.
+	short string
+}
+
+// Start starts a node's part.
+func Start(l *loop.Loop, config Config) *Host {
+	h := &Host{Config: config, missing: map[uint64]time.Time{}}
+	l.Go(h.follow)
+	l.Go(h.sit)
+	return h
+}
+
+// Endpoints lists the client ports of the seats that vote.
+func Endpoints(seats []etcd.Seat, endpoint func(peer string) string) []string {
+	var endpoints []string
+	for _, s := range seats {
+		if !s.Learner {
+			endpoints = append(endpoints, endpoint(s.Peer))
+		}
+	}
+	return endpoints
+}
+
+// Lost reports whether no majority of the seats that this node knows has answered lately.
+func (h *Host) Lost() bool { return h.lost }
+
+// HandOver has another member lead, if this node's does.
+func (h *Host) HandOver(t *loop.Task) {
+	if member := h.member; member != nil {
+		_ = block(t, changeTimeout, func(context.Context) error { member.HandOver(); return nil })
+	}
+}
+
+// Close stops the member. It blocks, and is called once the loop has stopped.
+func (h *Host) Close() {
+	if member := h.started.Load(); member != nil {
+		member.Close()
+	}
+}
+
+// Problems says what is wrong with the store's seats, as far as it concerns this node.
+func (h *Host) Problems() []string {
+	var problems []string
+	if h.held != "" {
+		problems = append(problems, fmt.Sprintf("the metadata member on %s is held back: %s", h.Witness.Name, h.held))
+	}
+	if h.short != "" {
+		problems = append(problems, h.short)
+	}
+	return problems
+}
+
+// follow keeps the seats up to date, and leads when it is this node's turn.
+func (h *Host) follow(t *loop.Task) {
+	var read time.Time
+	for ; ; t.Sleep(reviewEvery) {
+		if h.lost || t.Since(read) > rereadEvery || h.contradicted() {
+			_, err := h.read(t)
+			h.lost, read = err != nil, t.Now()
+		}
+		h.lead(t)
+	}
+}
+
+// contradicted reports whether this node's member, or the nodes' records, tell of other seats.
+func (h *Host) contradicted() bool {
+	if h.member != nil {
+		return !slices.Equal(h.member.Seats(), h.State.Seats)
+	}
+	return len(h.mislabelled(h.State.Seats)) > 0
+}
+
+// read returns the seats as a majority has them now, and remembers them.
+func (h *Host) read(t *loop.Task) ([]etcd.Seat, error) {
+	seats, err := loop.Block(t, changeTimeout, h.Client.Seats)
+	if err != nil {
+		return nil, err
+	}
+	if h.unsaved || !slices.Equal(seats, h.State.Seats) {
+		h.State.Seats = seats
+		h.route()
+		if err := h.save(t); err != nil {
+			h.Logger.Warn("cannot remember the metadata store's members", "error", err)
+		}
+	}
+	return seats, nil
+}
+
+// Hear takes another node's word for the seats, when those that this one remembers may all be gone.
+func (h *Host) Hear(seats []etcd.Seat) {
+	_ = h.Client.SetEndpoints(Endpoints(slices.Concat(h.State.Seats, seats), h.Endpoint))
+}
+
+// route points the client at the members that can answer it.
+func (h *Host) route() {
+	var local *etcd.Member
+	if own := h.seat(h.State.Seats); !own.Learner {
+		local = h.member
+	}
+	h.Client.SetLocal(local)
+	_ = h.Client.SetEndpoints(Endpoints(h.State.Seats, h.Endpoint))
+}
+
+func (h *Host) save(t *loop.Task) error {
+	for h.saving {
+		h.saved.Wait(t)
+	}
+	h.saving = true
+	defer h.saved.Broadcast()
+	state := h.State
+	err := block(t, diskTimeout, func(context.Context) error { return h.Save(state) })
+	h.saving, h.unsaved = false, err != nil
+	return err
+}
+
+func block(t *loop.Task, timeout time.Duration, work func(context.Context) error) error {
+	_, err := loop.Block(t, timeout, func(ctx context.Context) (struct{}, error) { return struct{}{}, work(ctx) })
+	return err
+}

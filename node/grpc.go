@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/server"
+)
+
+// statusPatience is how long a status waits for the node to be ready, before it says why it is not.
+const statusPatience = time.Second
+
+// serveGRPC opens the door before the node is ready, since that is when an operator needs it most.
+func (r *run) serveGRPC() error {
+	listener, err := r.listen(clientPort)
+	if err != nil {
+		return err
+	}
+	leader := func(context.Context) string { return "" }
+	if r.members != nil {
+		leader = r.kv.Leader
+	}
+	r.server = server.New(server.Config{Loop: r.loop, Engine: r.engine, MetadataLeader: leader})
+	r.grpc = r.server.GRPC(
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			if err := r.admit(ctx, call.FullMethod); err != nil {
+				return nil, err
+			}
+			return handle(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			if err := r.admit(stream.Context(), call.FullMethod); err != nil {
+				return err
+			}
+			return handle(service, stream)
+		}),
+	)
+	r.onClose(r.grpc.Stop)
+	go func() {
+		if err := r.grpc.Serve(r.server.Counted(listener)); err != nil {
+			r.cancel(err)
+		}
+	}()
+	return nil
+}
+
+// admit keeps out, until the node is ready, all calls but those that help to make it so.
+func (r *run) admit(ctx context.Context, method string) error {
+	switch {
+	case r.isReady() || method == api.Admin_VouchNode_FullMethodName:
+	case method == api.Admin_Status_FullMethodName:
+		select {
+		case <-r.ready:
+		case <-ctx.Done():
+		case <-time.After(statusPatience):
+		}
+	default:
+		return status.Errorf(codes.Unavailable, "node %s has not reached the metadata store yet; see 'switchyard status'", r.config.Name)
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/members"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/web"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	cardTimeout  = time.Second
+	maxCardBytes = 1 << 20
+	// A node that cannot find its cluster asks again every meetPause, and says so every complainEvery.
+	meetPause     = 20 * time.Millisecond
+	complainEvery = 5 * time.Second
+)
+
+// A card is what a node tells anyone who may be looking for its cluster.
+type card struct {
+	Node    string `json:"node"`
+	Ticket  uint64 `json:"ticket"`
+	Process uint64 `json:"process"`
+	// The rest is empty until the node has a cluster.
+	charter
+	Size  int         `json:"size,omitempty"`
+	Seats []etcd.Seat `json:"seats,omitempty"`
+}
+
+func (r *run) serveCard(w http.ResponseWriter, _ *http.Request) {
+	self := r.folder.get()
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(card{self.Node, self.Ticket, r.folder.process, self.charter, self.Members.Size, self.Members.Seats})
+}
+
+var cardClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: cardTimeout}
+
+func (r *run) fetchCard(ctx context.Context, address string) (c card, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+shift(address, httpPort)+web.CardPath, nil)
+	if err != nil {
+		return c, err
+	}
+	request.Host = "localhost" // The node need not know the name that led to it.
+	response, err := cardClient.Do(request)
+	if err != nil {
+		return c, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return c, fmt.Errorf("%s answers %s", address, response.Status)
+	}
+	err = json.NewDecoder(io.LimitReader(response.Body, maxCardBytes)).Decode(&c)
+	return c, err
+}
+
+// meet ties the folder to a cluster, and makes sure that no other process has this node's name.
+func (r *run) meet() error {
+	c := &r.config
+	if r.folder.get().Cluster == "" && len(c.Metadata) == 0 {
+		if err := r.findCluster(); err != nil {
+			return err
+		}
+	}
+	if len(c.Metadata) > 0 && r.folder.get().Members.Size > 0 {
+		return fmt.Errorf("the folder %s belongs to another cluster, which embeds its metadata store", c.Dir)
+	}
+	err := r.folder.update(func(m *memory) {
+		if len(c.Metadata) > 0 {
+			m.Metadata = c.Metadata
+		}
+		if len(c.EtcdLoglet) > 0 {
+			m.EtcdLoglet = c.EtcdLoglet
+		}
+	})
+	if err == nil {
+		err = r.dialMetadata()
+	}
+	if err == nil && len(r.folder.get().Metadata) > 0 {
+		err = r.readCharter()
+	}
+	if err != nil {
+		return err
+	}
+	if address := r.folder.get().Nodes[c.Name]; address != "" && address != c.Advertise {
+		// The old address may lead to this very process.
+		if other, err := r.fetchCard(r.ctx, address); err == nil && other.Node == c.Name && other.Process != r.folder.process {
+			return fmt.Errorf("node %s is already running, at %s: give this one another name", c.Name, address)
+		}
+	}
+	return nil
+}
+
+// findCluster waits until some node has a cluster, or all the founders have none.
+//
+// A founder with an empty folder cannot tell a first start from the loss of its
+// disk, and nor can a majority of them: one may have lost its disk and the other
+// have never been started. So it takes every founder to found a cluster.
+func (r *run) findCluster() error {
+	c, seeds := &r.config, r.config.seeds()
+	complained, pause := time.Now(), meetPause
+	for {
+		cards, errs := r.gatherCards(seeds)
+		if i := slices.IndexFunc(cards, func(c card) bool { return c.Cluster != "" }); i >= 0 {
+			return r.adopt(cards[i])
+		}
+		var silent []string
+		tickets := map[string]uint64{}
+		for i, card := range cards {
+			if errs[i] != nil {
+				silent = append(silent, seeds[i])
+			} else if c.Founders[card.Node] == seeds[i] {
+				tickets[card.Node] = card.Ticket
+			}
+		}
+		if _, founder := c.Founders[c.Name]; founder && len(tickets) == len(c.Founders) {
+			return r.adopt(found(c.Founders, tickets))
+		}
+		if time.Since(complained) > complainEvery {
+			complained, pause = time.Now(), 10*meetPause
+			c.Logger.Warn("waiting for a node that has a cluster, or for all the founders; if they are gone, use --join",
+				"asked", strings.Join(seeds, ","), "silent", strings.Join(silent, ","))
+		}
+		select {
+		case <-time.After(pause):
+		case <-r.ctx.Done():
+			return context.Cause(r.ctx)
+		}
+	}
+}
+
+// gatherCards asks all the addresses at once, and stops at the first card with a cluster.
+func (r *run) gatherCards(addresses []string) ([]card, []error) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	cards, errs := make([]card, len(addresses)), make([]error, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		asking.Go(func() {
+			if card, err := r.fetchCard(ctx, address); err != nil {
+				errs[i] = err
+			} else if cards[i] = card; card.Cluster != "" {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return cards, errs
+}
+
+// found describes the cluster of the founders that hold those tickets. Each of
+// them works out the same.
+func found(founders map[string]string, tickets map[string]uint64) card {
+	c := card{charter: charter{Tickets: tickets, Nodes: founders}, Size: len(founders)}
+	sum := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(founders)) {
+		fmt.Fprintln(sum, name, founders[name], tickets[name])
+		c.Seats = append(c.Seats, etcd.Seat{Name: name, Peer: peerOf(founders[name])})
+	}
+	c.Cluster = fmt.Sprintf("%x", sum.Sum(nil)[:8])
+	return c
+}
+
+// adopt makes a card's cluster this node's. Only the very folder that helped to
+// found it may start one of the first members.
+func (r *run) adopt(c card) error {
+	return r.folder.update(func(m *memory) {
+		m.charter = c.charter
+		m.Members = members.State{Size: c.Size, Seats: c.Seats, Founding: c.Tickets[m.Node] == m.Ticket}
+	})
+}
+
+// readCharter asks an operator's own store which cluster it holds.
+func (r *run) readCharter() error {
+	var (
+		cluster string
+		nodes   []metastore.Node
+	)
+	err := r.loop.Do(r.ctx, func(t *loop.Task) (err error) {
+		if cluster, err = metastore.ClusterID(t, r.kv); err == nil {
+			nodes, err = metastore.ReadNodes(t, r.kv)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if own := r.folder.get().Cluster; own != "" && own != cluster {
+		return fmt.Errorf("the folder %s belongs to another cluster: %s, and this is %s", r.config.Dir, own, cluster)
+	}
+	return r.folder.update(func(m *memory) {
+		m.Cluster, m.Nodes = cluster, map[string]string{}
+		for _, n := range nodes {
+			if n.State != metastore.Retired {
+				m.Nodes[n.Name] = n.Address
+			}
+		}
+	})
+}

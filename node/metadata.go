@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/members"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// searchEvery is how often a node that finds no metadata store asks the others where it is.
+const searchEvery = time.Second
+
+func peerOf(address string) string { return shift(address, metadataPeerPort) }
+
+func endpointOf(peer string) string { return shift(peer, metadataClientPort-metadataPeerPort) }
+
+// dialMetadata does not wait for an answer.
+func (r *run) dialMetadata() (err error) {
+	self := r.folder.get()
+	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Seats, endpointOf))
+	if r.kv, err = etcd.NewKV(nil, endpoints, "switchyard/"); err == nil {
+		r.onClose(r.kv.Close)
+	}
+	return err
+}
+
+// startMembers starts this node's part in the embedded metadata store.
+func (r *run) startMembers() error {
+	c, self := &r.config, r.folder.get()
+	if len(self.Metadata) > 0 {
+		return nil
+	}
+	founders := map[string]string{}
+	for name, address := range c.Founders {
+		founders[name] = peerOf(address)
+	}
+	err := r.loop.Do(context.Background(), func(t *loop.Task) error {
+		r.members = members.Start(t.Loop, members.Config{
+			Member: etcd.MemberConfig{
+				Name: c.Name, Dir: r.folder.path(metadataDir), Token: self.Cluster, Peers: founders, Profile: etcd.Metadata, Logger: c.Logger,
+				ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
+				ListenClient: shift(c.Listen, metadataClientPort), AdvertiseClient: shift(c.Advertise, metadataClientPort),
+			},
+			Peer: peerOf, Endpoint: endpointOf, ReplaceAfter: c.ReplaceAfter,
+			State: self.Members,
+			Save:  func(state members.State) error { return r.folder.saveMembers(self.Disk, state) },
+
+			Client: r.kv.Client(), Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
+		})
+		r.engine.AddProblems(r.members.Problems)
+		r.loop.Go(r.search)
+		return nil
+	})
+	r.onClose(func() {
+		r.loop.Stop()
+		r.members.Close()
+	})
+	return err
+}
+
+// search finds the store again for a node that was away while all its members were replaced.
+func (r *run) search(t *loop.Task) {
+	for {
+		if t.Sleep(searchEvery); !r.members.Lost() {
+			continue
+		}
+		self := r.folder.get()
+		addresses := slices.Concat(r.config.seeds(), slices.Collect(maps.Values(self.Nodes)))
+		address := addresses[t.Rand.IntN(len(addresses))]
+		card, err := loop.Block(t, cardTimeout, func(ctx context.Context) (card, error) { return r.fetchCard(ctx, address) })
+		if err == nil && card.Cluster == self.Cluster && r.members.Lost() {
+			r.members.Hear(card.Seats)
+		}
+	}
+}
+
+// register records the node in the metadata store, and waits until it has every chain.
+func (r *run) register() error { return r.loop.Do(r.ctx, r.engine.Join) }

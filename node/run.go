@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/members"
+	"github.com/switchyard-log/switchyard/internal/mesh"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/server"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/vouch"
+	"github.com/switchyard-log/switchyard/internal/web"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	etcdloglet "github.com/switchyard-log/switchyard/loglet/etcd"
+	"github.com/switchyard-log/switchyard/loglet/quorum"
+	"github.com/switchyard-log/switchyard/loglet/striped"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// drainPatience bounds how long a node that is told to stop waits for its logs
+	// to move, and callPatience how long it then waits for its clients' calls.
+	drainPatience = 4 * time.Second
+	callPatience  = 300 * time.Millisecond
+)
+
+// A run is a node from a start to a stop, with one identity for its folder.
+type run struct {
+	config Config
+	folder *folder
+
+	loop    *loop.Live
+	kv      *etcd.KV
+	engine  *engine.Engine
+	witness *vouch.Witness
+	members *members.Host // nil if the metadata store is an operator's own
+	server  *server.Server
+	grpc    *grpc.Server
+	site    *web.Site
+
+	ctx     context.Context // ends with the reason why the run did
+	cancel  context.CancelCauseFunc
+	ready   chan struct{}
+	closers []func() // run last to first
+}
+
+// openRun does all that needs no other node.
+func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
+	r := &run{config: config, folder: folder, loop: loop.Start(), ready: make(chan struct{})}
+	r.ctx, r.cancel = context.WithCancelCause(ctx)
+	r.onClose(r.loop.Stop)
+	if err := r.serveHTTP(); err != nil {
+		r.cancel(err)
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// join brings the node into its cluster. The nodes come to speak to each other
+// before the metadata store is up, since its members need their word to start.
+func (r *run) join() error {
+	for _, step := range []func() error{r.meet, r.startEngine, r.startMembers, r.serveGRPC, r.register, r.attachHTTP} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	close(r.ready)
+	r.config.Logger.Info("ready", "endpoint", r.config.Advertise, "cluster", r.folder.get().Cluster)
+	return nil
+}
+
+func (r *run) isReady() bool {
+	select {
+	case <-r.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// drain moves away all that would otherwise be missed. If ctx cuts it short, the others take over anyway.
+func (r *run) drain(ctx context.Context) {
+	r.site.Drain()
+	if !r.isReady() {
+		return
+	}
+	_ = r.loop.Do(ctx, func(t *loop.Task) error {
+		if r.members != nil {
+			r.members.HandOver(t)
+		}
+		r.engine.Drain(t, drainPatience)
+		return nil
+	})
+	defer time.AfterFunc(callPatience, r.grpc.Stop).Stop()
+	r.grpc.GracefulStop()
+}
+
+func (r *run) close() {
+	for _, release := range slices.Backward(r.closers) {
+		release()
+	}
+}
+
+func (r *run) onClose(release func()) { r.closers = append(r.closers, release) }
+
+func (r *run) listen(distance int) (net.Listener, error) {
+	listener, err := net.Listen("tcp", shift(r.config.Listen, distance))
+	if err == nil {
+		r.onClose(func() { listener.Close() })
+	}
+	return listener, err
+}
+
+func (r *run) startEngine() error {
+	c, self := &r.config, r.folder.get()
+	files, err := disk.OS(r.folder.path(segmentsDir))
+	if err != nil {
+		return err
+	}
+	store, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) (*disk.Store, error) { return disk.Open(t.Loop, files, disk.Options{}) })
+	if err != nil {
+		return err
+	}
+	r.onClose(func() {
+		r.loop.Stop()
+		store.Close()
+	})
+	etcdLoglet, err := etcdloglet.New(r.loop.Loop, self.EtcdLoglet)
+	if err != nil {
+		return err
+	}
+	r.onClose(etcdLoglet.Close)
+	listener, err := r.listen(meshPort)
+	if err != nil {
+		return err
+	}
+
+	var dialer net.Dialer
+	transport := mesh.New(mesh.Config{
+		Cluster: self.Cluster, Name: c.Name, Address: shift(c.Advertise, meshPort), Listener: listener, Logger: c.Logger,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		},
+		Receive: func(from string, f rpc.Frame) { r.loop.Post(func() { r.engine.Receive(from, f) }) },
+		Broken:  func(node string) { r.loop.Post(func() { r.engine.Broken(node) }) },
+	})
+	r.onClose(transport.Close)
+	err = r.loop.Do(context.Background(), func(t *loop.Task) error {
+		r.engine = engine.New(engine.Config{
+			Self:     metastore.Node{Name: c.Name, Address: c.Advertise, Zone: c.Zone, Disk: self.Disk, Metadata: self.Members.Founding},
+			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
+			KV:       r.kv, Disk: store, Limits: writers.DefaultLimits, Logger: c.Logger,
+			Protocols: func(e *engine.Engine) virtuallog.Protocols {
+				replica := &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched}
+				replica.Serve(e.Endpoint)
+				fast := quorum.New(e.Endpoint, e.Peers)
+				protocols := virtuallog.Protocols{"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet}
+				for name, build := range c.Loglets {
+					protocols[name] = build(t.Loop)
+				}
+				return protocols
+			},
+		})
+		r.followNodes(transport)
+		return r.startWitness(t)
+	})
+	if err == nil {
+		transport.Serve()
+	}
+	return err
+}
