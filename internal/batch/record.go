@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -146,16 +147,33 @@ type Entries []byte
 const entryTag = 1<<3 | byte(protowire.BytesType)
 
 // PackEntries encodes a run.
-func PackEntries(entries [][]byte) Entries {
+func PackEntries(entries [][]byte) Entries { return Entries(nil).Append(entries...) }
+
+// Append returns a longer run, and leaves the memory of this one alone.
+func (e Entries) Append(entries ...[]byte) Entries {
 	size := 0
 	for _, entry := range entries {
 		size += 1 + protowire.SizeBytes(len(entry))
 	}
-	packed := make(Entries, 0, size)
+	e = slices.Grow(slices.Clip(e), size)
 	for _, entry := range entries {
-		packed = protowire.AppendBytes(append(packed, entryTag), entry)
+		e = protowire.AppendBytes(append(e, entryTag), entry)
 	}
-	return packed
+	return e
+}
+
+// LeadingEntries returns as much of the start of a message as is a run in the
+// shortest encoding, and how many entries and bytes of entries that is.
+func LeadingEntries(message []byte) (run Entries, count, size int) {
+	rest := message
+	for len(rest) > 0 && rest[0] == entryTag {
+		entry, n := protowire.ConsumeBytes(rest[1:])
+		if n != protowire.SizeBytes(len(entry)) {
+			break
+		}
+		rest, count, size = rest[1+n:], count+1, size+len(entry)
+	}
+	return message[:len(message)-len(rest)], count, size
 }
 
 // Cut splits the run after n entries.

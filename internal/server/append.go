@@ -22,6 +22,10 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 	}
 	defer share.drop()
 
+	record, err := newRecord(nil, 0, 0, req.Batch)
+	if err != nil {
+		return nil, err
+	}
 	log, err := call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) { return s.find(t, req.Log) })
 	if err != nil {
 		return nil, err
@@ -41,10 +45,7 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 	if err != nil {
 		return nil, err
 	}
-	record, err := w.record(req.Batch, settled)
-	if err != nil {
-		return nil, err
-	}
+	w.stamp(&record, settled)
 	answer, err := s.appendOne(ctx, log, record, share)
 	if err != nil {
 		return nil, public(err)

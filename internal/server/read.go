@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -17,13 +16,7 @@ const readHeartbeat = 250 * time.Millisecond
 
 // Read implements [api.LogServer].
 func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
-	return s.ReadChunks(stream.Context(), req, func(chunk *gateway.Chunk) error {
-		response := &api.ReadResponse{Position: uint64(chunk.Position), Entries: make([][]byte, 0, chunk.Count)}
-		for _, run := range chunk.Runs {
-			response.Entries = slices.AppendSeq(response.Entries, run.All())
-		}
-		return stream.Send(response)
-	})
+	return s.ReadChunks(stream.Context(), req, func(chunk *gateway.Chunk) error { return stream.SendMsg(chunk) })
 }
 
 // ReadChunks is Read for any transport. An empty chunk is a heartbeat.

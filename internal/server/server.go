@@ -37,6 +37,7 @@ type Server struct {
 	writers writerPool
 
 	connections connections
+	heartbeats  heartbeats
 }
 
 // New returns a server for an engine.
@@ -45,6 +46,13 @@ func New(config Config) *Server { return &Server{Config: config, budget: newBudg
 // GRPC returns a gRPC server with the API, health and reflection on it.
 func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 	g := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{}),
+		// Fixed windows spare every request the ping with which gRPC would size them.
+		grpc.StaticStreamWindowSize(4 << 20),
+		grpc.StaticConnWindowSize(16 << 20),
+		// A connection borrows these only while it reads or writes.
+		grpc.ReadBufferSize(128 << 10),
+		grpc.WriteBufferSize(128 << 10),
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(4096),
 		grpc.ConnectionTimeout(10 * time.Second),

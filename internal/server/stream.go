@@ -5,17 +5,12 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
 )
-
-// appendHeartbeat is how often a client whose appends are held hears that this node is alive.
-const appendHeartbeat = 20 * time.Millisecond
 
 // An appendStream is one call of AppendStream. One goroutine receives, the loop
 // answers, and the handler's own goroutine sends.
@@ -27,24 +22,28 @@ type appendStream struct {
 
 	sequencer string // the node that the client was last told of; used on the loop
 
-	wake, room chan struct{}
-	mu         sync.Mutex
-	response   *api.AppendStreamResponse // what is answered and not yet sent
+	wake, room, beat chan struct{}
+	mu               sync.Mutex
+	response         *api.AppendStreamResponse // what is answered and not yet sent
 	// heldBytes and heldBatches are what has been received and not yet answered to the client.
 	heldBytes, heldBatches int
 	answeredBytes          int // the part of heldBytes that is in response
-	receiving              bool
+	receiving, ended       bool
 	// closing ends the stream once all before it is answered, and failure at once.
 	closing, failure error
 }
 
 // AppendStream implements [api.LogServer].
 func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
-	a := &appendStream{Server: s, stream: stream, wake: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	a := &appendStream{Server: s, stream: stream, wake: make(chan struct{}, 1), room: make(chan struct{}, 1), beat: make(chan struct{}, 1)}
 	go func() { // It ends with the stream, when this handler returns.
 		err := a.receive(stream.Context())
 		a.update(func() { a.closing = err })
 	}()
+	defer a.update(func() {
+		a.ended = true
+		a.pace(false)
+	})
 	if err := a.send(); !errors.Is(err, io.EOF) {
 		return public(err)
 	}
@@ -67,7 +66,8 @@ func (a *appendStream) update(f func()) {
 
 func (a *appendStream) receive(ctx context.Context) error {
 	for {
-		req, err := a.stream.Recv()
+		req := new(appendRequest)
+		err := a.stream.RecvMsg(req)
 		if err != nil {
 			return err
 		}
@@ -85,18 +85,20 @@ func (a *appendStream) receive(ctx context.Context) error {
 	}
 }
 
-// setReceiving starts the heartbeat while a request waits to be let in.
+// setReceiving keeps up the heartbeat while a request waits to be let in.
 func (a *appendStream) setReceiving(receiving bool) {
 	a.mu.Lock()
-	idle := a.heldBatches == 0
+	defer a.mu.Unlock()
 	a.receiving = receiving
-	a.mu.Unlock()
-	if idle && receiving {
-		signal(a.wake)
-	}
+	a.pace(false)
 }
 
-func (a *appendStream) open(ctx context.Context, req *api.AppendStreamRequest) (err error) {
+// pace starts or stops the heartbeat. The lock is held.
+func (a *appendStream) pace(sent bool) {
+	a.heartbeats.set(a, !a.ended && (a.heldBatches > 0 || a.receiving), sent)
+}
+
+func (a *appendStream) open(ctx context.Context, req *appendRequest) (err error) {
 	a.log, err = call(ctx, a.Server, func(t *loop.Task) (*virtuallog.Log, error) { return a.find(t, req.Log) })
 	if err == nil && req.Writer != nil {
 		a.writer, err = callersWriter(ctx, req.Writer)
@@ -104,11 +106,13 @@ func (a *appendStream) open(ctx context.Context, req *api.AppendStreamRequest) (
 	return err
 }
 
-func (a *appendStream) submit(ctx context.Context, req *api.AppendStreamRequest) (err error) {
-	if len(req.Batches) > api.MaxUnanswered {
-		return api.Errorf(api.Error_TOO_LARGE, "a request has at most %d batches", api.MaxUnanswered)
+func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err error) {
+	// The batches before a bad one still count, and the stream ends after their answers.
+	records := req.records
+	if len(records) == 0 {
+		return req.invalid
 	}
-	held, err := a.awaitRoom(ctx, len(req.Batches))
+	held, err := a.awaitRoom(ctx, len(records))
 	if err == nil && (a.writer == nil || held == 0 && a.writer.stale()) {
 		a.writer, err = a.newOwnWriter(ctx, a.log)
 	}
@@ -119,18 +123,10 @@ func (a *appendStream) submit(ctx context.Context, req *api.AppendStreamRequest)
 	if w.own {
 		settled = w.next - uint64(held)
 	}
-
-	// The batches before a bad one still count, and the stream ends after their answers.
-	records, cost := make([]batch.Record, 0, len(req.Batches)), 0
-	for _, b := range req.Batches {
-		var record batch.Record
-		if record, err = w.record(b, settled); err != nil {
-			break
-		}
-		records, cost = append(records, record), cost+len(record.Entries)+requestOverhead
-	}
-	if len(records) == 0 {
-		return err
+	cost := 0
+	for i := range records {
+		w.stamp(&records[i], settled)
+		cost += len(records[i].Entries) + requestOverhead
 	}
 	if err := a.budget.acquire(ctx, int64(cost)); err != nil {
 		return err
@@ -144,7 +140,7 @@ func (a *appendStream) submit(ctx context.Context, req *api.AppendStreamRequest)
 			a.answer(w, cost, answers, err)
 		})
 	})
-	return err
+	return req.invalid
 }
 
 // awaitRoom stops reading while the stream has its share in hand, which pushes back on the client.
@@ -195,14 +191,12 @@ func (a *appendStream) answer(w *writer, cost int, answers []writers.Answer, err
 }
 
 func (a *appendStream) send() error {
-	heartbeat := time.NewTimer(appendHeartbeat)
-	defer heartbeat.Stop()
-	for beating := true; ; {
+	for {
 		due := false
 		select {
 		case <-a.wake:
-		case <-heartbeat.C:
-			due, beating = true, false
+		case <-a.beat:
+			due = true
 		case <-a.stream.Context().Done():
 			return a.stream.Context().Err()
 		}
@@ -211,15 +205,15 @@ func (a *appendStream) send() error {
 		response, end := a.response, a.failure
 		a.heldBytes, a.heldBatches = a.heldBytes-a.answeredBytes, a.heldBatches-len(response.GetOutcomes())
 		a.response, a.answeredBytes = nil, 0
-		busy := a.heldBatches > 0 || a.receiving
 		if end == nil && a.heldBatches == 0 {
 			end = a.closing
 		}
-		a.mu.Unlock()
-
-		if response == nil && due && busy {
+		if response == nil && due {
 			response = new(api.AppendStreamResponse)
 		}
+		a.pace(response != nil)
+		a.mu.Unlock()
+
 		if response != nil {
 			if err := a.stream.Send(response); err != nil {
 				return err
@@ -228,13 +222,6 @@ func (a *appendStream) send() error {
 		}
 		if end != nil {
 			return end
-		}
-		if busy && (response != nil || !beating) {
-			heartbeat.Reset(appendHeartbeat)
-			beating = true
-		} else if !busy && beating {
-			heartbeat.Stop()
-			beating = false
 		}
 	}
 }

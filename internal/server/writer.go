@@ -54,26 +54,12 @@ func (s *Server) newOwnWriter(ctx context.Context, log *virtuallog.Log) (*writer
 
 func (w *writer) stale() bool { return w.own && time.Since(w.used) > ownWriterIdle }
 
-// record checks a batch and gives it its token.
-func (w *writer) record(b *api.Batch, settled uint64) (batch.Record, error) {
-	size := 0
-	for _, entry := range b.GetEntries() {
-		size += len(entry)
-	}
-	if size > api.MaxBatchBytes || len(b.GetEntries()) > api.MaxBatchEntries {
-		return batch.Record{}, api.Errorf(api.Error_TOO_LARGE, "%d bytes in %d entries are over the limit of one append, %d bytes in %d entries",
-			size, len(b.GetEntries()), api.MaxBatchBytes, api.MaxBatchEntries)
-	}
-	r := batch.Record{
-		Writer: w.id, Birth: w.birth, Born: w.born, Sequence: b.GetSequence(), Settled: settled,
-		ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b != nil && b.ExpectTail != nil, Fence: b.GetFence(),
-		Count: len(b.GetEntries()), Entries: batch.PackEntries(b.GetEntries()),
-	}
+// stamp gives a record its token.
+func (w *writer) stamp(r *batch.Record, settled uint64) {
+	r.Writer, r.Birth, r.Born, r.Settled = w.id, w.birth, w.born, settled
 	if w.own {
 		r.Sequence, w.next, w.used = w.next, w.next+1, time.Now()
 	}
-	r.Sign()
-	return r, nil
 }
 
 // explain turns an answer about one of the node's own tokens, which the caller

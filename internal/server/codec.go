@@ -1,0 +1,121 @@
+package server
+
+import (
+	"bytes"
+
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+)
+
+// codec speaks ordinary protobuf, but lets runs of entries pass through as they
+// are. The generated code would allocate and copy each entry, in and out.
+type codec struct{}
+
+func (codec) Name() string { return grpcproto.Name }
+
+func (codec) Marshal(v any) (mem.BufferSlice, error) {
+	if chunk, ok := v.(*gateway.Chunk); ok {
+		return encodeChunk(chunk), nil
+	}
+	return encoding.GetCodecV2(grpcproto.Name).Marshal(v)
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+	if req, ok := v.(*appendRequest); ok {
+		pieces := make([][]byte, len(data))
+		for i, piece := range data {
+			pieces[i] = piece.ReadOnlyData()
+		}
+		return req.decode(bytes.Join(pieces, nil))
+	}
+	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, v)
+}
+
+// Field numbers from log.proto.
+const (
+	requestBatches   = 3
+	responsePosition = 2
+)
+
+// encodeChunk encodes an api.ReadResponse that shares the chunk's memory.
+func encodeChunk(c *gateway.Chunk) mem.BufferSlice {
+	position := protowire.AppendTag(nil, responsePosition, protowire.VarintType)
+	pieces := append(make(mem.BufferSlice, 0, 1+len(c.Runs)), mem.SliceBuffer(protowire.AppendVarint(position, uint64(c.Position))))
+	for _, run := range c.Runs {
+		pieces = append(pieces, mem.SliceBuffer(run))
+	}
+	return pieces
+}
+
+// An appendRequest is an api.AppendStreamRequest whose batches are records
+// already, with only their writer missing.
+type appendRequest struct {
+	api.AppendStreamRequest
+	records []batch.Record
+	// invalid is why the batch after the last record was refused.
+	invalid error
+}
+
+func (req *appendRequest) decode(message []byte) error {
+	var others []byte
+	for len(message) > 0 {
+		field, kind, n := protowire.ConsumeField(message)
+		if n < 0 {
+			return protowire.ParseError(n)
+		}
+		if field != requestBatches || kind != protowire.BytesType {
+			others = append(others, message[:n]...)
+		} else if req.invalid == nil {
+			_, _, tag := protowire.ConsumeTag(message)
+			encoded, _ := protowire.ConsumeBytes(message[tag:])
+			if err := req.decodeBatch(encoded); err != nil {
+				return err
+			}
+		}
+		message = message[n:]
+	}
+	return proto.Unmarshal(others, &req.AppendStreamRequest)
+}
+
+func (req *appendRequest) decodeBatch(encoded []byte) error {
+	if len(req.records) == api.MaxUnanswered {
+		req.invalid = api.Errorf(api.Error_TOO_LARGE, "a request has at most %d batches", api.MaxUnanswered)
+		return nil
+	}
+	// Every encoder puts the entries first, but none has to.
+	leading, count, size := batch.LeadingEntries(encoded)
+	var rest api.Batch
+	if err := proto.Unmarshal(encoded[len(leading):], &rest); err != nil {
+		return err
+	}
+	record, err := newRecord(leading, count, size, &rest)
+	if req.invalid = err; err == nil {
+		req.records = append(req.records, record)
+	}
+	return nil
+}
+
+// newRecord checks a batch that has a run of entries ahead of its own.
+func newRecord(entries batch.Entries, count, size int, b *api.Batch) (batch.Record, error) {
+	for _, entry := range b.GetEntries() {
+		count, size = count+1, size+len(entry)
+	}
+	if size > api.MaxBatchBytes || count > api.MaxBatchEntries {
+		return batch.Record{}, api.Errorf(api.Error_TOO_LARGE,
+			"%d bytes in %d entries are over the limit of one append, %d bytes in %d entries",
+			size, count, api.MaxBatchBytes, api.MaxBatchEntries)
+	}
+	r := batch.Record{
+		Sequence: b.GetSequence(), Fence: b.GetFence(), Count: count, Entries: entries.Append(b.GetEntries()...),
+		ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b != nil && b.ExpectTail != nil,
+	}
+	r.Sign()
+	return r, nil
+}
