@@ -33,6 +33,7 @@ type Live struct {
 	// Owned by whoever drains.
 	spare  []func()
 	halted bool
+	timers timers
 }
 
 // borrowedRounds is how often a poster empties the queue before it hands the
@@ -46,6 +47,7 @@ func Start() *Live {
 	l := new(Live)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.Loop = New(liveDriver{l}, rand.NewChaCha8(seed))
+	l.timers.alarm = time.AfterFunc(0, func() { l.Post(l.timers.fire) })
 	return l
 }
 
@@ -95,6 +97,7 @@ func (l *Live) Stop() {
 	l.Post(func() {
 		l.Halt()
 		l.halted = true
+		l.timers.alarm.Stop()
 		l.cancel()
 	})
 	<-l.ctx.Done()
@@ -142,20 +145,7 @@ func (liveDriver) Now() time.Time { return time.Now() }
 
 func (d liveDriver) Soon(f func()) { d.l.Post(f) }
 
-func (d liveDriver) After(delay time.Duration, f func()) func() {
-	stopped := false
-	timer := time.AfterFunc(delay, func() {
-		d.l.Post(func() {
-			if !stopped {
-				f()
-			}
-		})
-	})
-	return func() {
-		stopped = true
-		timer.Stop()
-	}
-}
+func (d liveDriver) After(delay time.Duration, f func()) func() { return d.l.timers.add(delay, f) }
 
 func (d liveDriver) Offload(work func(context.Context), done func()) {
 	d.l.offloaded.Add(1)

@@ -39,6 +39,7 @@ replaced by another node. Every founder must be up for the first start.`,
 			default:
 				return fmt.Errorf("--log-format is text or json, not %q", format)
 			}
+			defer tuneRuntime()()
 			n, err := node.Start(config)
 			if err != nil {
 				return err

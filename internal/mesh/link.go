@@ -2,7 +2,9 @@ package mesh
 
 import (
 	"context"
+	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/rpc"
@@ -25,12 +27,24 @@ type link struct {
 	queue  []rpc.Frame
 	queued int
 	hangUp context.CancelFunc // ends the current connection
+	// idle is the connection while all that was sent has been written to it, if it
+	// can be written to without blocking. unwritten is what such a write left over.
+	idle      syscall.RawConn
+	unwritten []byte
+	direct    encoder
 }
 
 func (l *link) send(f rpc.Frame) {
+	size := frameSize(f)
 	l.mu.Lock()
-	l.queue = append(l.queue, f)
-	l.queued += frameSize(f)
+	if l.idle == nil || size >= minGathered || !l.mesh.mayWriteDirectly() {
+		l.queue = append(l.queue, f)
+		l.queued += size
+	} else if l.writeDirectly(f) {
+		l.mu.Unlock()
+		return
+	}
+	l.idle = nil
 	full := l.queued > maxQueued
 	l.mu.Unlock()
 	if full {
@@ -42,6 +56,21 @@ func (l *link) send(f rpc.Frame) {
 	}
 }
 
+// writeDirectly saves a small frame the waking of the link's goroutine, which
+// takes longer than the write. It reports whether all of the frame went.
+func (l *link) writeDirectly(f rpc.Frame) bool {
+	l.direct.scratch = l.direct.scratch[:0]
+	l.direct.add(f)
+	l.unwritten = l.direct.scratch
+	_ = l.idle.Write(func(fd uintptr) bool { // The goroutine meets any error again.
+		if n, err := syscall.Write(int(fd), l.unwritten); err == nil {
+			l.unwritten = l.unwritten[n:]
+		}
+		return true
+	})
+	return len(l.unwritten) == 0
+}
+
 func (l *link) reset() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -50,19 +79,28 @@ func (l *link) reset() {
 	}
 }
 
-// take swaps the queue for an empty one.
-func (l *link) take(empty []rpc.Frame) []rpc.Frame {
+// take moves all that waits into e. If nothing does, conn becomes idle.
+func (l *link) take(e *encoder, conn syscall.RawConn) bool {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	frames := l.queue
-	l.queue, l.queued = empty, 0
-	return frames
+	frames, some := l.queue, len(l.queue)+len(l.unwritten) > 0
+	e.scratch = append(e.scratch, l.unwritten...)
+	l.queue, l.queued, l.unwritten = nil, 0, nil
+	if !some {
+		l.idle = conn
+	}
+	l.mu.Unlock()
+	for _, f := range frames {
+		e.add(f)
+	}
+	return some
 }
 
 func (l *link) run() {
 	for l.await(l.mesh.ctx) {
 		l.connect()
-		l.take(nil)
+		l.mu.Lock()
+		l.queue, l.queued, l.unwritten, l.idle = nil, 0, nil, nil
+		l.mu.Unlock()
 		l.mesh.config.Broken(l.peer.name)
 		time.Sleep(redialPause)
 	}
@@ -107,19 +145,17 @@ func (l *link) connect() {
 		return
 	}
 	var (
-		e      encoder
-		frames []rpc.Frame
+		e   encoder
+		raw syscall.RawConn
 	)
+	if plain, ok := conn.(*net.TCPConn); ok {
+		raw, _ = plain.SyscallConn()
+	}
 	for ok := true; ok; ok = l.await(ctx) {
-		if frames = l.take(frames[:0]); len(frames) == 0 {
-			continue
-		}
-		for _, f := range frames {
-			e.add(f)
-		}
-		clear(frames)
-		if e.flush(conn) != nil {
-			return
+		for l.take(&e, raw) {
+			if e.flush(conn) != nil {
+				return
+			}
 		}
 	}
 }

@@ -45,6 +45,9 @@ type Mesh struct {
 
 	mu    sync.Mutex
 	peers map[string]*peer
+
+	// directUntil moves on by directCost with each direct write, in Unix nanoseconds.
+	directUntil atomic.Int64
 }
 
 type peer struct {
@@ -96,6 +99,23 @@ func (m *Mesh) Send(to string, f rpc.Frame) {
 		p.unanswered.Store(time.Now().UnixNano())
 	}
 	p.links[f.Lane].send(f)
+}
+
+// A direct write takes the sender's time. Beyond a short burst, one is allowed in
+// every directCost; a busier node does better to let frames gather.
+const (
+	directCost  = 150 * time.Microsecond
+	directBurst = 6 * directCost
+)
+
+func (m *Mesh) mayWriteDirectly() bool {
+	now := time.Now().UnixNano()
+	until := max(m.directUntil.Load(), now) + int64(directCost)
+	if until-now > int64(directBurst) {
+		return false
+	}
+	m.directUntil.Store(until)
+	return true
 }
 
 func (m *Mesh) peer(name string) *peer {
