@@ -32,6 +32,7 @@ type seat struct {
 	ledger    *ledger
 	reading   *loop.Task // moves the ledger, whenever a sequencer does not
 	guests    int        // handovers that want the ledger kept warm
+	wanted    loop.Signal
 }
 
 // NewHost starts to serve. New logs get the given limits.
@@ -94,8 +95,13 @@ func (h *Host) arrange(log *virtuallog.Log) {
 		delete(h.seats, log)
 	case !s.reading.Running():
 		s.reading = h.Go(func(t *loop.Task) {
+			rest := func() {
+				if s.guests == 0 {
+					s.wanted.WaitFor(t, standbyPace)
+				}
+			}
 			for {
-				_ = s.ledger.follow(t, log) // Whatever failed is the controller's to notice.
+				_ = s.ledger.follow(t, log, rest) // Whatever failed is the controller's to notice.
 				t.Sleep(100 * time.Millisecond)
 			}
 		})
@@ -126,6 +132,7 @@ func (h *Host) sequence(log *virtuallog.Log, s *seat, open *chain.Segment) {
 func (h *Host) Keep(log *virtuallog.Log) (release func()) {
 	s := h.seat(log)
 	s.guests++
+	s.wanted.Broadcast()
 	h.arrange(log)
 	return func() {
 		s.guests--

@@ -13,7 +13,7 @@ import (
 
 // standbyPace is how long a standby lets batches gather. It is the most that it
 // has to replay when it takes over, and saves it a question for every batch.
-const standbyPace = 5 * time.Millisecond
+const standbyPace = 25 * time.Millisecond
 
 // A ledger is the writers' table as of a place in the committed log. It is cold,
 // with no table, until it has read a checkpoint.
@@ -34,7 +34,7 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limit
 		*l = ledger{at: virtuallog.Cursor{Segment: base}}
 	}
 	if ok {
-		if err := l.replay(t, log, open.Number, 0); err != nil {
+		if err := l.replay(t, log, open.Number, func() {}); err != nil {
 			return err
 		}
 	}
@@ -45,12 +45,13 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limit
 	return nil
 }
 
-// follow keeps the ledger near the tail, until something fails.
-func (l *ledger) follow(t *loop.Task, log *virtuallog.Log) error {
+// follow keeps the ledger near the tail, until something fails. It calls rest
+// whenever it has caught up.
+func (l *ledger) follow(t *loop.Task, log *virtuallog.Log, rest func()) error {
 	if base, _ := lastCheckpoint(log); l.table == nil || l.at.Segment < max(base, log.Chain.First) {
 		*l = ledger{at: virtuallog.Cursor{Segment: log.Chain.Open().Number}}
 	}
-	return l.replay(t, log, virtuallog.Forever, standbyPace)
+	return l.replay(t, log, virtuallog.Forever, rest)
 }
 
 // lastCheckpoint is the number of the last sealed segment that is not empty.
@@ -64,7 +65,7 @@ func lastCheckpoint(log *virtuallog.Log) (uint64, bool) {
 	return 0, false
 }
 
-func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, pace time.Duration) error {
+func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, rest func()) error {
 	for run, err := range log.Read(t, l.at, until) {
 		if err != nil {
 			return err
@@ -75,8 +76,8 @@ func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, pace ti
 			}
 		}
 		l.at = run.Next
-		if pace > 0 && l.caughtUp(log) {
-			t.Sleep(pace)
+		if l.caughtUp(log) {
+			rest()
 		}
 	}
 	return nil

@@ -18,12 +18,15 @@ import (
 )
 
 // A batch is whatever has arrived while earlier ones were out. Only a few small
-// ones may be out at once, so that they grow with the load; large ones are
-// limited only by the window, which is also the most that a seal must repair.
+// ones may be out at once, so that they grow with the load, and one more for
+// each slowGap that a slow network or disk holds them. Large ones are limited
+// only by the window, which is also the most that a seal must repair.
 const (
-	maxSmallFlights = 2
-	largeBatch      = 256 << 10
-	windowBytes     = 12 << 20
+	fewFlights  = 2
+	slowFlights = 8
+	slowGap     = time.Millisecond
+	largeBatch  = 256 << 10
+	windowBytes = 12 << 20
 )
 
 // ErrClosed means that the sequencer was asked to stop at its mark. See [Close].
@@ -50,6 +53,7 @@ type Sequencer struct {
 	queue       []*submission   // not yet in a batch
 	queuedBytes int
 	cutting     bool
+	lastCut     time.Time
 	records     []batch.Record // scratch
 
 	// The batches from mark to next are out with the loglet.
@@ -138,14 +142,18 @@ func (s *Sequencer) cutSoon() {
 }
 
 func (s *Sequencer) mayCut() bool {
-	return s.Err == nil && s.appender != nil && len(s.queue) > 0 &&
-		(len(s.flights) < maxSmallFlights || s.queuedBytes >= largeBatch && s.next.Bytes-s.mark.Bytes < windowBytes)
+	if s.Err != nil || s.appender == nil || len(s.queue) == 0 || s.next.Bytes-s.mark.Bytes >= windowBytes {
+		return false
+	}
+	out := len(s.flights)
+	return out < fewFlights || s.queuedBytes >= largeBatch || out < slowFlights && s.host.Since(s.lastCut) >= slowGap
 }
 
 // cut decides appends until the batch is full, and sends it. It is sent even if
 // it is empty: its commit is what proves the answers, such as "that is a
 // duplicate", to be those of a sequencer that has not been deposed.
 func (s *Sequencer) cut() {
+	s.lastCut = s.host.Now()
 	room, whole := batch.MaxBody, 0
 	for _, sub := range s.queue {
 		for ; len(sub.records) > 0 && sub.records[0].MaxSize() <= room; sub.records = sub.records[1:] {
