@@ -60,7 +60,9 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 	defer s.sequencers.Keep(s.log)()
 	proposed := false
 	defer func() {
-		if !proposed || s.log.Chain.Lost(old.Number+1, next.ID) {
+		if s.log.Chain.Open().ID == next.ID {
+			s.Go(func(t *loop.Task) { s.record(t, next.ID, cause.Since) })
+		} else if !proposed || s.log.Chain.Lost(old.Number+1, next.ID) {
 			s.Go(func(t *loop.Task) { _ = protocol.Delete(t, next.Placement) }) // It is empty, so a failure costs little.
 		}
 	}()
@@ -82,11 +84,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 
 	// 3. Extend the chain. Every node, this one too, takes its part from the chain that results.
 	next.Origin.Time, proposed = t.Now(), true
-	err = s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Extend(old.ID, end, layout, next), nil })
-	if err == nil && s.log.Chain.Open().ID == next.ID {
-		s.Go(func(t *loop.Task) { s.record(t, next.ID, cause.Since) })
-	}
-	return err
+	return s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Extend(old.ID, end, layout, next), nil })
 }
 
 // seal returns an end for the segment: the loglet's if that comes in time, and
