@@ -44,6 +44,7 @@ type span struct {
 	to      loglet.Offset
 	bytes   int // an estimate
 	batches *loop.Future[[]batch.Batch]
+	took    *time.Duration
 }
 
 // Read yields the committed batches from a cursor on, up to the beginning of
@@ -53,7 +54,7 @@ func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error
 		var (
 			out   []span // in order, from the reader's place to next
 			next  = from
-			depth = 1 // grows with each read, so that a short reader fetches little
+			pace  pace
 			extra int
 		)
 		account := func() {
@@ -67,7 +68,7 @@ func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error
 			}
 		}()
 		for {
-			for len(out) == 0 || len(out) < depth && l.logs.ahead < nodeDepth {
+			for len(out) == 0 || len(out) <= pace.ahead && l.logs.ahead < nodeDepth {
 				s, err := l.plan(&next, until)
 				if err != nil {
 					yield(Run{}, err)
@@ -87,20 +88,20 @@ func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error
 					yield(Run{}, err)
 					return
 				}
-				depth = 1
+				pace.reset()
 				continue
 			}
 
 			batches, err := out[0].batches.Wait(t)
 			out[0].from.Offset += loglet.Offset(len(batches))
 			run := Run{batches, out[0].from}
+			pace.observe(run, *out[0].took)
 			if err == nil && run.Next.Offset < out[0].to {
 				out[0] = l.start(t, out[0])
 			} else {
 				out = slices.Delete(out, 0, 1)
 			}
 			account()
-			depth = min(depth+1, readerDepth)
 			if !yield(run, err) || err != nil {
 				return
 			}
@@ -135,7 +136,9 @@ func (l *Log) plan(next *Cursor, until uint64) (span, error) {
 }
 
 func (l *Log) start(t *loop.Task, s span) span {
+	s.took = new(time.Duration)
 	s.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
+		defer func(began time.Time) { *s.took = t.Since(began) }(t.Now())
 		return l.fetch(t, s.from, s.to, 2*s.bytes)
 	})
 	return s

@@ -30,10 +30,12 @@ const (
 type Loglet struct {
 	endpoint *rpc.Endpoint
 	peers    *peers.Table
+	// usualRead is how long another node has lately taken to answer a read, by lane.
+	usualRead [rpc.Lanes]time.Duration
 }
 
 // New returns the loglet of a node.
-func New(e *rpc.Endpoint, peers *peers.Table) *Loglet { return &Loglet{e, peers} }
+func New(e *rpc.Endpoint, peers *peers.Table) *Loglet { return &Loglet{endpoint: e, peers: peers} }
 
 func majority(p loglet.Placement) int { return len(p.Members)/2 + 1 }
 

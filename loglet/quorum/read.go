@@ -11,11 +11,15 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// The next member is asked too if one has not answered in minHedge, plus the
-// time that the bytes would take on a slow link.
+// The next member is asked too if one has taken hedgeFactor times as long as such
+// reads have lately, and at least minHedge. A fixed time would double the traffic
+// of a link just when it is full.
 const (
-	minHedge     = 10 * time.Millisecond
-	hedgePerByte = 100 * time.Nanosecond
+	minHedge    = 10 * time.Millisecond
+	maxHedge    = time.Second
+	hedgeFactor = 4
+	// hedgePerByte allows for a slow link before any has been seen.
+	hedgePerByte = 50 * time.Nanosecond
 )
 
 // Read implements [loglet.Store].
@@ -47,11 +51,15 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 			m := members[asked]
 			asked++
 			stopHedge()
-			stopHedge = t.After(minHedge+time.Duration(limit)*hedgePerByte, askNext)
+			began, usual := t.Now(), &q.usualRead[method.Lane]
+			stopHedge = t.After(min(minHedge+time.Duration(limit)*hedgePerByte+hedgeFactor**usual, maxHedge), askNext)
 			request := &readRequest{Copy: m.Copy, From: from, To: to, Limit: limit}
 			method.Go(q.endpoint, m.Node, request, callTimeout, func(reply *readReply, err error) {
 				if err == nil && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > to-from) {
 					err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), from, to)
+				}
+				if err == nil && m.Node != q.endpoint.Name {
+					*usual += (min(t.Since(began), maxHedge) - *usual) / 8
 				}
 				if err == nil {
 					asked = len(members)
