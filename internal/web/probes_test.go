@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/node"
@@ -72,9 +72,9 @@ func TestAHungLoopFailsEveryProbeOfItsOwnNode(t *testing.T) {
 }
 
 func TestAHalfDoneSwapIsUnhealthyButRestartsNothing(t *testing.T) {
-	cluster, sites := start(t, withStubborn(func(string, *loop.Loop) {}))
+	_, sites := start(t, withStubborn(func(string, *loop.Loop) {}))
 	sites["n1"].ok(t, "PUT /v1/logs/a", "")
-	go cluster.Client().Log("a").Swap(t.Context(), &api.Layout{Protocol: "stubborn"})
+	go http.Post(string(sites["n1"])+"/v1/logs/a/swap", "", strings.NewReader(`{"protocol": "stubborn"}`)) // It waits in vain.
 	for _, s := range sites {
 		s.fails(t, "/healthz", "its swap to stubborn is half done")
 		s.passes(t, "/livez", "/readyz")
