@@ -1,0 +1,187 @@
+// Package certs makes certificates, and the TLS connections that use them.
+//
+// An identity is a folder of three files, named as in a Kubernetes TLS secret:
+//
+//	ca.crt    the authorities to trust
+//	tls.crt   the holder's certificate
+//	tls.key   its private key
+//
+// A node's certificate has the node's name as its common name, and the
+// organizational unit "switchyard-node". Nothing else passes for a node, even if
+// the same authority signed it.
+package certs
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// AuthorityFile is the file that a client needs in order to trust the cluster.
+	AuthorityFile   = "ca.crt"
+	certificateFile = "tls.crt"
+	keyFile         = "tls.key"
+
+	nodeUnit = "switchyard-node"
+
+	// rereadAfter is how old the files in memory may be at a handshake.
+	rereadAfter = time.Second
+)
+
+// An Identity is a certificate and whom it trusts. It follows changes to its
+// files. A nil Identity listens and dials in the clear.
+type Identity struct {
+	dir        string
+	complaints complaints
+
+	mu     sync.Mutex
+	files  *files
+	readAt time.Time
+}
+
+type files struct {
+	pair    tls.Certificate
+	trusted *x509.CertPool
+}
+
+// Load reads the identity in dir. If dir is empty, so is the identity.
+func Load(dir string, logger *slog.Logger) (*Identity, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	f, err := readFiles(dir)
+	if err != nil {
+		return nil, err
+	}
+	return &Identity{dir: dir, files: f, readAt: time.Now(), complaints: complaints{logger: cmp.Or(logger, slog.Default())}}, nil
+}
+
+// LoadNode is [Load] for the named node, which others reach at address. It fails
+// if they would not accept the certificate.
+func LoadNode(dir, name, address string, logger *slog.Logger) (*Identity, error) {
+	id, err := Load(dir, logger)
+	if id == nil {
+		return nil, err
+	}
+	host, _, _ := net.SplitHostPort(address)
+	if err := id.files.checkNode(name, host); err != nil {
+		return nil, fmt.Errorf("other nodes would refuse the certificate in %s: %w", dir, err)
+	}
+	return id, nil
+}
+
+func (f *files) checkNode(name, host string) error {
+	if holder, err := nodeName(f.pair.Leaf); err != nil {
+		return err
+	} else if holder != name {
+		return fmt.Errorf("it is for %s, not %s", holder, name)
+	}
+	intermediates := x509.NewCertPool()
+	for _, der := range f.pair.Certificate[1:] {
+		if c, err := x509.ParseCertificate(der); err == nil {
+			intermediates.AddCert(c)
+		}
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{DNSName: host, Roots: f.trusted, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if _, err := f.pair.Leaf.Verify(options); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readFiles(dir string) (_ *files, err error) {
+	f := new(files)
+	if f.pair, err = tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile)); err != nil {
+		return nil, fmt.Errorf("the certificate in %s: %w", dir, err)
+	}
+	f.trusted, err = ReadAuthorities(filepath.Join(dir, AuthorityFile))
+	return f, err
+}
+
+// ReadAuthorities reads a file of certificates to trust.
+func ReadAuthorities(path string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return pool, nil
+}
+
+// current keeps the old files while the new ones make no sense, as when only the
+// key has been replaced so far.
+func (id *Identity) current() *files {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	if time.Since(id.readAt) < rereadAfter {
+		return id.files
+	}
+	id.readAt = time.Now()
+	f, err := readFiles(id.dir)
+	if err != nil {
+		id.complaints.add("keeping the old certificate", id.dir, err)
+		return id.files
+	}
+	if !f.pair.Leaf.Equal(id.files.pair.Leaf) {
+		id.complaints.logger.Info("loaded a new certificate", "expires", f.pair.Leaf.NotAfter)
+	}
+	id.files = f
+	return f
+}
+
+// Expires is when the certificate does.
+func (id *Identity) Expires() time.Time { return id.current().pair.Leaf.NotAfter }
+
+// Paths names the files, for code that must read them itself.
+func (id *Identity) Paths() (authorities, certificate, key string) {
+	return filepath.Join(id.dir, AuthorityFile), filepath.Join(id.dir, certificateFile), filepath.Join(id.dir, keyFile)
+}
+
+// Config returns the settings for one connection, in either direction.
+func (id *Identity) Config() *tls.Config {
+	f := id.current()
+	return &tls.Config{
+		Certificates: []tls.Certificate{f.pair}, RootCAs: f.trusted, ClientCAs: f.trusted,
+		// Go would withhold a certificate that the server does not trust, and the server could not say why it refused.
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &f.pair, nil },
+		MinVersion:           tls.VersionTLS13,
+		// A resumed session would not notice that the certificates have changed.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// NodeOf names the node at the other end of a connection, or says why it is none.
+func NodeOf(state tls.ConnectionState) (string, error) {
+	if len(state.VerifiedChains) == 0 {
+		return "", errors.New("it showed no certificate")
+	}
+	return nodeName(state.VerifiedChains[0][0])
+}
+
+func nodeName(c *x509.Certificate) (string, error) {
+	if !slices.Contains(c.Subject.OrganizationalUnit, nodeUnit) {
+		return "", fmt.Errorf("the certificate of %q is not a node's: it lacks OU=%s", c.Subject.CommonName, nodeUnit)
+	}
+	return c.Subject.CommonName, nil
+}
+
+func requireNode(state tls.ConnectionState) error {
+	_, err := NodeOf(state)
+	return err
+}
