@@ -126,7 +126,7 @@ func (r *rig) swap(layout *api.Layout) func() error {
 
 func etcd(r *rig) error {
 	most, err := bench.Run(r.ctx, bench.Config{
-		Endpoints: r.cluster.Endpoints(), Log: "most", Layout: &api.Layout{Protocol: "etcd"},
+		Endpoints: r.cluster.Endpoints(), Options: r.cluster.ClientOptions(), Log: "most", Layout: &api.Layout{Protocol: "etcd"},
 		Warmup: 2 * time.Second, Duration: scaled(15 * time.Second),
 	})
 	if err != nil {

@@ -64,10 +64,10 @@ func startRig(ctx context.Context, name string) (*rig, error) {
 		return nil, err
 	}
 	r := &rig{report: report{Case: name}}
-	if r.cluster, err = local.Start(ctx, local.Config{Binary: path, Dir: dir, Nodes: 5, NoEtcdLoglet: name != "etcd"}); err != nil {
+	if r.cluster, err = local.Start(ctx, local.Config{Binary: path, Dir: dir, Nodes: 5, Secure: *secure, NoEtcdLoglet: name != "etcd"}); err != nil {
 		return nil, err
 	}
-	if r.client, err = client.Dial(r.cluster.Endpoints()); err != nil {
+	if r.client, err = client.Dial(r.cluster.Endpoints(), r.cluster.ClientOptions()...); err != nil {
 		r.cluster.Stop()
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func scaled[T time.Duration | int](n T) T { return max(1, T(float64(n)**scale)) 
 // load runs a load for as long as during takes, after its warm-up, and reports
 // its figures and what it cost the nodes.
 func (r *rig) load(config bench.Config, during func(*bench.Load) error) (*bench.Result, error) {
-	config.Endpoints, config.Log = r.cluster.Endpoints(), logName
+	config.Endpoints, config.Options, config.Log = r.cluster.Endpoints(), r.cluster.ClientOptions(), logName
 	load, err := bench.Start(r.ctx, config)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -41,12 +42,13 @@ type Option func(*options)
 
 type options struct {
 	dial    []grpc.DialOption
+	tls     *tls.Config
+	bearer  bearer
 	inOrder bool
 	timing  timing
 }
 
-// WithDialOptions adds gRPC options, such as credentials, to every connection.
-// They override the client's own. By default connections are not encrypted.
+// WithDialOptions adds gRPC options to every connection. They override the client's own.
 func WithDialOptions(opts ...grpc.DialOption) Option {
 	return func(o *options) { o.dial = append(o.dial, opts...) }
 }
@@ -81,6 +83,9 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 	}}
 	for _, opt := range opts {
 		opt(&o)
+	}
+	if err := o.secure(); err != nil {
+		return nil, err
 	}
 	endpoints = slices.Clone(endpoints)
 	if !o.inOrder {

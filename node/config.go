@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -55,8 +54,12 @@ type Config struct {
 	// ReplaceAfter is how long a member of the metadata store may stay away. Zero means the default.
 	ReplaceAfter time.Duration
 
-	// Insecure lets a node that nothing guards listen beyond loopback.
+	// Certs is a folder with ca.crt, tls.crt and tls.key, from `switchyard certs`. It turns on
+	// TLS and access control. Without it a node listens only on loopback, unless it is Insecure.
+	Certs    string
 	Insecure bool
+	// MetadataCerts and EtcdLogletCerts are such folders for calling an operator's own etcd.
+	MetadataCerts, EtcdLogletCerts string
 
 	// Loglets adds protocols, by name. Every node of a cluster needs the same ones.
 	Loglets map[string]func(*loop.Loop) loglet.Loglet
@@ -88,9 +91,6 @@ func (c *Config) settle() error {
 		if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > 1<<16-Ports {
 			return fmt.Errorf("%q is not a host and a port with %d more after it", address, Ports-1)
 		}
-	}
-	if err := certs.RequireLoopback(c.Listen); err != nil && !c.Insecure {
-		return err
 	}
 	if host, _, _ := net.SplitHostPort(c.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("others cannot reach this node at %q: advertise an address", c.Advertise)

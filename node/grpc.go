@@ -25,8 +25,8 @@ func (r *run) serveGRPC() error {
 	if r.members != nil {
 		leader = r.kv.Leader
 	}
-	r.server = server.New(server.Config{Loop: r.loop, Engine: r.engine, MetadataLeader: leader})
-	r.grpc = r.server.GRPC(
+	r.server = server.New(server.Config{Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.folder.get().Cluster})
+	r.grpc = r.server.GRPC(append(r.guardGRPC(),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			if err := r.admit(ctx, call.FullMethod); err != nil {
 				return nil, err
@@ -39,7 +39,7 @@ func (r *run) serveGRPC() error {
 			}
 			return handle(service, stream)
 		}),
-	)
+	)...)
 	r.onClose(r.grpc.Stop)
 	go func() {
 		if err := r.grpc.Serve(r.server.Counted(listener)); err != nil {

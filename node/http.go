@@ -14,10 +14,13 @@ func (r *run) serveHTTP() error {
 		return err
 	}
 	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
-	r.site = web.New(web.Config{Hosts: append([]string{advertised}, r.config.HTTPHosts...), Card: r.serveCard, Logger: r.config.Logger})
+	r.site = web.New(web.Config{
+		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Keyring: r.keyring, Card: nodesOnly(r.serveCard), Logger: r.config.Logger,
+	})
 	httpServer := r.site.Server()
+	httpServer.ConnContext = withConn
 	r.onClose(func() { httpServer.Close() })
-	go func() { r.cancel(httpServer.Serve(listener)) }()
+	go func() { r.cancel(httpServer.Serve(r.identity.ForHTTP(listener))) }()
 	return nil
 }
 

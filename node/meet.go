@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,7 +30,7 @@ const (
 	complainEvery = 5 * time.Second
 )
 
-// A card is what a node tells anyone who may be looking for its cluster.
+// A card is what a node tells another that may be looking for its cluster.
 type card struct {
 	Node    string `json:"node"`
 	Ticket  uint64 `json:"ticket"`
@@ -45,21 +47,27 @@ func (r *run) serveCard(w http.ResponseWriter, _ *http.Request) {
 	_ = json.NewEncoder(w).Encode(card{self.Node, self.Ticket, r.folder.process, self.charter, self.Members.Size, self.Members.Seats})
 }
 
-var cardClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: cardTimeout}
-
 func (r *run) fetchCard(ctx context.Context, address string) (c card, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+shift(address, httpPort)+web.CardPath, nil)
 	if err != nil {
 		return c, err
 	}
 	request.Host = "localhost" // The node need not know the name that led to it.
-	response, err := cardClient.Do(request)
+	// TLS, if there is any, comes with the connection.
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, cardTimeout)
+		defer cancel()
+		return r.identity.DialNode(ctx, address)
+	}
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: cardTimeout}
+	response, err := client.Do(request)
 	if err != nil {
 		return c, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return c, fmt.Errorf("%s answers %s", address, response.Status)
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		return c, fmt.Errorf("%s answers %s: %s", address, response.Status, strings.TrimSpace(string(reason)))
 	}
 	err = json.NewDecoder(io.LimitReader(response.Body, maxCardBytes)).Decode(&c)
 	return c, err
@@ -130,7 +138,7 @@ func (r *run) findCluster() error {
 		if time.Since(complained) > complainEvery {
 			complained, pause = time.Now(), 10*meetPause
 			c.Logger.Warn("waiting for a node that has a cluster, or for all the founders; if they are gone, use --join",
-				"asked", strings.Join(seeds, ","), "silent", strings.Join(silent, ","))
+				"asked", strings.Join(seeds, ","), "silent", strings.Join(silent, ","), "reasons", errors.Join(errs...))
 		}
 		select {
 		case <-time.After(pause):

@@ -22,7 +22,7 @@ func endpointOf(peer string) string { return shift(peer, metadataClientPort-meta
 func (r *run) dialMetadata() (err error) {
 	self := r.folder.get()
 	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Seats, endpointOf))
-	if r.kv, err = etcd.NewKV(nil, endpoints, "switchyard/"); err == nil {
+	if r.kv, err = etcd.NewKV(nil, endpoints, "switchyard/", r.metadata); err == nil {
 		r.onClose(r.kv.Close)
 	}
 	return err
@@ -42,7 +42,7 @@ func (r *run) startMembers() error {
 		r.members = members.Start(t.Loop, members.Config{
 			Member: etcd.MemberConfig{
 				Name: c.Name, Dir: r.folder.path(metadataDir), Token: self.Cluster, Peers: founders, Profile: etcd.Metadata, Logger: c.Logger,
-				ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
+				Identity: r.identity, ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
 				ListenClient: shift(c.Listen, metadataClientPort), AdvertiseClient: shift(c.Advertise, metadataClientPort),
 			},
 			Peer: peerOf, Endpoint: endpointOf, ReplaceAfter: c.ReplaceAfter,

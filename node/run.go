@@ -37,6 +37,7 @@ const (
 type run struct {
 	config Config
 	folder *folder
+	security
 
 	loop    *loop.Live
 	kv      *etcd.KV
@@ -55,7 +56,11 @@ type run struct {
 
 // openRun does all that needs no other node.
 func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
-	r := &run{config: config, folder: folder, loop: loop.Start(), ready: make(chan struct{})}
+	security, err := loadSecurity(&config)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{config: config, folder: folder, security: security, loop: loop.Start(), ready: make(chan struct{})}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	r.onClose(r.loop.Stop)
 	if err := r.serveHTTP(); err != nil {
@@ -135,7 +140,7 @@ func (r *run) startEngine() error {
 		r.loop.Stop()
 		store.Close()
 	})
-	etcdLoglet, err := etcdloglet.New(r.loop.Loop, self.EtcdLoglet)
+	etcdLoglet, err := etcdloglet.New(r.loop.Loop, self.EtcdLoglet, r.etcdLoglet)
 	if err != nil {
 		return err
 	}
@@ -145,12 +150,9 @@ func (r *run) startEngine() error {
 		return err
 	}
 
-	var dialer net.Dialer
 	transport := mesh.New(mesh.Config{
-		Cluster: self.Cluster, Name: c.Name, Address: shift(c.Advertise, meshPort), Listener: listener, Logger: c.Logger,
-		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", address)
-		},
+		Cluster: self.Cluster, Name: c.Name, Address: shift(c.Advertise, meshPort), Logger: c.Logger,
+		Listener: r.identity.ForNodes(listener), Dial: r.identity.DialNode,
 		Receive: func(from string, f rpc.Frame) { r.loop.Post(func() { r.engine.Receive(from, f) }) },
 		Broken:  func(node string) { r.loop.Post(func() { r.engine.Broken(node) }) },
 	})

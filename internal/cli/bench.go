@@ -58,6 +58,11 @@ check found a violation or could not finish.`,
 	flags := addClientFlags(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options, err := flags.credentials.options()
+		if err != nil {
+			return err
+		}
+		config.Options = options
 		config.Endpoints, config.Timeout, config.Size = flags.endpoints, flags.timeout, int(size)
 		for _, text := range sources {
 			source, err := netip.ParseAddr(text)

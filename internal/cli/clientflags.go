@@ -13,9 +13,10 @@ const devEndpoints = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420,127.0.0.1:743
 
 // clientFlags are the flags of every command that talks to a cluster.
 type clientFlags struct {
-	endpoints []string
-	timeout   time.Duration
-	json      bool
+	endpoints   []string
+	timeout     time.Duration
+	json        bool
+	credentials credentialFlags
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
@@ -27,5 +28,6 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	cmd.Flags().StringSliceVar(&f.endpoints, "endpoints", strings.Split(endpoints, ","), "`host:port` of some nodes, separated by commas; also SWITCHYARD_ENDPOINTS")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to keep trying without progress")
 	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
+	f.credentials.add(cmd.Flags())
 	return f
 }

@@ -14,19 +14,21 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
 type dbFlags struct {
 	*clientFlags
-	log, dir, listen, snapshots string
-	history, snapshotEvery      string
-	insecure                    bool
+	log, dir, listen, snapshots, certs string
+	history, snapshotEvery             string
+	insecure                           bool
 }
 
 func newDBCommand() *cobra.Command {
@@ -40,7 +42,10 @@ Run as many as you like on one log. Each listens once it has caught up.
 
 With --snapshots, replicas share their snapshots and trim the log behind them.
 Without it, each keeps its own in --dir and the log is not trimmed, so that a new
-replica can still replay it.`,
+replica can still replay it.
+
+With --certs, callers need an access token that grants read on the log, and append
+as well to write. The replica's own needs admin on it.`,
 		Example: `  switchyard log create config
   switchyard db --log config --dir /tmp/db1 --listen 127.0.0.1:2379 &
   etcdctl put greeting hello`,
@@ -53,6 +58,7 @@ replica can still replay it.`,
 	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
 	cmd.Flags().StringVar(&f.snapshotEvery, "snapshot-every", "1GiB", "the `size` of the writes between two snapshots")
 	cmd.Flags().StringVar(&f.history, "history", humanize.IBytes(configdb.DefaultHistoryBytes), "the `size` of the past revisions to keep")
+	cmd.Flags().StringVar(&f.certs, "certs", "", certsUsage)
 	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	f.clientFlags = addClientFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
@@ -67,11 +73,18 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return withHelpHint(cmd, err)
 	}
-	if err := certs.RequireLoopback(f.listen); err != nil && !f.insecure {
+	if err := certs.RequireLoopback(f.listen); err != nil && f.certs == "" && !f.insecure {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	cluster, err := client.Dial(f.endpoints)
+	identity, err := certs.Load(f.certs, logger)
+	if err != nil {
+		return err
+	}
+	if identity != nil && f.credentials.ca == "" {
+		f.credentials.ca, _, _ = identity.Paths()
+	}
+	cluster, err := f.dial()
 	if err != nil {
 		return err
 	}
@@ -84,6 +97,13 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if _, err := config.Replica.Log.Tail(reach); err != nil {
 		return err
 	}
+	failed := make(chan error, 2)
+	var guard []grpc.ServerOption
+	if identity != nil {
+		if guard, err = f.guard(reach, cluster, identity, failed); err != nil {
+			return err
+		}
+	}
 	db, err := configdb.Start(ctx, config)
 	if err != nil {
 		return err
@@ -94,9 +114,8 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	server := db.NewServer()
+	server := db.NewServer(guard...)
 	defer server.Stop()
-	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	logger.Info("serving", "listen", listener.Addr(), "position", db.Status().Position)
 	select {
@@ -110,6 +129,23 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	defer time.AfterFunc(time.Second, server.Stop).Stop()
 	server.GracefulStop()
 	return nil
+}
+
+// guard checks the database's callers against the cluster's access tokens, which it
+// follows until the client is closed. If it is no longer allowed to, the replica fails.
+func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *certs.Identity, failed chan<- error) ([]grpc.ServerOption, error) {
+	gate := &access.Gate{Identity: identity, Keyring: new(access.Keyring), Rules: access.DatabaseRules, Log: f.log}
+	if err := gate.Keyring.Refresh(ctx, cluster, f.log); err != nil {
+		return nil, err
+	}
+	go func() {
+		var err error
+		for err == nil {
+			err = gate.Keyring.Refresh(context.WithoutCancel(ctx), cluster, f.log)
+		}
+		failed <- fmt.Errorf("cannot follow the access tokens: %w", err)
+	}()
+	return gate.Options(), nil
 }
 
 func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {

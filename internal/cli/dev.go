@@ -46,6 +46,7 @@ command. Kill or freeze a node to see what happens: dev does not revive it.`,
 	cmd.Flags().StringVar(&config.Dir, "dir", "switchyard-dev", "the `folder` for the cluster's data and output")
 	cmd.Flags().IntVar(&config.Nodes, "nodes", local.DefaultNodes, "how many nodes to run")
 	cmd.Flags().IntVar(&config.Port, "port", devPort, fmt.Sprintf("the first of the %d ports that the cluster may use", local.RangeSize))
+	cmd.Flags().BoolVar(&config.Secure, "secure", false, "use TLS and access control, with certificates and an access token made in the folder")
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config.NodeArgs = args
@@ -110,6 +111,9 @@ func printDev(out io.Writer, cluster *local.Cluster) {
 	fmt.Fprintf(out, "\nReady, as described in %s. Ctrl-C stops it. In another terminal, try:\n", filepath.Join(cluster.Dir(), local.ManifestFile))
 	if endpoints := strings.Join(cluster.Endpoints(), ","); !strings.HasPrefix(devEndpoints, cluster.Endpoints()[0]+",") {
 		fmt.Fprintf(out, "  export %s=%s\n", environmentName("endpoints"), endpoints)
+	}
+	if m := cluster.Manifest(); m.CA != "" {
+		fmt.Fprintf(out, "  export %s=%s %s=%s\n", environmentName("ca"), m.CA, environmentName("access-token-file"), m.AccessTokenFile)
 	}
 	fmt.Fprintln(out, "  switchyard log create orders\n  echo hello | switchyard append orders\n  switchyard read orders")
 }

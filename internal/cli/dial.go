@@ -23,7 +23,11 @@ func (f *clientFlags) dial() (*client.Client, error) {
 	if f.timeout <= 0 {
 		return nil, errors.New("--timeout must be above zero")
 	}
-	return client.Dial(f.endpoints)
+	options, err := f.credentials.options()
+	if err != nil {
+		return nil, err
+	}
+	return client.Dial(f.endpoints, options...)
 }
 
 // call dials the cluster and runs do, which has --timeout in all.
@@ -49,6 +53,8 @@ func (f *clientFlags) explain(ctx context.Context, err error) error {
 		return fmt.Errorf("gave up after %s: %w; check that a cluster runs at %s, and its 'switchyard status'", f.timeout, err, strings.Join(f.endpoints, ","))
 	case failure.Retryable() && ctx.Err() != nil:
 		return errInterrupted
+	case failure.Code == api.Error_UNAUTHENTICATED:
+		return fmt.Errorf("%w; see --ca and --access-token-file, and 'switchyard access create --help'", err)
 	case failure.Code == api.Error_NO_SUCH_LOG:
 		return fmt.Errorf("%w; see 'switchyard log list'", err)
 	}

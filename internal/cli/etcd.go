@@ -16,9 +16,9 @@ import (
 )
 
 type etcdFlags struct {
-	name, dir, listen string
-	founders          map[string]string
-	insecure          bool
+	name, dir, listen, certs string
+	founders                 map[string]string
+	insecure                 bool
 }
 
 func newEtcdCommand() *cobra.Command {
@@ -32,7 +32,7 @@ This cluster holds entries, and is apart from the metadata store that nodes
 embed. A member uses two ports: the one in --listen for nodes, and the next for
 the other members. Give every member the same --founders, and give those
 addresses to every node as --etcd-loglet.`,
-		Example: `  switchyard etcd --name e1 --dir /var/lib/switchyard-etcd --listen 10.0.0.1:7500 \
+		Example: `  switchyard etcd --name e1 --dir /var/lib/switchyard-etcd --certs certs/e1 --listen 10.0.0.1:7500 \
       --founders e1=10.0.0.1:7500,e2=10.0.0.2:7500,e3=10.0.0.3:7500`,
 		Args: takes(),
 		RunE: f.run,
@@ -41,6 +41,7 @@ addresses to every node as --etcd-loglet.`,
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the data `folder`")
 	cmd.Flags().StringVar(&f.listen, "listen", "", "the `host:port` to listen on, and the port after it")
 	cmd.Flags().StringToStringVar(&f.founders, "founders", nil, "every member, as `name=host:port,...`")
+	cmd.Flags().StringVar(&f.certs, "certs", "", "this member's `folder` from 'switchyard certs'; lets in only nodes, over TLS")
 	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	for _, name := range []string{"name", "dir", "listen", "founders"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -54,10 +55,13 @@ func (f *etcdFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return withHelpHint(cmd, err)
 	}
-	if err := certs.RequireLoopback(f.listen); err != nil && !f.insecure {
+	if err := certs.RequireLoopback(f.listen); err != nil && f.certs == "" && !f.insecure {
 		return err
 	}
 	config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	if config.Identity, err = certs.LoadNode(f.certs, f.name, config.AdvertiseClient, config.Logger); err != nil {
+		return err
+	}
 
 	// On a folder that is in use, etcd itself would wait for ever.
 	if err := os.MkdirAll(f.dir, 0o700); err != nil {

@@ -10,8 +10,6 @@ import (
 	"github.com/switchyard-log/switchyard/node"
 )
 
-const insecureUsage = "listen beyond loopback without TLS or access control, so that anyone who can connect can do anything"
-
 func newNodeCommand() *cobra.Command {
 	var (
 		config node.Config
@@ -26,9 +24,9 @@ func newNodeCommand() *cobra.Command {
 A node listens on five ports in a row: for clients, HTTP, other nodes, and two for
 the metadata store, which the founders embed at first. A member that stays away is
 replaced by another node. Every founder must be up for the first start.`,
-		Example: `  switchyard node --name a --dir /var/lib/switchyard --listen 10.0.0.1:7400 \
+		Example: `  switchyard node --name a --dir /var/lib/switchyard --certs /etc/switchyard/certs --listen 10.0.0.1:7400 \
       --founders a=10.0.0.1:7400,b=10.0.0.2:7400,c=10.0.0.3:7400
-  switchyard node --name d --dir /var/lib/switchyard --listen 10.0.0.4:7400 --join 10.0.0.1:7400`,
+  switchyard node --name d --dir /var/lib/switchyard --certs /etc/switchyard/certs --listen 10.0.0.4:7400 --join 10.0.0.1:7400`,
 		Args: takes(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			switch options := (&slog.HandlerOptions{Level: level}); format {
@@ -65,6 +63,9 @@ replaced by another node. Every founder must be up for the first start.`,
 	flags.StringSliceVar(&config.Metadata, "metadata", nil, "`endpoints` of your own etcd, to hold the metadata instead")
 	flags.StringSliceVar(&config.EtcdLoglet, "etcd-loglet", nil, "`endpoints` of the etcd cluster for the etcd protocol")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 0, "how long a member of the metadata store may stay away (default 20s)")
+	flags.StringVar(&config.Certs, "certs", "", certsUsage)
+	flags.StringVar(&config.MetadataCerts, "metadata-certs", "", "a `folder` with ca.crt, tls.crt and tls.key for calling the etcd in --metadata")
+	flags.StringVar(&config.EtcdLogletCerts, "etcd-loglet-certs", "", "the same `folder` for --etcd-loglet, if that is not 'switchyard etcd'")
 	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&format, "log-format", "text", "text or json")

@@ -25,6 +25,8 @@ func commands() []*cobra.Command {
 		newSwapCommand(),
 		newChainCommand(),
 		newStatusCommand(),
+		newAccessCommand(),
+		newCertsCommand(),
 		newDevCommand(),
 		newNodeCommand(),
 		newDemoCommand(),

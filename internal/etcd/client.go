@@ -19,6 +19,7 @@ import (
 type Client struct {
 	closed context.Context
 	close  context.CancelFunc
+	secure Dialer
 	// pace says how long a small read may take before it is worth asking elsewhere.
 	pace pace
 
@@ -38,11 +39,11 @@ const (
 
 // NewClient returns a client that uses local, if it is not nil, and the client
 // ports at endpoints. It does not wait for a connection.
-func NewClient(profile Profile, local *Member, endpoints []string) (*Client, error) {
+func NewClient(profile Profile, local *Member, endpoints []string, secure Dialer) (*Client, error) {
 	if local == nil && len(endpoints) == 0 {
 		return nil, errors.New("no etcd endpoints were given")
 	}
-	c := &Client{pace: pace{floor: tunings[profile].patience, ceiling: maxPatience}}
+	c := &Client{secure: secure, pace: pace{floor: tunings[profile].patience, ceiling: maxPatience}}
 	c.closed, c.close = context.WithCancel(context.Background())
 	if local != nil {
 		c.local = localRoute(local)
@@ -86,7 +87,7 @@ func (c *Client) SetEndpoints(endpoints []string) error {
 		if same(c.local) || slices.ContainsFunc(c.remotes, same) {
 			continue
 		}
-		if r, err := dial(endpoints[i]); err != nil {
+		if r, err := dial(endpoints[i], c.secure); err != nil {
 			errs = append(errs, err)
 		} else {
 			c.remotes = append(c.remotes, r)

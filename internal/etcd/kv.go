@@ -40,11 +40,11 @@ var _ metastore.KV = (*KV)(nil)
 
 // NewKV returns a store that uses local, if it is not nil, and the client ports
 // at endpoints. It does not wait for a connection.
-func NewKV(local *Member, endpoints []string, prefix string) (*KV, error) {
+func NewKV(local *Member, endpoints []string, prefix string, secure Dialer) (*KV, error) {
 	if prefix == "" {
 		return nil, errors.New("the metadata store needs a prefix for its keys")
 	}
-	client, err := NewClient(Metadata, local, endpoints)
+	client, err := NewClient(Metadata, local, endpoints, secure)
 	if err != nil {
 		return nil, err
 	}

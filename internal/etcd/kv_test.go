@@ -34,7 +34,7 @@ type node struct {
 }
 
 func newNode(t testing.TB, local *etcd.Member, endpoints []string, prefix string) *node {
-	kv, err := etcd.NewKV(local, endpoints, prefix)
+	kv, err := etcd.NewKV(local, endpoints, prefix, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

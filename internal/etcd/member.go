@@ -5,6 +5,7 @@ package etcd
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,8 +15,11 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/switchyard-log/switchyard/internal/certs"
 )
 
 // MemberConfig describes one member of an embedded cluster.
@@ -32,6 +36,8 @@ type MemberConfig struct {
 	// Existing joins a running cluster that has already added this member.
 	Existing bool
 	Profile  Profile
+	// Identity, if set, puts mutual TLS on both ports. All members have one, or none does.
+	Identity *certs.Identity
 	Logger   *slog.Logger
 }
 
@@ -86,7 +92,10 @@ func StartMember(config MemberConfig) (*Member, error) {
 		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, err)
 	}
 	m.server = m.etcd.Server
-	if err := m.listen(); err != nil {
+	if err = m.checkScheme(); err == nil {
+		err = m.listen()
+	}
+	if err != nil {
 		m.Close()
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
@@ -105,10 +114,11 @@ func StartMember(config MemberConfig) (*Member, error) {
 }
 
 func (m *Member) embedConfig() *embed.Config {
-	urls := func(address string) []url.URL { return []url.URL{{Scheme: "http", Host: address}} }
+	scheme := schemeOf(m.config.Identity != nil)
+	urls := func(address string) []url.URL { return []url.URL{{Scheme: scheme, Host: address}} }
 	var peers []string
 	for name, address := range m.config.Peers {
-		peers = append(peers, name+"=http://"+address)
+		peers = append(peers, name+"="+scheme+"://"+address)
 	}
 	c := embed.NewConfig()
 	c.Name, c.Dir = m.config.Name, m.config.Dir
@@ -121,9 +131,31 @@ func (m *Member) embedConfig() *embed.Config {
 	if m.config.Existing {
 		c.ClusterState = embed.ClusterStateFlagExisting
 	}
+	if id := m.config.Identity; id != nil {
+		// etcd dials its peers itself. It reads the certificate at each handshake, but the authorities only now.
+		trusted, certificate, key := id.Paths()
+		c.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: trusted, CertFile: certificate, KeyFile: key, MinVersion: tls.VersionTLS13}
+	}
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(m.stopping, m.config.Logger, m.wedge))
 	m.config.Profile.tune(c)
 	return c
+}
+
+func schemeOf(secure bool) string {
+	if secure {
+		return "https"
+	}
+	return "http"
+}
+
+// checkScheme keeps a member that has been given a certificate from going on to call its peers in the clear.
+func (m *Member) checkScheme() error {
+	for _, member := range m.server.Cluster().Members() {
+		if !strings.HasPrefix(member.PeerURLs[0], schemeOf(m.config.Identity != nil)+"://") {
+			return fmt.Errorf("the cluster has a member at %s: whether it uses --certs is fixed when it is founded", member.PeerURLs[0])
+		}
+	}
+	return nil
 }
 
 // unlessWedged runs f, which never returns if etcd wedges under it.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -21,7 +20,7 @@ type Seat struct {
 }
 
 func seat(id uint64, name string, peerURLs []string, learner bool) Seat {
-	return Seat{id, name, strings.TrimPrefix(peerURLs[0], "http://"), learner}
+	return Seat{id, name, hostOf(peerURLs[0]), learner}
 }
 
 func byID(a, b Seat) int { return cmp.Compare(a.ID, b.ID) }
@@ -58,7 +57,7 @@ func (c *Client) Seats(ctx context.Context) ([]Seat, error) {
 // AddLearner makes a seat without a vote. There is at most one at a time.
 func (c *Client) AddLearner(ctx context.Context, peer string) error {
 	return reseat(ctx, c, func(ctx context.Context, r *route) (*pb.MemberAddResponse, error) {
-		return r.cluster.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{"http://" + peer}, IsLearner: true})
+		return r.cluster.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{schemeOf(c.secure != nil) + "://" + peer}, IsLearner: true})
 	})
 }
 

@@ -33,11 +33,11 @@ func (m *Member) listen() error {
 		ReadHeaderTimeout: time.Minute,
 		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),
 	}
-	go func() { m.fail(m.peers.Serve(peers)) }()
+	go func() { m.fail(m.peers.Serve(m.config.Identity.ForNodes(peers))) }()
 
 	clients, err := net.Listen("tcp", m.config.ListenClient)
 	if err == nil {
-		m.users.Go(func() { m.serveClients(clients) })
+		m.users.Go(func() { m.serveClients(m.config.Identity.ForNodes(clients)) })
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net"
 	"strings"
 	"time"
 
@@ -39,9 +40,20 @@ func localRoute(m *Member) *route {
 	}
 }
 
+// A Dialer makes a connection that TLS protects. Nil means one in the clear.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+func hostOf(url string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(url, "http://"), "https://")
+}
+
 // dial connects at once and stays connected, so that a failover finds the way open.
-func dial(endpoint string) (*route, error) {
-	conn, err := grpc.NewClient("passthrough:///"+strings.TrimPrefix(endpoint, "http://"),
+func dial(endpoint string, secure Dialer) (*route, error) {
+	if secure == nil && strings.HasPrefix(endpoint, "https://") {
+		return nil, fmt.Errorf("etcd endpoint %q needs a certificate, and none was given", endpoint)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+hostOf(endpoint),
+		grpc.WithContextDialer(secure),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(0),

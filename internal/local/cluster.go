@@ -3,6 +3,7 @@
 // A cluster owns a folder and a range of ports:
 //
 //	NAME/, NAME.log   each process's data and output
+//	certs/, admin.token   if it is secure
 //	shape.json        what a later start must keep, since nodes remember their peers' addresses
 //	cluster.json      how to reach and restart each node; written once all are ready
 //
@@ -13,6 +14,7 @@ package local
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,6 +54,8 @@ type Config struct {
 	NoEtcdLoglet bool
 	// Metadata lists the endpoints of an etcd to use instead of the embedded one.
 	Metadata []string
+	// Secure turns on TLS and access control. A cluster that has had them keeps them.
+	Secure bool
 	// NodeArgs are added to each node's command.
 	NodeArgs []string
 	// Advertise, if set, returns the base port at which the others reach the node
@@ -67,6 +71,8 @@ type Cluster struct {
 	ports *Ports // nil if the range was not ours to choose
 	nodes []*Process
 	etcd  []*Process
+	// asNode is n1's certificate, if the cluster is secure.
+	asNode *tls.Config
 }
 
 // Start starts a cluster and returns once it is ready. The context bounds only
@@ -90,6 +96,11 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 		return err
 	}
 	c.plan(config, shape)
+	if shape.Secure {
+		if err := c.secure(); err != nil {
+			return err
+		}
+	}
 	for _, p := range c.Processes() {
 		if err := p.awaitPorts(ctx); err != nil {
 			return err
@@ -105,6 +116,11 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	}
 	if err := awaitReady(ctx, c.Processes()); err != nil {
 		return err
+	}
+	if shape.Secure {
+		if err := c.makeAdminToken(ctx); err != nil {
+			return err
+		}
 	}
 	return writeJSON(filepath.Join(c.dir, ManifestFile), c.Manifest())
 }
@@ -135,8 +151,10 @@ func (c *Cluster) chooseShape(config Config) (shape, error) {
 	if err := readJSON(filepath.Join(c.dir, shapeFile), &old); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return shape{}, err
 	}
-	s := shape{Nodes: cmp.Or(config.Nodes, old.Nodes, DefaultNodes), Port: cmp.Or(config.Port, old.Port)}
+	s := shape{Nodes: cmp.Or(config.Nodes, old.Nodes, DefaultNodes), Port: cmp.Or(config.Port, old.Port), Secure: config.Secure || old.Secure}
 	switch {
+	case old.Nodes > 0 && s.Secure != old.Secure:
+		return s, fmt.Errorf("%s holds a cluster that is not secure; use another folder", c.dir)
 	case s.Nodes < founders || s.Nodes > maxNodes:
 		return s, fmt.Errorf("a local cluster has %d to %d nodes, not %d", founders, maxNodes, s.Nodes)
 	case s.Port < 0 || s.Port+RangeSize > 1<<16:
@@ -173,7 +191,7 @@ func (c *Cluster) plan(config Config, s shape) {
 		var members []string
 		for i := range etcdMembers {
 			p := newProcess("etcd", fmt.Sprint("e", i+1), s.Port+etcdOffset+i*portsPerEtcd, portsPerEtcd)
-			p.probe = func(ctx context.Context) error { return probeEtcd(ctx, p.Endpoint) }
+			p.probe = func(ctx context.Context) error { return probeEtcd(ctx, p.Endpoint, c.asNode) }
 			members = append(members, p.Name+"="+p.Endpoint)
 			c.etcd = append(c.etcd, p)
 		}
@@ -186,8 +204,10 @@ func (c *Cluster) plan(config Config, s shape) {
 	var members []string
 	for i := range s.Nodes {
 		p := newProcess("node", fmt.Sprint("n", i+1), s.Port+i*nodeSpacing, portsPerNode)
-		p.HTTP = "http://" + loopback(p.port+1)
-		p.probe = func(ctx context.Context) error { return probeHTTP(ctx, p.HTTP+"/readyz") }
+		if p.HTTP = "http://" + loopback(p.port+1); s.Secure {
+			p.HTTP = "https://" + loopback(p.port+1)
+		}
+		p.probe = func(ctx context.Context) error { return probeHTTP(ctx, p.HTTP+"/readyz", c.asNode) }
 		advertised := p.Endpoint
 		if config.Advertise != nil {
 			advertised = loopback(config.Advertise(p.Name, p.port))

@@ -10,6 +10,6 @@ import (
 // and the caller gives it a Command.
 func Database(name, dir string, port int) *Process {
 	p := &Process{Name: name, Endpoint: loopback(port), Dir: filepath.Join(dir, name), Log: filepath.Join(dir, name+".log"), port: port, ports: 1}
-	p.probe = func(ctx context.Context) error { return probeEtcd(ctx, p.Endpoint) }
+	p.probe = func(ctx context.Context) error { return probeEtcd(ctx, p.Endpoint, nil) }
 	return p
 }

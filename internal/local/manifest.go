@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/switchyard-log/switchyard/internal/certs"
 )
 
 const (
@@ -18,6 +20,9 @@ type Manifest struct {
 	Endpoints []string          `json:"endpoints"`
 	Nodes     []ManifestProcess `json:"nodes"`
 	Etcd      []ManifestProcess `json:"etcd,omitempty"`
+	// If the cluster is secure, these files let a client do anything.
+	CA              string `json:"ca,omitempty"`
+	AccessTokenFile string `json:"access_token_file,omitempty"`
 }
 
 // A ManifestProcess is a Process as it was when the Manifest was made.
@@ -39,12 +44,17 @@ func (c *Cluster) Manifest() Manifest {
 		}
 		return all
 	}
-	return Manifest{Endpoints: c.Endpoints(), Nodes: describe(c.nodes), Etcd: describe(c.etcd)}
+	m := Manifest{Endpoints: c.Endpoints(), Nodes: describe(c.nodes), Etcd: describe(c.etcd)}
+	if c.asNode != nil {
+		m.CA, m.AccessTokenFile = filepath.Join(c.dir, certsDir, certs.AuthorityFile), filepath.Join(c.dir, adminTokenFile)
+	}
+	return m
 }
 
 type shape struct {
-	Nodes int `json:"nodes"`
-	Port  int `json:"port"`
+	Nodes  int  `json:"nodes"`
+	Port   int  `json:"port"`
+	Secure bool `json:"secure,omitempty"`
 }
 
 // writeJSON replaces the file in one step, since scripts poll for it.

@@ -27,6 +27,8 @@ type Process struct {
 	Dir, Log string
 	// Command is the argv that Start runs. It may be changed between runs.
 	Command []string
+	// Certs is its folder of certificates, if the cluster is secure.
+	Certs string
 
 	port, ports int // it listens on [port, port+ports)
 	probe       func(context.Context) error

@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 )
 
@@ -21,9 +23,6 @@ const (
 	// portPatience covers the processes of a parent that was killed a moment ago.
 	portPatience = 2 * time.Second
 )
-
-// prober ignores proxy settings, and leaves no connection open.
-var prober = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // awaitPorts makes sure that whatever answers at p's address later is p.
 func (p *Process) awaitPorts(ctx context.Context) error {
@@ -71,8 +70,12 @@ func (p *Process) WaitReady(ctx context.Context) error {
 }
 
 // probeEtcd makes a linearizable read, which needs a leader.
-func probeEtcd(ctx context.Context, endpoint string) error {
-	conn, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func probeEtcd(ctx context.Context, endpoint string, secure *tls.Config) error {
+	transport := insecure.NewCredentials()
+	if secure != nil {
+		transport = credentials.NewTLS(secure)
+	}
+	conn, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(transport))
 	if err != nil {
 		return err
 	}
@@ -81,11 +84,13 @@ func probeEtcd(ctx context.Context, endpoint string) error {
 	return err
 }
 
-func probeHTTP(ctx context.Context, url string) error {
+func probeHTTP(ctx context.Context, url string, secure *tls.Config) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
+	// It ignores proxy settings, and leaves no connection open.
+	prober := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: secure}}
 	response, err := prober.Do(request)
 	if err != nil {
 		return err

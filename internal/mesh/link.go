@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 )
 
@@ -141,7 +142,7 @@ func (l *link) connect() {
 		_, _ = conn.Read(make([]byte, 1))
 		hangUp()
 	})
-	if writeHello(conn, hello{config.Cluster, config.Name, l.peer.name, config.Address}) != nil {
+	if certs.Confirm(conn, l.peer.name) != nil || writeHello(conn, hello{config.Cluster, config.Name, l.peer.name, config.Address}) != nil {
 		return
 	}
 	var (

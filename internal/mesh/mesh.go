@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 )
 
@@ -144,10 +145,17 @@ func (m *Mesh) receive(conn net.Conn) {
 	if err == nil && (h.Cluster != m.config.Cluster || h.To != m.config.Name) {
 		err = fmt.Errorf("it wants node %q of cluster %q", h.To, h.Cluster)
 	}
+	if err == nil && h.From == "" {
+		err = errors.New("it has no name")
+	}
 	if err != nil {
-		if !errors.Is(err, io.EOF) && m.ctx.Err() == nil {
+		// A failed handshake has been logged already.
+		if !errors.Is(err, io.EOF) && m.ctx.Err() == nil && certs.Confirm(conn, "") == nil {
 			m.config.Logger.Warn("refused a peer", "from", conn.RemoteAddr(), "reason", err)
 		}
+		return
+	}
+	if certs.Confirm(conn, h.From) != nil {
 		return
 	}
 	conn.SetDeadline(time.Time{})

@@ -5,6 +5,7 @@
 // never goes back. Only a change to a chain waits for the store. Its keys are
 //
 //	live/nodes/NAME            a node
+//	live/access/DIGEST         an access token
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
 //	live/logs/NAME/ID/NUMBER   a segment of the log with that ID
 //	dead/placements/ID         data that is to be deleted
@@ -48,10 +49,12 @@ type Store struct {
 	chains   map[string]*chain.Chain
 	versions map[string]Revision // of chains, and of tombstones
 	nodes    map[string]Node
+	access   map[string]AccessToken
 	// seen is a revision up to which the mirror has everything.
 	seen     Revision
 	loaded   bool
 	onLoaded loop.Signal
+	onAccess []func([]AccessToken)
 	onChain  []func(name string)
 	onNodes  []func()
 }
@@ -61,8 +64,10 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
 		kv: kv, endpoint: e, logger: logger,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
+		access: map[string]AccessToken{},
 	}
 	hintMethod.Handle(e, s.takeHint)
+	syncMethod.Serve(e, s.serveSync)
 	e.Go(s.mirror)
 	return s
 }
@@ -146,7 +151,7 @@ func (s *Store) mirror(t *loop.Task) {
 // absorb merges pairs into the mirror. For each log that they mention, they must
 // hold every key written between the mirror's version and their head's.
 func (s *Store) absorb(pairs []Pair) error {
-	var errs []error
+	errs := []error{s.absorbAccess(pairs)}
 	byLog := map[string][]Pair{}
 	for _, pair := range pairs {
 		if rest, ok := strings.CutPrefix(pair.Key, logPrefix); ok && pair.Value != nil {

@@ -3,10 +3,12 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/peers"
@@ -66,6 +68,10 @@ func (m *Monitor) Activity(ctx context.Context, log string) (*Activity, error) {
 			return nil
 		})
 		a.Nodes = slices.DeleteFunc(a.Nodes, func(n *NodeActivity) bool { return n == nil })
+		caller := access.From(ctx)
+		for _, n := range a.Nodes {
+			maps.DeleteFunc(n.Tails, func(log string, _ batch.Position) bool { return !caller.Sees(log) })
+		}
 		if c := e.Store.Chain(log); c != nil {
 			a.ChainVersion = c.Version
 		}

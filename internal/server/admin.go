@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/loop"
@@ -32,7 +33,7 @@ func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api
 func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.ListLogsResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.ListLogsResponse, error) {
 		err := s.Engine.Store.Sync(t)
-		return &api.ListLogsResponse{Logs: s.summaries()}, err
+		return &api.ListLogsResponse{Logs: visibleLogs(ctx, s.summaries())}, err
 	})
 }
 
@@ -91,7 +92,7 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 	if name := <-leader; err == nil {
 		status.MetadataLeader = name
 	}
-	return status, err
+	return visibleStatus(ctx, status), err
 }
 
 func wish(ctx context.Context, id uint64, l *api.Layout) chain.Wish {
@@ -102,10 +103,15 @@ func wish(ctx context.Context, id uint64, l *api.Layout) chain.Wish {
 
 // caller names a client to operators.
 func caller(ctx context.Context) string {
-	if p, ok := peer.FromContext(ctx); ok {
+	principal := access.From(ctx).Principal()
+	p, ok := peer.FromContext(ctx)
+	switch {
+	case !ok:
+		return principal
+	case principal == "":
 		return p.Addr.String()
 	}
-	return ""
+	return principal + "@" + p.Addr.String()
 }
 
 func swappingTo(c *chain.Chain) string {

@@ -106,6 +106,9 @@ func (s *Server) Trim(ctx context.Context, req *api.TrimRequest) (*api.TrimRespo
 
 // SetCursor implements [api.LogServer].
 func (s *Server) SetCursor(ctx context.Context, req *api.SetCursorRequest) (*api.SetCursorResponse, error) {
+	if err := ownCursor(ctx, req.Log, req.Name); err != nil {
+		return nil, err
+	}
 	return call(ctx, s, func(t *loop.Task) (*api.SetCursorResponse, error) {
 		return &api.SetCursorResponse{}, s.Engine.SetCursor(t, req.Log, req.Name, batch.Position(req.Position))
 	})
@@ -113,6 +116,9 @@ func (s *Server) SetCursor(ctx context.Context, req *api.SetCursorRequest) (*api
 
 // DeleteCursor implements [api.LogServer].
 func (s *Server) DeleteCursor(ctx context.Context, req *api.DeleteCursorRequest) (*api.DeleteCursorResponse, error) {
+	if err := ownCursor(ctx, req.Log, req.Name); err != nil {
+		return nil, err
+	}
 	return call(ctx, s, func(t *loop.Task) (*api.DeleteCursorResponse, error) {
 		return &api.DeleteCursorResponse{}, s.Engine.DeleteCursor(t, req.Log, req.Name)
 	})

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
@@ -25,12 +26,16 @@ type Config struct {
 	Engine *engine.Engine
 	// MetadataLeader names the node that leads the metadata store, if one does.
 	MetadataLeader func(context.Context) string
+	// Keyring, if there is access control, is kept filled with the tokens of the cluster that has this identity.
+	Keyring *access.Keyring
+	Cluster string
 }
 
 // A Server implements the API's services.
 type Server struct {
 	api.UnimplementedLogServer
 	api.UnimplementedAdminServer
+	api.UnimplementedAccessServer
 	Config
 
 	budget  *budget
@@ -41,7 +46,13 @@ type Server struct {
 }
 
 // New returns a server for an engine.
-func New(config Config) *Server { return &Server{Config: config, budget: newBudget()} }
+func New(config Config) *Server {
+	s := &Server{Config: config, budget: newBudget()}
+	if s.Keyring != nil {
+		s.Loop.Post(s.fillKeyring)
+	}
+	return s
+}
 
 // GRPC returns a gRPC server with the API, health and reflection on it.
 func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
@@ -62,6 +73,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 	}, options...)...)
 	api.RegisterLogServer(g, s)
 	api.RegisterAdminServer(g, s)
+	api.RegisterAccessServer(g, s)
 	grpc_health_v1.RegisterHealthServer(g, health.NewServer())
 	reflection.Register(g)
 	return g

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
@@ -33,11 +34,11 @@ type writer struct {
 	used time.Time
 }
 
-func callersWriter(_ context.Context, w *api.Writer) (*writer, error) {
+func callersWriter(ctx context.Context, w *api.Writer) (*writer, error) {
 	if w.Name == "" || len(w.Name) > maxWriterName {
 		return nil, api.Errorf(api.Error_INVALID, "a writer's name has 1 to %d bytes", maxWriterName)
 	}
-	return &writer{id: batch.NameWriter("", w.Name), birth: batch.Position(w.GetBirth()), born: w.Birth != nil}, nil
+	return &writer{id: batch.NameWriter(access.From(ctx).Principal(), w.Name), birth: batch.Position(w.GetBirth()), born: w.Birth != nil}, nil
 }
 
 func (s *Server) newOwnWriter(ctx context.Context, log *virtuallog.Log) (*writer, error) {

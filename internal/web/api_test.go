@@ -2,13 +2,10 @@ package web_test
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
@@ -19,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/web"
 	"github.com/switchyard-log/switchyard/node"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -176,32 +172,4 @@ func TestBodiesInHandAreBounded(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) {
 		s.ok(t, "POST /v1/logs/a/entries", strings.Repeat(" ", 4<<20)+`{"entries": []}`)
 	})
-}
-
-func TestAuthorizeIsAskedAtEveryDoorButTheProbesAndThePage(t *testing.T) {
-	var asked string
-	handler := web.New(web.Config{Logger: slog.Default(), Authorize: func(r *http.Request, need web.Access) (context.Context, error) {
-		asked = fmt.Sprint(need, r.PathValue("log"))
-		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "who are you?")
-	}}).Server().Handler
-	try := func(request string) int {
-		method, path, _ := strings.Cut(request, " ")
-		response := httptest.NewRecorder()
-		handler.ServeHTTP(response, httptest.NewRequest(method, "http://localhost"+path, nil))
-		return response.Code
-	}
-	for request, want := range map[string]string{
-		"GET /metrics":            fmt.Sprint(web.Metrics),
-		"GET /debug/pprof/heap":   fmt.Sprint(web.Admin),
-		"GET /v1/status":          fmt.Sprint(web.Read),
-		"GET /v1/logs/a/entries":  fmt.Sprint(web.Read, "a"),
-		"POST /v1/logs/a/entries": fmt.Sprint(web.Append, "a"),
-		"POST /v1/logs/a/swap":    fmt.Sprint(web.Admin, "a"),
-	} {
-		assert.Equal(t, http.StatusUnauthorized, try(request), request)
-		assert.Equal(t, want, asked, request)
-	}
-	assert.Equal(t, http.StatusOK, try("GET /"))
-	assert.Equal(t, http.StatusOK, try("GET /livez"), "a node that waits for its cluster is alive")
-	assert.Equal(t, http.StatusServiceUnavailable, try("GET /readyz"))
 }

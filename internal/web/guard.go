@@ -11,22 +11,21 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 )
 
-// An Access is what a request asks to be allowed.
-type Access int
+// A route is one door. Unless it is public, it needs what it says, and by default [access.Cluster].
+type route struct {
+	pattern string
+	need    access.Need
+	handle  http.HandlerFunc
+}
 
-// The kinds of access. Public routes give away nothing but the node's health.
-const (
-	Public Access = iota
-	Metrics
-	Read
-	Append
-	Admin
-)
+// public is for what gives away nothing but whether the node is well.
+const public access.Need = -1
 
 // guard is the one way in: every route is behind it.
-func (s *Site) guard(need Access, next http.Handler) http.Handler {
+func (s *Site) guard(need access.Need, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -35,22 +34,38 @@ func (s *Site) guard(need Access, next http.Handler) http.Handler {
 			r = r.WithContext(peer.NewContext(r.Context(), &peer.Peer{Addr: net.TCPAddrFromAddrPort(address)}))
 		}
 		// Probes and scrapers come by whatever name their discovery gave them.
-		if need > Metrics {
+		if need != public && need != access.Metrics {
 			if err := s.checkOrigin(r); err != nil {
 				fail(w, err)
 				return
 			}
 		}
-		if need > Public && s.config.Authorize != nil {
-			ctx, err := s.config.Authorize(r, need)
-			if err != nil {
+		if need != public {
+			var err error
+			if r, err = s.authorize(r, need); err != nil {
+				w.Header().Set("WWW-Authenticate", "Bearer")
+				w.Header().Set("Connection", "close") // or the answer would wait for the body
 				fail(w, err)
 				return
 			}
-			r = r.WithContext(ctx)
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// authorize returns the request with its caller, and ends it if the caller's access token lapses.
+func (s *Site) authorize(r *http.Request, need access.Need) (*http.Request, error) {
+	if s.config.Keyring == nil {
+		return r, nil
+	}
+	caller, err := s.config.Keyring.Authenticate(r.Header.Get("Authorization"))
+	if err == nil {
+		err = caller.Require(need, r.PathValue("log"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.WithContext(caller.Bind(r.Context())), nil
 }
 
 var crossOrigin http.CrossOriginProtection

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/apijson"
 )
 
@@ -56,6 +57,9 @@ func (s *Site) call(handle func(*call) (any, error)) http.HandlerFunc {
 		charged := &chargedReader{Reader: http.MaxBytesReader(w, r.Body, api.MaxMessageBytes), total: &s.bodyBytes}
 		defer charged.refund()
 		body, err := readBody(charged)
+		if err == nil {
+			err = access.From(r.Context()).Require(access.Known, "") // The token may have lapsed meanwhile.
+		}
 		if err != nil {
 			fail(w, err)
 			return
@@ -64,7 +68,7 @@ func (s *Site) call(handle func(*call) (any, error)) http.HandlerFunc {
 		defer cancel()
 		result, err := handle(&call{n, r, ctx, body})
 		if err != nil {
-			fail(w, err)
+			fail(w, access.Explain(ctx, err))
 			return
 		}
 		if message, ok := result.(proto.Message); ok {

@@ -6,13 +6,18 @@ import (
 	"net/http"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 )
 
 var errStarting = api.Errorf(api.Error_REFUSED, "this node is starting, and has not yet found its cluster")
 
-func probe(check func() error) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) {
+// probe tells anyone whether a check passes. Why not may name logs and clients, and so is not for anyone.
+func (s *Site) probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		if err := check(); err != nil {
+			if _, denied := s.authorize(r, access.Metrics); denied != nil && err != error(errStarting) {
+				err = errors.New("not ok: an access token that grants metrics shows why")
+			}
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else {
 			fmt.Fprintln(w, "ok")

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 )
 
@@ -38,7 +40,7 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 	controller, encoder := http.NewResponseController(w), newEncoder(w)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	err = n.ReadChunks(r.Context(), req, func(chunk *gateway.Chunk) error {
-		if err := controller.SetWriteDeadline(time.Now().Add(writePatience)); err != nil {
+		if err := cmp.Or(r.Context().Err(), controller.SetWriteDeadline(time.Now().Add(writePatience))); err != nil {
 			return err
 		}
 		if chunk.Count == 0 && !wrote.IsZero() {
@@ -63,7 +65,7 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 		wrote = time.Now()
 		return controller.Flush()
 	})
-	switch {
+	switch err := access.Explain(r.Context(), err); {
 	case err == nil:
 	case wrote.IsZero():
 		fail(w, err)

@@ -6,7 +6,6 @@
 package web
 
 import (
-	"context"
 	"embed"
 	"io/fs"
 	"log/slog"
@@ -19,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/monitor"
 	"github.com/switchyard-log/switchyard/internal/server"
 )
@@ -41,11 +41,9 @@ var dashboard embed.FS
 type Config struct {
 	// Hosts are the names by which the node may be asked, besides localhost and any IP address.
 	Hosts []string
-	// Authorize, if set, decides each request that needs more than [Public]. The
-	// log concerned, if any, is r.PathValue("log"). The context that it returns
-	// is the one that the server is called with.
-	Authorize func(r *http.Request, need Access) (context.Context, error)
-	// Card, if set, answers the nodes that are looking for the cluster, at [CardPath].
+	// Keyring, if set, turns on access control.
+	Keyring *access.Keyring
+	// Card, if set, answers the nodes that are looking for the cluster, at [CardPath]. It guards itself.
 	Card   http.HandlerFunc
 	Logger *slog.Logger
 }
@@ -92,48 +90,51 @@ func (s *Site) Drain() { s.draining.Store(true) }
 
 // Server returns an HTTP server for the site.
 func (s *Site) Server() *http.Server {
+	mux := http.NewServeMux()
+	for _, r := range s.routes() {
+		mux.Handle(r.pattern, s.guard(r.need, r.handle))
+	}
 	return &http.Server{
-		Handler:     s.routes(),
+		Handler:     mux,
 		ReadTimeout: readPatience, WriteTimeout: writePatience, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 }
 
 // routes lists every door, and what it takes to pass.
-func (s *Site) routes() http.Handler {
-	mux := http.NewServeMux()
-	route := func(pattern string, need Access, h http.HandlerFunc) { mux.Handle(pattern, s.guard(need, h)) }
-
-	route("GET /livez", Public, probe(s.live))
-	route("GET /readyz", Public, probe(s.ready))
-	route("GET /healthz", Public, probe(s.healthy))
-	if s.config.Card != nil {
-		route("GET "+CardPath, Public, s.config.Card)
-	}
-	route("GET /metrics", Metrics, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP)
-
-	route("GET /debug/pprof/", Admin, pprof.Index)
-	route("GET /debug/pprof/profile", Admin, pprof.Profile)
-	route("GET /debug/pprof/trace", Admin, pprof.Trace)
-
+func (s *Site) routes() []route {
 	files, _ := fs.Sub(dashboard, "dashboard")
-	route("GET /{$}", Public, http.FileServerFS(files).ServeHTTP)
-	route("GET /dashboard/{file}", Public, http.FileServerFS(dashboard).ServeHTTP)
+	routes := []route{
+		{"GET /livez", public, s.probe(s.live)},
+		{"GET /readyz", public, s.probe(s.ready)},
+		{"GET /healthz", public, s.probe(s.healthy)},
+		{"GET /metrics", access.Metrics, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP},
 
-	route("GET /v1/status", Read, s.call(status))
-	route("GET /v1/activity", Read, s.call(activity))
-	route("GET /v1/logs", Read, s.call(listLogs))
-	route("PUT /v1/logs/{log}", Admin, s.call(createLog))
-	route("DELETE /v1/logs/{log}", Admin, s.call(deleteLog))
-	route("GET /v1/logs/{log}/activity", Read, s.call(activity))
-	route("GET /v1/logs/{log}/chain", Read, s.call(chain))
-	route("POST /v1/logs/{log}/swap", Admin, s.call(swap))
-	route("POST /v1/logs/{log}/entries", Append, s.call(appendEntries))
-	route("GET /v1/logs/{log}/entries", Read, s.readEntries)
-	route("GET /v1/logs/{log}/tail", Read, s.call(tail))
-	route("POST /v1/logs/{log}/trim", Admin, s.call(trim))
-	route("PUT /v1/logs/{log}/cursors/{cursor}", Append, s.call(setCursor))
-	route("DELETE /v1/logs/{log}/cursors/{cursor}", Append, s.call(deleteCursor))
-	route("/v1/", Public, noSuchCall)
-	return mux
+		{"GET /debug/pprof/", access.Cluster, pprof.Index},
+		{"GET /debug/pprof/profile", access.Cluster, pprof.Profile},
+		{"GET /debug/pprof/trace", access.Cluster, pprof.Trace},
+
+		{"GET /{$}", public, http.FileServerFS(files).ServeHTTP},
+		{"GET /dashboard/{file}", public, http.FileServerFS(dashboard).ServeHTTP},
+
+		{"GET /v1/status", access.Known, s.call(status)},
+		{"GET /v1/activity", access.Known, s.call(activity)},
+		{"GET /v1/logs", access.Known, s.call(listLogs)},
+		{"PUT /v1/logs/{log}", access.Admin, s.call(createLog)},
+		{"DELETE /v1/logs/{log}", access.Admin, s.call(deleteLog)},
+		{"GET /v1/logs/{log}/activity", access.Read, s.call(activity)},
+		{"GET /v1/logs/{log}/chain", access.Read, s.call(chain)},
+		{"POST /v1/logs/{log}/swap", access.Admin, s.call(swap)},
+		{"POST /v1/logs/{log}/entries", access.Append, s.call(appendEntries)},
+		{"GET /v1/logs/{log}/entries", access.Read, s.readEntries},
+		{"GET /v1/logs/{log}/tail", access.Look, s.call(tail)},
+		{"POST /v1/logs/{log}/trim", access.Admin, s.call(trim)},
+		{"PUT /v1/logs/{log}/cursors/{cursor}", access.Read, s.call(setCursor)},
+		{"DELETE /v1/logs/{log}/cursors/{cursor}", access.Read, s.call(deleteCursor)},
+		{"/v1/", public, noSuchCall},
+	}
+	if s.config.Card != nil {
+		routes = append(routes, route{"GET " + CardPath, public, s.config.Card})
+	}
+	return routes
 }

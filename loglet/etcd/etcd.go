@@ -50,12 +50,13 @@ type Loglet struct {
 var _ loglet.Loglet = (*Loglet)(nil)
 
 // New returns the loglet on the etcd cluster at endpoints, without waiting for
-// a connection. With no endpoints, every use fails and says what to do.
-func New(l *loop.Loop, endpoints []string) (*Loglet, error) {
+// a connection. With no endpoints, every use fails and says what to do. If secure is
+// not nil, it makes the connections.
+func New(l *loop.Loop, endpoints []string, secure etcd.Dialer) (*Loglet, error) {
 	if len(endpoints) == 0 {
 		return &Loglet{loop: l}, nil
 	}
-	client, err := etcd.NewClient(etcd.Data, nil, endpoints)
+	client, err := etcd.NewClient(etcd.Data, nil, endpoints, secure)
 	if err != nil {
 		return nil, err
 	}

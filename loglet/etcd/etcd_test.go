@@ -29,7 +29,7 @@ type node struct {
 
 func newNode(tb testing.TB, endpoints []string) node {
 	live := loop.Start()
-	l, err := etcdloglet.New(live.Loop, endpoints)
+	l, err := etcdloglet.New(live.Loop, endpoints, nil)
 	if err != nil {
 		tb.Fatal(err)
 	}

@@ -55,7 +55,7 @@ func TestSuiteCatchesPlantedBugs(t *testing.T) {
 			h := Harness{Outages: []Fault{freeze}}
 			for range 2 {
 				live := loop.Start()
-				sound, err := etcdloglet.New(live.Loop, cluster.Endpoints())
+				sound, err := etcdloglet.New(live.Loop, cluster.Endpoints(), nil)
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -123,7 +123,7 @@ func (c *Cluster) AwaitAll() {
 }
 
 func (c *Cluster) leaderThrough(endpoints ...string) *Member {
-	client, err := etcd.NewClient(c.profile, nil, endpoints)
+	client, err := etcd.NewClient(c.profile, nil, endpoints, nil)
 	if err != nil {
 		c.t.Fatal(err)
 	}

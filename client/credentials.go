@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// WithTLS encrypts every connection. Set config.RootCAs to the cluster's ca.crt.
+// A node whose certificate is refused counts as down, and errors say why.
+func WithTLS(config *tls.Config) Option {
+	return func(o *options) { o.tls = config }
+}
+
+// WithAccessToken shows an access token with every call. It is never sent in the
+// clear: without [WithTLS], the client uses TLS and trusts the system's authorities.
+//
+// When the token expires or is revoked, calls fail with [ErrUnauthenticated].
+// Appends that were on their way fail with [ErrUnknown], since they may have landed.
+func WithAccessToken(text string) Option {
+	return func(o *options) { o.bearer = func() (string, error) { return text, nil } }
+}
+
+// WithAccessTokenFile is [WithAccessToken] for a token in a file, which is read
+// again as it changes. Put a new token for the same principal there a second or
+// more before the old one lapses, and writers and readers carry on.
+func WithAccessTokenFile(path string) Option {
+	var (
+		mu     sync.Mutex
+		text   string
+		readAt time.Time
+	)
+	read := func() (string, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(readAt) < time.Second {
+			return text, nil
+		}
+		content, err := os.ReadFile(path)
+		if fresh := strings.TrimSpace(string(content)); fresh != "" {
+			text = fresh
+		} else if text == "" { // Otherwise the file is just being replaced.
+			if err != nil {
+				return "", api.Errorf(api.Error_INVALID, "cannot read the access token: %v", err)
+			}
+			return "", api.Errorf(api.Error_INVALID, "%s holds no access token", path)
+		}
+		readAt = time.Now()
+		return text, nil
+	}
+	return func(o *options) { o.bearer = read }
+}
+
+// secure adds the credentials to the options for gRPC.
+func (o *options) secure() error {
+	if o.tls != nil || o.bearer != nil {
+		o.dial = append(o.dial, grpc.WithTransportCredentials(credentials.NewTLS(o.tls)))
+	}
+	if o.bearer == nil {
+		return nil
+	}
+	o.dial = append(o.dial, grpc.WithPerRPCCredentials(o.bearer))
+	_, err := o.bearer()
+	return err
+}
+
+// A bearer returns the access token to show now.
+type bearer func() (string, error)
+
+func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	text, err := b()
+	return map[string]string{"authorization": "Bearer " + text}, err
+}
+
+func (bearer) RequireTransportSecurity() bool { return true }

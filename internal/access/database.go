@@ -1,0 +1,52 @@
+package access
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// DatabaseRules are those of etcd's API on a log. A write needs read as well,
+// since its conditions and its answer give away what was there.
+var DatabaseRules = map[string]Need{
+	"/etcdserverpb.KV/Range":       Read,
+	"/etcdserverpb.KV/RangeStream": Read,
+	"/etcdserverpb.KV/Put":         ReadAndAppend,
+	"/etcdserverpb.KV/DeleteRange": ReadAndAppend,
+	"/etcdserverpb.KV/Txn":         ReadAndAppend,
+	"/etcdserverpb.KV/Compact":     Admin,
+
+	"/etcdserverpb.Watch/Watch": Read,
+
+	"/etcdserverpb.Lease/LeaseTimeToLive": Read,
+	"/etcdserverpb.Lease/LeaseLeases":     Read,
+	"/etcdserverpb.Lease/LeaseGrant":      ReadAndAppend,
+	"/etcdserverpb.Lease/LeaseRevoke":     ReadAndAppend,
+	"/etcdserverpb.Lease/LeaseKeepAlive":  ReadAndAppend,
+
+	"/etcdserverpb.Maintenance/Status": Read,
+	"/etcdserverpb.Maintenance/Alarm":  Read,
+	"/etcdserverpb.Maintenance/Hash":   Read,
+	"/etcdserverpb.Maintenance/HashKV": Read,
+
+	"/grpc.health.v1.Health/Check": Known,
+	"/grpc.health.v1.Health/Watch": Known,
+}
+
+// Refresh takes in the tokens that bear on a log, for a process that is not a
+// node. If there is no news, it waits a moment for some.
+func (k *Keyring) Refresh(ctx context.Context, cluster *client.Client, log string) error {
+	k.mu.RLock()
+	request := &api.MirrorAccessTokensRequest{Log: log, After: k.revision}
+	k.mu.RUnlock()
+	return cluster.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		response, err := api.NewAccessClient(conn).MirrorAccessTokens(ctx, request)
+		if err == nil {
+			k.Update(response.Cluster, response.Revision, response.AccessTokens)
+		}
+		return err
+	})
+}

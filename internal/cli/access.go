@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newAccessCommand() *cobra.Command {
+	return newGroup("access", "Create, list and revoke access tokens", newAccessCreateCommand(), newAccessListCommand(), newAccessRevokeCommand())
+}
+
+func (f *clientFlags) callAccess(cmd *cobra.Command, do func(context.Context, api.AccessClient) error) error {
+	return f.call(cmd, func(ctx context.Context, c *client.Client) error {
+		return c.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+			return do(ctx, api.NewAccessClient(conn))
+		})
+	})
+}
+
+func newAccessCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create PRINCIPAL --grant GRANT...",
+		Short: "Create an access token, and print it this once",
+		Long: `Create an access token for a principal: a person or a service. A grant is one of
+
+  read:LOGS     read, and keep cursors that are named after the principal
+  append:LOGS   append
+  admin:LOGS    both, and create, delete, trim and swap
+  metrics       see the metrics and the whole status
+  cluster       everything, including nodes and access tokens
+
+where LOGS is a log's name, or a prefix and then *. Make the first token with
+--as-node. To rotate one, create another for the same principal, and revoke the old.`,
+		Example: `  switchyard access create root --grant cluster --as-node certs/a > root.token
+  switchyard access create billing --grant 'read:orders.*' --grant append:invoices --ttl 720h`,
+		Args:              takes("PRINCIPAL"),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	grants := cmd.Flags().StringSlice("grant", nil, "what the token allows; may be repeated")
+	ttl := cmd.Flags().Duration("ttl", 90*24*time.Hour, "how long it is good for; 0 is for ever")
+	must(cmd.MarkFlagRequired("grant"))
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		request := &api.CreateAccessTokenRequest{Principal: args[0], Grants: *grants}
+		if *ttl != 0 {
+			request.Ttl = durationpb.New(*ttl)
+		}
+		var response *api.CreateAccessTokenResponse
+		err := flags.callAccess(cmd, func(ctx context.Context, c api.AccessClient) (err error) {
+			response, err = c.CreateAccessToken(ctx, request)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return flags.print(cmd, response, func(w io.Writer) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "created access token %s; expires: %s\n", response.AccessToken.Id, expiry(response.AccessToken))
+			fmt.Fprintln(w, response.Text)
+		})
+	}
+	return cmd
+}
+
+func newAccessListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:               "list",
+		Short:             "List the access tokens",
+		Example:           `  switchyard access list --all`,
+		Args:              takes(),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	all := cmd.Flags().Bool("all", false, "list those that have expired or been revoked too")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var response *api.ListAccessTokensResponse
+		err := flags.callAccess(cmd, func(ctx context.Context, c api.AccessClient) (err error) {
+			response, err = c.ListAccessTokens(ctx, &api.ListAccessTokensRequest{})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		response.AccessTokens = slices.DeleteFunc(response.AccessTokens, func(t *api.AccessToken) bool { return !*all && validity(t) != "valid" })
+		return flags.print(cmd, response, func(w io.Writer) {
+			row(w, "ID", "PRINCIPAL", "GRANTS", "CREATED BY", "EXPIRES", "STATE")
+			for _, t := range response.AccessTokens {
+				row(w, t.Id, t.Principal, strings.Join(t.Grants, ","), t.CreatedBy, expiry(t), validity(t))
+			}
+		})
+	}
+	return cmd
+}
+
+func expiry(t *api.AccessToken) string {
+	if t.Expires == nil {
+		return "never"
+	}
+	return t.Expires.AsTime().Format(time.RFC3339)
+}
+
+func validity(t *api.AccessToken) string {
+	switch {
+	case t.Revoked:
+		return "revoked"
+	case t.Expires != nil && time.Now().After(t.Expires.AsTime()):
+		return "expired"
+	}
+	return "valid"
+}
+
+func newAccessRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke ID",
+		Short: "Revoke an access token, and cut off its streams",
+		Long: `Revoke an access token, and cut off its streams. It names any node that does not
+confirm: one that is cut off from the metadata store accepts the token until it is back.`,
+		Example:           `  switchyard access revoke 3f9a1c07b2de`,
+		Args:              takes("ID"),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var response *api.RevokeAccessTokenResponse
+		err := flags.callAccess(cmd, func(ctx context.Context, c api.AccessClient) (err error) {
+			response, err = c.RevokeAccessToken(ctx, &api.RevokeAccessTokenRequest{Id: args[0]})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return flags.print(cmd, response, func(w io.Writer) {
+			fmt.Fprintln(w, "revoked", args[0])
+			if len(response.Unconfirmed) > 0 {
+				fmt.Fprintln(w, "not confirmed by", strings.Join(response.Unconfirmed, ", "))
+			}
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
+)
+
+// Rules gives what each method needs. One that is not here needs [access.Cluster].
+var Rules = map[string]access.Need{
+	api.Log_Append_FullMethodName:       access.Append,
+	api.Log_AppendStream_FullMethodName: access.Append,
+	api.Log_Read_FullMethodName:         access.Read,
+	api.Log_Tail_FullMethodName:         access.Look,
+	api.Log_Trim_FullMethodName:         access.Admin,
+	api.Log_SetCursor_FullMethodName:    access.Read, // and see ownCursor
+	api.Log_DeleteCursor_FullMethodName: access.Read,
+
+	api.Admin_CreateLog_FullMethodName: access.Admin,
+	api.Admin_DeleteLog_FullMethodName: access.Admin,
+	api.Admin_Swap_FullMethodName:      access.Admin,
+	api.Admin_GetChain_FullMethodName:  access.Read,
+	api.Admin_ListLogs_FullMethodName:  access.Known, // and see visibleLogs
+	api.Admin_Status_FullMethodName:    access.Known, // and see visibleStatus
+
+	api.Access_MirrorAccessTokens_FullMethodName: access.Admin,
+
+	grpc_health_v1.Health_Check_FullMethodName:                                   access.Known,
+	grpc_health_v1.Health_Watch_FullMethodName:                                   access.Known,
+	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      access.Known,
+	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: access.Known,
+}
+
+// ownCursor keeps a reader from moving another's cursor, and so letting the log be trimmed under it.
+func ownCursor(ctx context.Context, log, cursor string) error {
+	caller := access.From(ctx)
+	if owner, _, _ := strings.Cut(cursor, "."); owner == caller.Principal() || caller.May(access.Admin, log) {
+		return nil
+	}
+	return api.Errorf(api.Error_FORBIDDEN, "without admin on the log, %[1]s may change only the cursors named %[1]s or %[1]s.SOMETHING", caller.Principal())
+}
+
+func visibleLogs(ctx context.Context, logs []*api.LogSummary) []*api.LogSummary {
+	caller := access.From(ctx)
+	return slices.DeleteFunc(logs, func(log *api.LogSummary) bool { return !caller.Sees(log.Name) })
+}
+
+// visibleStatus names what a caller may see rather than what it may not, so that a new field starts out hidden.
+func visibleStatus(ctx context.Context, status *api.StatusResponse) *api.StatusResponse {
+	if status == nil || access.From(ctx).May(access.Metrics, "") {
+		return status
+	}
+	visible := &api.StatusResponse{Healthy: status.Healthy, Logs: visibleLogs(ctx, status.Logs)}
+	for _, n := range status.Nodes {
+		visible.Nodes = append(visible.Nodes, &api.NodeStatus{Name: n.Name, Endpoint: n.Endpoint, Zone: n.Zone, State: n.State})
+	}
+	if !status.Healthy {
+		visible.Problems = []string{"something is wrong: an access token that grants metrics shows what"}
+	}
+	return visible
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/internal/access"
+	"github.com/switchyard-log/switchyard/internal/certs"
+	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/server"
+)
+
+// security is how a node guards its ports and calls others. In the clear, all of it is nil.
+type security struct {
+	identity *certs.Identity
+	keyring  *access.Keyring
+
+	metadata, etcdLoglet etcd.Dialer
+}
+
+func loadSecurity(c *Config) (s security, err error) {
+	if c.Certs == "" && !c.Insecure {
+		if err := certs.RequireLoopback(c.Listen); err != nil {
+			return s, err
+		}
+	}
+	if c.MetadataCerts != "" && len(c.Founders) > 0 {
+		return s, errors.New("--metadata-certs is for an etcd of your own, and founders embed theirs")
+	}
+	if s.identity, err = certs.LoadNode(c.Certs, c.Name, c.Advertise, c.Logger); err != nil {
+		return s, err
+	}
+	if s.identity != nil {
+		s.keyring, s.metadata, s.etcdLoglet = new(access.Keyring), s.identity.DialNode, s.identity.DialNode
+	}
+	for dialer, dir := range map[*etcd.Dialer]string{&s.metadata: c.MetadataCerts, &s.etcdLoglet: c.EtcdLogletCerts} {
+		if identity, err := certs.Load(dir, c.Logger); err != nil {
+			return s, err
+		} else if identity != nil {
+			*dialer = identity.Dial
+		}
+	}
+	return s, nil
+}
+
+func (s security) guardGRPC() []grpc.ServerOption {
+	if s.identity == nil {
+		return nil
+	}
+	return (&access.Gate{Identity: s.identity, Keyring: s.keyring, Rules: server.Rules}).Options()
+}
+
+type connKey struct{}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// nodesOnly guards a handler of a server whose ConnContext is withConn.
+func nodesOnly(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if certs.Confirm(r.Context().Value(connKey{}).(net.Conn), "") != nil {
+			http.Error(w, "this is for nodes only", http.StatusForbidden)
+			return
+		}
+		next(w, r)
+	}
+}
