@@ -51,6 +51,23 @@ type Store interface {
 // Open returns the store at a URL, without touching it. A folder is made by the
 // first Put; a bucket must exist.
 func Open(ctx context.Context, location string) (Store, error) {
+	u, err := parse(location)
+	switch {
+	case err != nil:
+		return nil, err
+	case u.Scheme == "file":
+		return Folder(u.Path), nil
+	}
+	return openBucket(ctx, u)
+}
+
+// Check says whether a URL could name a store. Unlike [Open], it never blocks.
+func Check(location string) error {
+	_, err := parse(location)
+	return err
+}
+
+func parse(location string) (*url.URL, error) {
 	u, err := url.Parse(location)
 	switch {
 	case err != nil:
@@ -58,11 +75,16 @@ func Open(ctx context.Context, location string) (Store, error) {
 	case u.User != nil:
 		return nil, fmt.Errorf("%s: give credentials in the environment, not in the URL", u.Redacted())
 	case u.Scheme == "file" && u.Host == "" && u.Path != "":
-		return Folder(u.Path), nil
-	case u.Scheme == "s3" && u.Host != "":
-		return openBucket(ctx, u)
+		return u, nil
+	case u.Scheme != "s3" || u.Host == "":
+		return nil, fmt.Errorf("%q is neither file:///absolute/path nor s3://bucket/prefix", location)
 	}
-	return nil, fmt.Errorf("%q is neither file:///absolute/path nor s3://bucket/prefix", location)
+	for key := range u.Query() {
+		if key != "endpoint" && key != "region" {
+			return nil, fmt.Errorf("an s3 URL takes endpoint and region, not %q", key)
+		}
+	}
+	return u, nil
 }
 
 func checkName(name string) error {

@@ -25,11 +25,6 @@ type bucket struct {
 
 func openBucket(ctx context.Context, u *url.URL) (Store, error) {
 	query := u.Query()
-	for key := range query {
-		if key != "endpoint" && key != "region" {
-			return nil, fmt.Errorf("an s3 URL takes endpoint and region, not %q", key)
-		}
-	}
 	cfg, err := config.LoadDefaultConfig(ctx)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,112 @@
+package archive
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sort"
+
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A block is what is fetched to read any batch in it, and a part is whole blocks.
+// Each ends with the batch that brings it to its size. All numbers are little-endian.
+//
+//	block:  | length (4) | batch | length (4) | batch | ...
+//	index:  | CRC32C of the rest (4) | version (4) | one entry of 32 bytes for each block |
+const (
+	blockBytes = 256 << 10
+	partBytes  = 8 << 20
+
+	version = 1
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// An entry describes one block.
+type entry struct {
+	From, To             loglet.Offset
+	Part, Position, Size uint32
+	Sum                  uint32
+}
+
+// An index lists a segment's blocks, in order.
+type index []entry
+
+func (x index) encode() []byte {
+	b, _ := binary.Append(le.AppendUint32(make([]byte, 4), version), le, []entry(x)) // Entries have a fixed size.
+	le.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
+	return b
+}
+
+func decodeIndex(b []byte) (index, error) {
+	if len(b) < 8 || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
+		return nil, errors.New("an archive's index fails its checksum")
+	}
+	if v := le.Uint32(b[4:]); v != version {
+		return nil, fmt.Errorf("an archive has format %d, and this version knows %d", v, version)
+	}
+	x := make([]entry, len(b[8:])/binary.Size(entry{}))
+	_, err := binary.Decode(b[8:], le, x)
+	return x, err
+}
+
+// covering returns the block that holds from, and those after it in the same part
+// that it takes to reach to, or limit bytes.
+func (x index) covering(from, to loglet.Offset, limit int) []entry {
+	x = x[sort.Search(len(x), func(i int) bool { return from < x[i].To }):]
+	n := 0
+	for ; n < len(x) && x[n].From < to && x[n].Part == x[0].Part && (n == 0 || limit > 0); n++ {
+		limit -= int(x[n].Size)
+	}
+	return x[:n]
+}
+
+// decodeBlocks splits the bytes of consecutive blocks into batches.
+func decodeBlocks(blocks []entry, data []byte) ([][]byte, error) {
+	var batches [][]byte
+	for _, e := range blocks {
+		block := data[:e.Size]
+		if data = data[e.Size:]; crc32.Checksum(block, castagnoli) != e.Sum {
+			return nil, fmt.Errorf("batches %d to %d fail their checksum", e.From, e.To)
+		}
+		for len(block) > 0 {
+			end := 4 + le.Uint32(block)
+			batches, block = append(batches, block[4:end:end]), block[end:]
+		}
+	}
+	return batches, nil
+}
+
+// A layout deals batches into blocks and parts.
+type layout struct {
+	index index
+	next  loglet.Offset
+	block entry    // the one that is growing
+	part  [][]byte // the pieces of its part, so far
+}
+
+// add takes the next batch. If that ends a part, it returns the part and its number.
+func (l *layout) add(batch []byte, last bool) (number int, part [][]byte) {
+	for _, piece := range [][]byte{le.AppendUint32(nil, uint32(len(batch))), batch} {
+		l.part = append(l.part, piece)
+		l.block.Size += uint32(len(piece))
+		l.block.Sum = crc32.Update(l.block.Sum, castagnoli, piece)
+	}
+	if l.next++; l.block.Size < blockBytes && !last {
+		return 0, nil
+	}
+	done := l.block
+	done.To = l.next
+	l.index = append(l.index, done)
+	if l.block = (entry{From: l.next, Part: done.Part, Position: done.Position + done.Size}); l.block.Position < partBytes && !last {
+		return 0, nil
+	}
+	l.block.Part, l.block.Position = done.Part+1, 0
+	part, l.part = l.part, nil
+	return int(done.Part), part
+}
