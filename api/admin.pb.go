@@ -606,6 +606,7 @@ type GetChainResponse struct {
 	Segments      []*Segment             `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	SwappingTo    string                 `protobuf:"bytes,4,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
 	Cursors       map[string]uint64      `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Policy        *Policy                `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +676,13 @@ func (x *GetChainResponse) GetCursors() map[string]uint64 {
 	return nil
 }
 
+func (x *GetChainResponse) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 type Segment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -693,8 +701,12 @@ type Segment struct {
 	// commit. It is recorded when the segment is sealed, or sooner.
 	Pause           *durationpb.Duration `protobuf:"bytes,11,opt,name=pause,proto3" json:"pause,omitempty"`
 	UnderReplicated bool                 `protobuf:"varint,12,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The URL of its archive.
+	Location string `protobuf:"bytes,13,opt,name=location,proto3" json:"location,omitempty"`
+	// Whether it is being copied elsewhere.
+	Moving        bool `protobuf:"varint,14,opt,name=moving,proto3" json:"moving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -811,6 +823,20 @@ func (x *Segment) GetUnderReplicated() bool {
 	return false
 }
 
+func (x *Segment) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Segment) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -857,9 +883,11 @@ type StatusResponse struct {
 	Nodes          []*NodeStatus `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Logs           []*LogSummary `protobuf:"bytes,5,rep,name=logs,proto3" json:"logs,omitempty"`
 	// What is stuck, why, and what can be done.
-	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The size of the under-replicated segments that are sealed: what is left to repair.
+	UnderReplicatedBytes uint64 `protobuf:"varint,7,opt,name=under_replicated_bytes,json=underReplicatedBytes,proto3" json:"under_replicated_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -932,6 +960,13 @@ func (x *StatusResponse) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetUnderReplicatedBytes() uint64 {
+	if x != nil {
+		return x.UnderReplicatedBytes
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -1107,6 +1142,655 @@ func (*VouchNodeResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
+type RetireNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Puts a node that is still retiring back into service instead.
+	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireNodeRequest) Reset() {
+	*x = RetireNodeRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireNodeRequest) ProtoMessage() {}
+
+func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireNodeRequest.ProtoReflect.Descriptor instead.
+func (*RetireNodeRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RetireNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RetireNodeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type RetireNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireNodeResponse) Reset() {
+	*x = RetireNodeResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireNodeResponse) ProtoMessage() {}
+
+func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireNodeResponse.ProtoReflect.Descriptor instead.
+func (*RetireNodeResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+type MoveSegmentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// Empty cancels the earlier request. If the protocol takes appends, and before
+	// is absent, the log swaps to it too.
+	Protocol string `protobuf:"bytes,2,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// For the archive protocol, an s3:// or file:// URL that every node can reach.
+	Location string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	// Only segments that lie wholly before this position move. By default, the tail.
+	Before        *uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveSegmentsRequest) Reset() {
+	*x = MoveSegmentsRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveSegmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveSegmentsRequest) ProtoMessage() {}
+
+func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveSegmentsRequest.ProtoReflect.Descriptor instead.
+func (*MoveSegmentsRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *MoveSegmentsRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *MoveSegmentsRequest) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *MoveSegmentsRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *MoveSegmentsRequest) GetBefore() uint64 {
+	if x != nil && x.Before != nil {
+		return *x.Before
+	}
+	return 0
+}
+
+type MoveSegmentsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the first segment that stays starts.
+	Before        uint64 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveSegmentsResponse) Reset() {
+	*x = MoveSegmentsResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveSegmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveSegmentsResponse) ProtoMessage() {}
+
+func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveSegmentsResponse.ProtoReflect.Descriptor instead.
+func (*MoveSegmentsResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *MoveSegmentsResponse) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+type GetProgressRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Of:
+	//
+	//	*GetProgressRequest_Node
+	//	*GetProgressRequest_Log
+	Of            isGetProgressRequest_Of `protobuf_oneof:"of"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetProgressRequest) Reset() {
+	*x = GetProgressRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetProgressRequest) ProtoMessage() {}
+
+func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
+func (*GetProgressRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetProgressRequest) GetOf() isGetProgressRequest_Of {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+func (x *GetProgressRequest) GetNode() string {
+	if x != nil {
+		if x, ok := x.Of.(*GetProgressRequest_Node); ok {
+			return x.Node
+		}
+	}
+	return ""
+}
+
+func (x *GetProgressRequest) GetLog() string {
+	if x != nil {
+		if x, ok := x.Of.(*GetProgressRequest_Log); ok {
+			return x.Log
+		}
+	}
+	return ""
+}
+
+type isGetProgressRequest_Of interface {
+	isGetProgressRequest_Of()
+}
+
+type GetProgressRequest_Node struct {
+	Node string `protobuf:"bytes,1,opt,name=node,proto3,oneof"`
+}
+
+type GetProgressRequest_Log struct {
+	Log string `protobuf:"bytes,2,opt,name=log,proto3,oneof"`
+}
+
+func (*GetProgressRequest_Node) isGetProgressRequest_Of() {}
+
+func (*GetProgressRequest_Log) isGetProgressRequest_Of() {}
+
+type Progress struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Done         bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	SegmentsLeft uint64                 `protobuf:"varint,2,opt,name=segments_left,json=segmentsLeft,proto3" json:"segments_left,omitempty"`
+	BytesLeft    uint64                 `protobuf:"varint,3,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
+	// Why some of it cannot go on, and what can be done.
+	Stuck         []string `protobuf:"bytes,4,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Progress) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *Progress) GetSegmentsLeft() uint64 {
+	if x != nil {
+		return x.SegmentsLeft
+	}
+	return 0
+}
+
+func (x *Progress) GetBytesLeft() uint64 {
+	if x != nil {
+		return x.BytesLeft
+	}
+	return 0
+}
+
+func (x *Progress) GetStuck() []string {
+	if x != nil {
+		return x.Stuck
+	}
+	return nil
+}
+
+// A Policy says what becomes of a log's history. It acts on whole segments, so a
+// log keeps somewhat more than it says. Zero means no limit.
+type Policy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Entries are trimmed once this many bytes follow them, or once they are this old.
+	RetainBytes uint64               `protobuf:"varint,1,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
+	RetainAge   *durationpb.Duration `protobuf:"bytes,2,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
+	// Cursors do not hold back the trimming of entries beyond these limits.
+	CursorBytes uint64               `protobuf:"varint,3,opt,name=cursor_bytes,json=cursorBytes,proto3" json:"cursor_bytes,omitempty"`
+	CursorAge   *durationpb.Duration `protobuf:"bytes,4,opt,name=cursor_age,json=cursorAge,proto3" json:"cursor_age,omitempty"`
+	// Segments move to this URL, if it is set, once they have been sealed this long.
+	ArchiveTo     string               `protobuf:"bytes,5,opt,name=archive_to,json=archiveTo,proto3" json:"archive_to,omitempty"`
+	ArchiveAfter  *durationpb.Duration `protobuf:"bytes,6,opt,name=archive_after,json=archiveAfter,proto3" json:"archive_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy) Reset() {
+	*x = Policy{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy) ProtoMessage() {}
+
+func (x *Policy) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
+func (*Policy) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Policy) GetRetainBytes() uint64 {
+	if x != nil {
+		return x.RetainBytes
+	}
+	return 0
+}
+
+func (x *Policy) GetRetainAge() *durationpb.Duration {
+	if x != nil {
+		return x.RetainAge
+	}
+	return nil
+}
+
+func (x *Policy) GetCursorBytes() uint64 {
+	if x != nil {
+		return x.CursorBytes
+	}
+	return 0
+}
+
+func (x *Policy) GetCursorAge() *durationpb.Duration {
+	if x != nil {
+		return x.CursorAge
+	}
+	return nil
+}
+
+func (x *Policy) GetArchiveTo() string {
+	if x != nil {
+		return x.ArchiveTo
+	}
+	return ""
+}
+
+func (x *Policy) GetArchiveAfter() *durationpb.Duration {
+	if x != nil {
+		return x.ArchiveAfter
+	}
+	return nil
+}
+
+type SetPolicyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Policy        *Policy                `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPolicyRequest) Reset() {
+	*x = SetPolicyRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPolicyRequest) ProtoMessage() {}
+
+func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
+func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SetPolicyRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *SetPolicyRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+type SetPolicyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPolicyResponse) Reset() {
+	*x = SetPolicyResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPolicyResponse) ProtoMessage() {}
+
+func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
+func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+type AcceptLossRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// The segment's number.
+	Segment uint64 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	// Without this, nothing changes and the answer says what would be lost.
+	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AcceptLossRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *AcceptLossRequest) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *AcceptLossRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
+// The positions that are lost; none if the two are equal.
+type AcceptLossResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossResponse) Reset() {
+	*x = AcceptLossResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossResponse) ProtoMessage() {}
+
+func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
+func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AcceptLossResponse) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *AcceptLossResponse) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_admin_proto_rawDesc = "" +
@@ -1147,7 +1831,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fSwapResponse\x120\n" +
 	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"#\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\xa4\x02\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\xd3\x02\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1155,10 +1839,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bsegments\x18\x03 \x03(\v2\x16.switchyard.v1.SegmentR\bsegments\x12\x1f\n" +
 	"\vswapping_to\x18\x04 \x01(\tR\n" +
 	"swappingTo\x12F\n" +
-	"\acursors\x18\x05 \x03(\v2,.switchyard.v1.GetChainResponse.CursorsEntryR\acursors\x1a:\n" +
+	"\acursors\x18\x05 \x03(\v2,.switchyard.v1.GetChainResponse.CursorsEntryR\acursors\x12-\n" +
+	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf4\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa8\x03\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x15\n" +
@@ -1172,16 +1857,19 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x02by\x18\n" +
 	" \x01(\tR\x02by\x12/\n" +
 	"\x05pause\x18\v \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12)\n" +
-	"\x10under_replicated\x18\f \x01(\bR\x0funderReplicatedB\x06\n" +
+	"\x10under_replicated\x18\f \x01(\bR\x0funderReplicated\x12\x1a\n" +
+	"\blocation\x18\r \x01(\tR\blocation\x12\x16\n" +
+	"\x06moving\x18\x0e \x01(\bR\x06movingB\x06\n" +
 	"\x04_end\"\x0f\n" +
-	"\rStatusRequest\"\x8b\x02\n" +
+	"\rStatusRequest\"\xc1\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12:\n" +
 	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12'\n" +
 	"\x0fmetadata_leader\x18\x03 \x01(\tR\x0emetadataLeader\x12/\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x19.switchyard.v1.NodeStatusR\x05nodes\x12-\n" +
 	"\x04logs\x18\x05 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems\"\xcd\x01\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\x124\n" +
+	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\"\xcd\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1195,7 +1883,50 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x0fmetadata_member\x18\a \x01(\bR\x0emetadataMember\"&\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x13\n" +
-	"\x11VouchNodeResponse2\x99\x04\n" +
+	"\x11VouchNodeResponse\"?\n" +
+	"\x11RetireNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
+	"\x12RetireNodeResponse\"\x87\x01\n" +
+	"\x13MoveSegmentsRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1a\n" +
+	"\bprotocol\x18\x02 \x01(\tR\bprotocol\x12\x1a\n" +
+	"\blocation\x18\x03 \x01(\tR\blocation\x12\x1b\n" +
+	"\x06before\x18\x04 \x01(\x04H\x00R\x06before\x88\x01\x01B\t\n" +
+	"\a_before\".\n" +
+	"\x14MoveSegmentsResponse\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\"D\n" +
+	"\x12GetProgressRequest\x12\x14\n" +
+	"\x04node\x18\x01 \x01(\tH\x00R\x04node\x12\x12\n" +
+	"\x03log\x18\x02 \x01(\tH\x00R\x03logB\x04\n" +
+	"\x02of\"x\n" +
+	"\bProgress\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12#\n" +
+	"\rsegments_left\x18\x02 \x01(\x04R\fsegmentsLeft\x12\x1d\n" +
+	"\n" +
+	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x14\n" +
+	"\x05stuck\x18\x04 \x03(\tR\x05stuck\"\xa1\x02\n" +
+	"\x06Policy\x12!\n" +
+	"\fretain_bytes\x18\x01 \x01(\x04R\vretainBytes\x128\n" +
+	"\n" +
+	"retain_age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretainAge\x12!\n" +
+	"\fcursor_bytes\x18\x03 \x01(\x04R\vcursorBytes\x128\n" +
+	"\n" +
+	"cursor_age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tcursorAge\x12\x1d\n" +
+	"\n" +
+	"archive_to\x18\x05 \x01(\tR\tarchiveTo\x12>\n" +
+	"\rarchive_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\farchiveAfter\"S\n" +
+	"\x10SetPolicyRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
+	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\"\x13\n" +
+	"\x11SetPolicyResponse\"Y\n" +
+	"\x11AcceptLossRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x18\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"8\n" +
+	"\x12AcceptLossResponse\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to2\xb3\a\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
@@ -1203,7 +1934,14 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x04Swap\x12\x1a.switchyard.v1.SwapRequest\x1a\x1b.switchyard.v1.SwapResponse\x12K\n" +
 	"\bGetChain\x12\x1e.switchyard.v1.GetChainRequest\x1a\x1f.switchyard.v1.GetChainResponse\x12E\n" +
 	"\x06Status\x12\x1c.switchyard.v1.StatusRequest\x1a\x1d.switchyard.v1.StatusResponse\x12N\n" +
-	"\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
+	"\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponse\x12Q\n" +
+	"\n" +
+	"RetireNode\x12 .switchyard.v1.RetireNodeRequest\x1a!.switchyard.v1.RetireNodeResponse\x12W\n" +
+	"\fMoveSegments\x12\".switchyard.v1.MoveSegmentsRequest\x1a#.switchyard.v1.MoveSegmentsResponse\x12I\n" +
+	"\vGetProgress\x12!.switchyard.v1.GetProgressRequest\x1a\x17.switchyard.v1.Progress\x12N\n" +
+	"\tSetPolicy\x12\x1f.switchyard.v1.SetPolicyRequest\x1a .switchyard.v1.SetPolicyResponse\x12Q\n" +
+	"\n" +
+	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
 var (
 	file_switchyard_v1_admin_proto_rawDescOnce sync.Once
@@ -1217,7 +1955,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),      // 1: switchyard.v1.CreateLogRequest
@@ -1237,9 +1975,20 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),            // 15: switchyard.v1.NodeStatus
 	(*VouchNodeRequest)(nil),      // 16: switchyard.v1.VouchNodeRequest
 	(*VouchNodeResponse)(nil),     // 17: switchyard.v1.VouchNodeResponse
-	nil,                           // 18: switchyard.v1.GetChainResponse.CursorsEntry
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*RetireNodeRequest)(nil),     // 18: switchyard.v1.RetireNodeRequest
+	(*RetireNodeResponse)(nil),    // 19: switchyard.v1.RetireNodeResponse
+	(*MoveSegmentsRequest)(nil),   // 20: switchyard.v1.MoveSegmentsRequest
+	(*MoveSegmentsResponse)(nil),  // 21: switchyard.v1.MoveSegmentsResponse
+	(*GetProgressRequest)(nil),    // 22: switchyard.v1.GetProgressRequest
+	(*Progress)(nil),              // 23: switchyard.v1.Progress
+	(*Policy)(nil),                // 24: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),      // 25: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),     // 26: switchyard.v1.SetPolicyResponse
+	(*AcceptLossRequest)(nil),     // 27: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),    // 28: switchyard.v1.AcceptLossResponse
+	nil,                           // 29: switchyard.v1.GetChainResponse.CursorsEntry
+	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
@@ -1247,30 +1996,45 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 2: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
 	12, // 3: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	12, // 4: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	18, // 5: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	19, // 6: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	20, // 7: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	15, // 8: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
-	7,  // 9: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	1,  // 10: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 11: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 12: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	8,  // 13: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	10, // 14: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	13, // 15: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	16, // 16: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	2,  // 17: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 18: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 19: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	9,  // 20: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	11, // 21: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	14, // 22: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	17, // 23: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	29, // 5: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	24, // 6: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	30, // 7: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	31, // 8: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	15, // 9: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	7,  // 10: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
+	31, // 11: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	31, // 12: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	31, // 13: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	24, // 14: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	1,  // 15: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 16: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 17: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	8,  // 18: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	10, // 19: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	13, // 20: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	16, // 21: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	18, // 22: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	20, // 23: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	22, // 24: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	25, // 25: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	27, // 26: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	2,  // 27: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 28: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 29: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	9,  // 30: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	11, // 31: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	14, // 32: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	17, // 33: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	19, // 34: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	21, // 35: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	23, // 36: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	26, // 37: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	28, // 38: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	27, // [27:39] is the sub-list for method output_type
+	15, // [15:27] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -1279,13 +2043,18 @@ func file_switchyard_v1_admin_proto_init() {
 		return
 	}
 	file_switchyard_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[22].OneofWrappers = []any{
+		(*GetProgressRequest_Node)(nil),
+		(*GetProgressRequest_Log)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

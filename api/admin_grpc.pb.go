@@ -19,13 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_CreateLog_FullMethodName = "/switchyard.v1.Admin/CreateLog"
-	Admin_DeleteLog_FullMethodName = "/switchyard.v1.Admin/DeleteLog"
-	Admin_ListLogs_FullMethodName  = "/switchyard.v1.Admin/ListLogs"
-	Admin_Swap_FullMethodName      = "/switchyard.v1.Admin/Swap"
-	Admin_GetChain_FullMethodName  = "/switchyard.v1.Admin/GetChain"
-	Admin_Status_FullMethodName    = "/switchyard.v1.Admin/Status"
-	Admin_VouchNode_FullMethodName = "/switchyard.v1.Admin/VouchNode"
+	Admin_CreateLog_FullMethodName    = "/switchyard.v1.Admin/CreateLog"
+	Admin_DeleteLog_FullMethodName    = "/switchyard.v1.Admin/DeleteLog"
+	Admin_ListLogs_FullMethodName     = "/switchyard.v1.Admin/ListLogs"
+	Admin_Swap_FullMethodName         = "/switchyard.v1.Admin/Swap"
+	Admin_GetChain_FullMethodName     = "/switchyard.v1.Admin/GetChain"
+	Admin_Status_FullMethodName       = "/switchyard.v1.Admin/Status"
+	Admin_VouchNode_FullMethodName    = "/switchyard.v1.Admin/VouchNode"
+	Admin_RetireNode_FullMethodName   = "/switchyard.v1.Admin/RetireNode"
+	Admin_MoveSegments_FullMethodName = "/switchyard.v1.Admin/MoveSegments"
+	Admin_GetProgress_FullMethodName  = "/switchyard.v1.Admin/GetProgress"
+	Admin_SetPolicy_FullMethodName    = "/switchyard.v1.Admin/SetPolicy"
+	Admin_AcceptLoss_FullMethodName   = "/switchyard.v1.Admin/AcceptLoss"
 )
 
 // AdminClient is the client API for Admin service.
@@ -51,6 +56,20 @@ type AdminClient interface {
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
 	VouchNode(ctx context.Context, in *VouchNodeRequest, opts ...grpc.CallOption) (*VouchNodeResponse, error)
+	// RetireNode has everything moved off a node, live or dead, and the node then
+	// removed. It answers once the cluster has taken that on.
+	RetireNode(ctx context.Context, in *RetireNodeRequest, opts ...grpc.CallOption) (*RetireNodeResponse, error)
+	// MoveSegments has a log's sealed segments moved to another protocol, or to an
+	// archive. It answers once the cluster has taken that on, in place of any
+	// earlier such request for the log.
+	MoveSegments(ctx context.Context, in *MoveSegmentsRequest, opts ...grpc.CallOption) (*MoveSegmentsResponse, error)
+	// GetProgress says what is left of a RetireNode or a MoveSegments.
+	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*Progress, error)
+	// SetPolicy replaces a log's policy.
+	SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*SetPolicyResponse, error)
+	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
+	// ever does. Those positions then give LOST, and are never used again.
+	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
 }
 
 type adminClient struct {
@@ -131,6 +150,56 @@ func (c *adminClient) VouchNode(ctx context.Context, in *VouchNodeRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) RetireNode(ctx context.Context, in *RetireNodeRequest, opts ...grpc.CallOption) (*RetireNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetireNodeResponse)
+	err := c.cc.Invoke(ctx, Admin_RetireNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) MoveSegments(ctx context.Context, in *MoveSegmentsRequest, opts ...grpc.CallOption) (*MoveSegmentsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MoveSegmentsResponse)
+	err := c.cc.Invoke(ctx, Admin_MoveSegments_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Admin_GetProgress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*SetPolicyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetPolicyResponse)
+	err := c.cc.Invoke(ctx, Admin_SetPolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptLossResponse)
+	err := c.cc.Invoke(ctx, Admin_AcceptLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -154,6 +223,20 @@ type AdminServer interface {
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
 	VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error)
+	// RetireNode has everything moved off a node, live or dead, and the node then
+	// removed. It answers once the cluster has taken that on.
+	RetireNode(context.Context, *RetireNodeRequest) (*RetireNodeResponse, error)
+	// MoveSegments has a log's sealed segments moved to another protocol, or to an
+	// archive. It answers once the cluster has taken that on, in place of any
+	// earlier such request for the log.
+	MoveSegments(context.Context, *MoveSegmentsRequest) (*MoveSegmentsResponse, error)
+	// GetProgress says what is left of a RetireNode or a MoveSegments.
+	GetProgress(context.Context, *GetProgressRequest) (*Progress, error)
+	// SetPolicy replaces a log's policy.
+	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
+	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
+	// ever does. Those positions then give LOST, and are never used again.
+	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -184,6 +267,21 @@ func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*Status
 }
 func (UnimplementedAdminServer) VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VouchNode not implemented")
+}
+func (UnimplementedAdminServer) RetireNode(context.Context, *RetireNodeRequest) (*RetireNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireNode not implemented")
+}
+func (UnimplementedAdminServer) MoveSegments(context.Context, *MoveSegmentsRequest) (*MoveSegmentsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MoveSegments not implemented")
+}
+func (UnimplementedAdminServer) GetProgress(context.Context, *GetProgressRequest) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetProgress not implemented")
+}
+func (UnimplementedAdminServer) SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetPolicy not implemented")
+}
+func (UnimplementedAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -332,6 +430,96 @@ func _Admin_VouchNode_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RetireNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RetireNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RetireNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RetireNode(ctx, req.(*RetireNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_MoveSegments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MoveSegmentsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).MoveSegments(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_MoveSegments_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).MoveSegments(ctx, req.(*MoveSegmentsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetProgressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetProgress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetProgress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetProgress(ctx, req.(*GetProgressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetPolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetPolicy(ctx, req.(*SetPolicyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptLossRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AcceptLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AcceptLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AcceptLoss(ctx, req.(*AcceptLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -366,6 +554,26 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VouchNode",
 			Handler:    _Admin_VouchNode_Handler,
+		},
+		{
+			MethodName: "RetireNode",
+			Handler:    _Admin_RetireNode_Handler,
+		},
+		{
+			MethodName: "MoveSegments",
+			Handler:    _Admin_MoveSegments_Handler,
+		},
+		{
+			MethodName: "GetProgress",
+			Handler:    _Admin_GetProgress_Handler,
+		},
+		{
+			MethodName: "SetPolicy",
+			Handler:    _Admin_SetPolicy_Handler,
+		},
+		{
+			MethodName: "AcceptLoss",
+			Handler:    _Admin_AcceptLoss_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -97,4 +97,5 @@ var grpcCodes = map[Error_Code]codes.Code{
 	Error_UNKNOWN:          codes.Unavailable,
 	Error_UNAUTHENTICATED:  codes.Unauthenticated,
 	Error_FORBIDDEN:        codes.PermissionDenied,
+	Error_LOST:             codes.DataLoss,
 }

@@ -59,6 +59,8 @@ const (
 	Error_UNAUTHENTICATED Error_Code = 17
 	// The credentials do not grant this.
 	Error_FORBIDDEN Error_Code = 18
+	// An operator has accepted the loss of the position. The log goes on at value.
+	Error_LOST Error_Code = 19
 )
 
 // Enum value maps for Error_Code.
@@ -83,6 +85,7 @@ var (
 		16: "UNKNOWN",
 		17: "UNAUTHENTICATED",
 		18: "FORBIDDEN",
+		19: "LOST",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -104,6 +107,7 @@ var (
 		"UNKNOWN":          16,
 		"UNAUTHENTICATED":  17,
 		"FORBIDDEN":        18,
+		"LOST":             19,
 	}
 )
 
@@ -1198,11 +1202,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x13DeleteCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xa8\x03\n" +
+	"\x14DeleteCursorResponse\"\xb2\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x04R\x05value\"\xbf\x02\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\"\xc9\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +
@@ -1226,7 +1230,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\aREFUSED\x10\x0f\x12\v\n" +
 	"\aUNKNOWN\x10\x10\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x11\x12\r\n" +
-	"\tFORBIDDEN\x10\x122\x97\x04\n" +
+	"\tFORBIDDEN\x10\x12\x12\b\n" +
+	"\x04LOST\x10\x132\x97\x04\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
 	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12A\n" +

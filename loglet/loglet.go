@@ -32,6 +32,7 @@ const BulkRead = 1 << 20
 var ErrSealed = errors.New("the segment is sealed")
 
 // A Store holds sealed segments. It is the part of a [Loglet] that an archive has too.
+// Fill and Delete may be given a placement with only some of its members.
 type Store interface {
 	// Place chooses where a new segment, or a new copy of one, will live. It
 	// writes nothing. The caller fills in the protocol's name.

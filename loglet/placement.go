@@ -6,7 +6,8 @@ import "slices"
 // metadata store before any of them is written, and is treated as immutable.
 type Placement struct {
 	Protocol string `json:"protocol"`
-	// ID is unique, and names the data of a protocol that has no members.
+	// ID is unique, and names the data of a protocol that has no members. Repair
+	// keeps it when it replaces some of the members of a sealed placement.
 	ID uint64 `json:"id"`
 	// Members are the nodes that hold copies, if nodes do.
 	Members []Member `json:"members,omitempty"`
@@ -76,4 +77,15 @@ func (p Placement) Filter(keep func(Member) bool) Placement {
 		p.Children[i] = child.Filter(keep)
 	}
 	return p
+}
+
+// Has reports whether m's copy is one of p's.
+func (p Placement) Has(m Member) bool {
+	return slices.ContainsFunc(p.Members, func(other Member) bool { return other.Copy == m.Copy }) ||
+		slices.ContainsFunc(p.Children, func(child Placement) bool { return child.Has(m) })
+}
+
+// On returns p with only its members on one node.
+func (p Placement) On(node string) Placement {
+	return p.Filter(func(m Member) bool { return m.Node == node })
 }

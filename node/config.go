@@ -61,6 +61,12 @@ type Config struct {
 	// MetadataCerts and EtcdLogletCerts are such folders for calling an operator's own etcd.
 	MetadataCerts, EtcdLogletCerts string
 
+	// RepairAfter is how long a node may be away before its segments are copied
+	// again, RepairRate how many bytes a second this node copies at most, and
+	// ScrubEvery how often it reads all that it holds. Zero means the default.
+	RepairAfter, ScrubEvery time.Duration
+	RepairRate              uint64
+
 	// Loglets adds protocols, by name. Every node of a cluster needs the same ones.
 	Loglets map[string]func(*loop.Loop) loglet.Loglet
 	Logger  *slog.Logger

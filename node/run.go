@@ -8,9 +8,11 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/mesh"
 	"github.com/switchyard-log/switchyard/internal/metastore"
@@ -20,6 +22,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/internal/web"
 	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loglet/archive"
 	etcdloglet "github.com/switchyard-log/switchyard/loglet/etcd"
 	"github.com/switchyard-log/switchyard/loglet/quorum"
 	"github.com/switchyard-log/switchyard/loglet/striped"
@@ -162,11 +165,14 @@ func (r *run) startEngine() error {
 			Self:     metastore.Node{Name: c.Name, Address: c.Advertise, Zone: c.Zone, Disk: self.Disk, Metadata: self.Members.Founding},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
 			KV:       r.kv, Disk: store, Limits: writers.DefaultLimits, Logger: c.Logger,
+			Upkeep: keeper.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
 				replica := &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched}
 				replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
-				protocols := virtuallog.Protocols{"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet}
+				protocols := virtuallog.Protocols{
+					"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet, api.ArchiveProtocol: archive.New(t.Loop),
+				}
 				for name, build := range c.Loglets {
 					protocols[name] = build(t.Loop)
 				}

@@ -11,7 +11,8 @@ import (
 )
 
 // A Chain maps a log's positions onto segments. The segments are consecutive in
-// number and in position, there is at least one, and only the last is open.
+// number and, unless a loss has been accepted, in position. There is at least one,
+// and only the last is open.
 type Chain struct {
 	Name string
 	// Version rises with every change, even across a deletion.
@@ -36,6 +37,12 @@ type Head struct {
 	Trim     batch.Position            `json:"trim"`
 	TrimWish batch.Position            `json:"trim_wish"`
 	Cursors  map[string]batch.Position `json:"cursors,omitempty"`
+
+	Policy Policy `json:"policy,omitzero"`
+	// Goal is where an operator last asked the older segments to go.
+	Goal Goal `json:"goal,omitzero"`
+	// LostTo is the end of the last gap. See loss.go.
+	LostTo batch.Position `json:"lost_to,omitempty"`
 }
 
 // A Layout says what kind of segment the log opens.
@@ -54,6 +61,8 @@ type Wish struct {
 	// Nodes are preferred for the next segment, and the first as its sequencer.
 	Nodes []string `json:"nodes,omitempty"`
 	By    string   `json:"by,omitempty"`
+	// Reason is set if the wish is not an operator's swap.
+	Reason string `json:"reason,omitempty"`
 }
 
 // A Segment is a range of positions and the loglet that holds it.
@@ -65,8 +74,21 @@ type Segment struct {
 	// End is set once the segment is sealed. The loglet may hold batches beyond
 	// it, but nobody ever asks for them. A segment is either empty, with an end
 	// at offset 0, or opens with a whole checkpoint.
-	End       *batch.Edge      `json:"end,omitempty"`
+	End *batch.Edge `json:"end,omitempty"`
+	// Sealed is when, by the clock of the node that did it.
+	Sealed time.Time `json:"sealed,omitzero"`
+
 	Placement loglet.Placement `json:"placement"`
+	// Whole is set once every copy is known to hold all of the segment. Until
+	// then each batch is on a majority, but any one copy may have holes.
+	Whole bool `json:"whole,omitempty"`
+	// Moving is a placement that is being filled, to take over. Nobody reads it.
+	Moving *loglet.Placement `json:"moving,omitempty"`
+	// Edition counts the revisions of the sealed segment. See [Chain.Revise].
+	Edition int `json:"edition,omitempty"`
+
+	// Forfeit is where an operator lets the open segment end, if no seal can say.
+	Forfeit *batch.Edge `json:"forfeit,omitempty"`
 
 	// Sequencer is the only process that may append, and only in this Run.
 	Sequencer string `json:"sequencer"`
@@ -107,7 +129,8 @@ func (c *Chain) Lost(number, id uint64) bool {
 }
 
 // Holding returns the segment that holds a position or, beyond the sealed ones,
-// the open segment. The position must not be below the trim point.
+// the open segment. The position must not be below the trim point. If it is in a
+// gap, the segment is the one that follows.
 func (c *Chain) Holding(p batch.Position) *Segment {
 	return c.Segments[sort.Search(len(c.Segments)-1, func(i int) bool { return p < c.Segments[i].End.Position })]
 }

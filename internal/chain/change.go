@@ -48,7 +48,7 @@ func (c *Chain) Apply(name string, version int64, change *Change) (*Chain, error
 		}
 	}
 	for _, s := range change.Segments {
-		if !meet(next.Segment(s.Number-1), s) || !meet(s, next.Segment(s.Number+1)) {
+		if !next.meet(next.Segment(s.Number-1), s) || !next.meet(s, next.Segment(s.Number+1)) {
 			return nil, fmt.Errorf("segment %d of log %q does not meet its neighbours", s.Number, name)
 		}
 	}
@@ -58,9 +58,9 @@ func (c *Chain) Apply(name string, version int64, change *Change) (*Chain, error
 	return next, nil
 }
 
-// meet reports whether a ends where b starts, if there are both.
-func meet(a, b *Segment) bool {
-	return a == nil || b == nil || a.End != nil && a.End.Position == b.Start
+// meet reports whether a ends where b starts, or where a gap does, if there are both.
+func (c *Chain) meet(a, b *Segment) bool {
+	return a == nil || b == nil || a.End != nil && (a.End.Position == b.Start || a.End.Position < b.Start && b.Start <= c.LostTo)
 }
 
 // Create is the change that makes a log.
@@ -75,13 +75,18 @@ func (c *Chain) Extend(open uint64, end batch.Edge, layout Layout, next Segment)
 	if sealed.ID != open {
 		return nil
 	}
-	if end.Position < sealed.Start || end.Position < c.Trim {
+	forfeited := sealed.Forfeit != nil && *sealed.Forfeit == end
+	if end.Position < sealed.Start || end.Position < c.Trim && !forfeited {
 		panic(fmt.Sprintf("chain: log %q would end at %d, below what it has shown", c.Name, end.Position))
 	}
-	sealed.End = &end
+	sealed.End, sealed.Sealed = &end, next.Origin.Time
 	next.Number, next.Start = sealed.Number+1, end.Position
 	change := &Change{Head: c.Head, Segments: []*Segment{&sealed, &next}}
 	change.Head.Layout = layout
+	if forfeited {
+		next.Start = c.Resumption(end)
+		change.Head.LostTo = next.Start
+	}
 	if c.Wish != nil && c.Wish.ID == next.Origin.Wish {
 		change.Head.Wish = nil
 	}
@@ -185,8 +190,11 @@ func (c *Chain) Drop(checkpoint uint64) *Change {
 
 // Placements lists all that becomes garbage when the segment goes.
 func (s *Segment) Placements() []loglet.Placement {
-	if s.Empty() {
+	switch {
+	case s.Empty():
 		return nil
+	case s.Moving != nil:
+		return []loglet.Placement{s.Placement, *s.Moving}
 	}
 	return []loglet.Placement{s.Placement}
 }

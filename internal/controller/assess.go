@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,7 +65,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 	case own.Started.IsZero():
 		return nil
 	case c.Wish != nil:
-		return &cause{Reason: "swap"}
+		return &cause{Reason: cmp.Or(c.Wish.Reason, "swap")}
 	case own.Mark().Bytes >= own.Limit():
 		return &cause{Reason: "the segment was full", Full: true}
 	case s.Since(s.log.Opened) < minLifetime:

@@ -88,7 +88,8 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 }
 
 // seal returns an end for the segment: the loglet's if that comes in time, and
-// otherwise the first of that and the sequencer's own mark.
+// otherwise the first of that and the sequencer's own mark. An operator's
+// forfeit counts only when there is neither.
 func (c *Controller) seal(t *loop.Task, log *virtuallog.Log, old *chain.Segment) (batch.Edge, error) {
 	sealing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return log.Seal(t, old) })
 	if sealing.DoneWithin(t, sealPatience) {
@@ -97,7 +98,11 @@ func (c *Controller) seal(t *loop.Task, log *virtuallog.Log, old *chain.Segment)
 		}
 	}
 	closing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return sequencer.Close(t, c.Endpoint, log, old) })
-	return loop.First(t, sealing, closing)
+	end, err := loop.First(t, sealing, closing)
+	if err != nil && old.Forfeit != nil {
+		return *old.Forfeit, nil
+	}
+	return end, err
 }
 
 // broken reports whether the open segment has stopped taking appends.

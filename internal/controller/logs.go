@@ -157,7 +157,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log) error {
 	for !log.Deleted {
 		open := log.Chain.Open()
 		if _, err := c.seal(t, log, open); err != nil {
-			return fmt.Errorf("the log must be sealed before it is deleted: %w", err)
+			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
 		}
 		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID); err != nil {
 			return err

@@ -96,10 +96,12 @@ func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate 
 	}
 	nodes = slices.Clone(nodes)
 	for i := range nodes {
-		slices.SortFunc(nodes[i:], func(a, b Candidate) int {
-			return cmp.Or(preference(a)-preference(b), int(a.fitness-b.fitness), zones[a.Zone]-zones[b.Zone],
-				cmp.Compare(draws[a.Node], draws[b.Node]))
-		})
+		for j := i + 1; j < len(nodes); j++ {
+			if a, b := nodes[j], nodes[i]; cmp.Or(preference(a)-preference(b), int(a.fitness-b.fitness),
+				zones[a.Zone]-zones[b.Zone], cmp.Compare(draws[a.Node], draws[b.Node])) < 0 {
+				nodes[i], nodes[j] = a, b
+			}
+		}
 		if nodes[i].Zone != "" {
 			zones[nodes[i].Zone]++
 		}

@@ -28,6 +28,7 @@ type space struct {
 	free, used int64 // free is the last measurement, less what files have grown since
 	measured   time.Time
 	measuring  bool
+	lent       int64 // of the reserve, until the disk has room again
 }
 
 // Health answers from memory, so it works when the disk does not.
@@ -61,7 +62,18 @@ func (s *Store) full() bool {
 	if s.short() && len(s.spares.kept) > 0 {
 		s.reap()
 	}
-	return s.space.free < s.opts.Reserve
+	if s.space.free >= s.opts.Reserve {
+		s.space.lent = 0
+	}
+	return s.space.free < s.opts.Reserve-s.space.lent
+}
+
+// Lend lets a full disk write a little of its reserve, and half of it in all. An
+// open segment can be freed only after another has been opened.
+func (s *Store) Lend() {
+	if s.full() {
+		s.space.lent = min(s.opts.Reserve-s.space.free+s.opts.Reserve/16, s.opts.Reserve/2)
+	}
 }
 
 // short reports whether the disk is too close to full to keep spares.

@@ -28,6 +28,7 @@ const (
 func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, done func([][]byte, error)) {
 	c := s.copies[id]
 	if c == nil || c.deleted || from >= to {
+		s.onMiss(id)
 		done(nil, ErrAbsent)
 		return
 	}
@@ -72,6 +73,7 @@ func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
 			return prefix(batches, want.To-want.From, limit), nil
 		}
 	}
+	s.onMiss(c.id)
 	if c.index.damaged {
 		return nil, ErrDamaged
 	}
@@ -139,6 +141,7 @@ func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, err er
 			}
 		})
 		c.save(t)
+		c.store.onMiss(c.id)
 	}
 	return batches, err
 }

@@ -105,6 +105,7 @@ type Store struct {
 	failure  error // the last write or sync that failed
 	failedAt time.Time
 	closed   bool
+	onMiss   func(id uint64)
 }
 
 // Open returns the store in fs. It blocks, but only lists the folder: a copy's
@@ -129,6 +130,7 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		copies:   make(map[uint64]*copyFile, len(found.copies)),
 		writing:  make(map[*copyFile]struct{}),
 		space:    space{free: free, measured: l.Now()},
+		onMiss:   func(uint64) {},
 		writes:   gate{free: 64},
 		reads:    gate{free: 4},
 		loads:    gate{free: 4},
@@ -149,6 +151,9 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 
 // Copies lists the copies in the store, in order.
 func (s *Store) Copies() []uint64 { return slices.Sorted(maps.Keys(s.copies)) }
+
+// OnMiss calls f when a read finds damage in a copy, or does not find a batch.
+func (s *Store) OnMiss(f func(id uint64)) { s.onMiss = f }
 
 // Prepare makes the copy's file, which its first write would otherwise wait
 // for. A busy copy gets a recycled file if there is one.

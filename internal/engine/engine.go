@@ -34,6 +34,7 @@ type Config struct {
 	KV       metastore.KV
 	Disk     *disk.Store
 	Limits   writers.Limits
+	Upkeep   keeper.Options
 	Logger   *slog.Logger
 	// Protocols makes the loglets. It may use the engine's Run and Peers.
 	Protocols func(*Engine) virtuallog.Protocols
@@ -69,7 +70,7 @@ func New(config Config) *Engine {
 	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, config.Limits)
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
-	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
+	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
 
 	e.Store.OnNodes(func() {
 		var names []string
@@ -79,7 +80,7 @@ func New(config Config) *Engine {
 		e.Peers.SetNodes(names)
 	})
 	problemsMethod.Handle(endpoint, func(_ string, _ *rpc.Nothing, reply func(*[]string, error)) {
-		problems := append(e.Controller.Problems(), e.Gateway.Problems()...)
+		problems := slices.Concat(e.Controller.Problems(), e.Gateway.Problems(), e.Keeper.Problems())
 		for _, more := range e.problems {
 			problems = append(problems, more()...)
 		}

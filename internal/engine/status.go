@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -46,12 +44,4 @@ func (e *Engine) Problems(t *loop.Task) []string {
 		}
 	}
 	return append(problems, slices.Concat(theirs...)...)
-}
-
-// UnderReplicated reports whether a segment lacks one of its copies.
-func (e *Engine) UnderReplicated(s *chain.Segment) bool {
-	return !s.Empty() && slices.ContainsFunc(s.Placement.AllMembers(), func(m loglet.Member) bool {
-		p := e.Peers.Get(m.Node)
-		return m.Run == 0 || !p.Up || p.Disk != m.Disk
-	})
 }

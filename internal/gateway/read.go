@@ -69,6 +69,9 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, to batch.Po
 			return err
 		}
 		for i, b := range run.Batches {
+			if start := b.Start().Position; chunk.Count == 0 && chunk.Position < start && start <= log.Chain.LostTo {
+				return log.Chain.Gap(chunk.Position, start)
+			}
 			chunk.add(b, to)
 			next := chunk.Position + batch.Position(chunk.Count)
 			if chunk.Count == 0 || next < to && chunk.Bytes < chunkBytes && i+1 < len(run.Batches) {

@@ -1,24 +1,40 @@
 // Package keeper looks after sealed segments. Nothing waits for it: appends and
 // handovers go on whether or not it keeps up.
+//
+// Repair, retirement, leaving a protocol and archiving are one operation, a move:
+// record a new placement in the chain, fill it, and switch to it. Every node works
+// out from the chains alone which step is next (plan.go) and whether it is the
+// one to take it (view.go), so there is no coordinator and nothing to resume.
+// Nodes that disagree only waste work, because each step is a compare-and-swap.
 package keeper
 
 import (
+	"cmp"
 	"log/slog"
-	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/controller"
+	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// sweepEvery is how often garbage that could not be deleted at once is tried again.
-const sweepEvery = 10 * time.Second
+// Options pace a keeper. Zero means the default.
+type Options struct {
+	// RepairAfter is how long a node may be away before its copies are replaced.
+	RepairAfter time.Duration
+	// Rate is the most bytes a second that this node copies.
+	Rate uint64
+	// ScrubEvery is how often each of this node's copies is read and checked.
+	ScrubEvery time.Duration
+}
+
+// Defaults are the options that suit production.
+var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 64 << 20, ScrubEvery: 24 * time.Hour}
 
 // A Keeper is one node's share of that work.
 type Keeper struct {
@@ -27,83 +43,97 @@ type Keeper struct {
 	logs       *virtuallog.Logs
 	peers      *peers.Table
 	sequencers *sequencer.Host
+	controller *controller.Controller
+	disk       *disk.Store
+	options    Options
 	logger     *slog.Logger
 
-	dropping map[*virtuallog.Log]bool
-	dirty    bool // there may be new garbage
-	wake     loop.Signal
+	wards map[*virtuallog.Log]*ward
+	view  view
+	// Filling a fresh segment's holes takes a moment, and must not queue behind moves.
+	fills, moves lane
+	// paidUntil is when the bytes copied so far will have been within the rate.
+	paidUntil time.Time
+	// strikes counts the failures in a row to fill each copy.
+	strikes map[uint64]int
+	// suspects are this node's copies that may lack something.
+	suspects map[uint64]bool
+
+	survey, audit, retirement *chore
+}
+
+// A ward is the keeper's state for one log.
+type ward struct {
+	*virtuallog.Log
+	changed  time.Time // when this node last heard of a change to its chain
+	trimming *chore
+	trimSeen batch.Position
+	// setbacks are the segments on which this node's last step did not finish the work, by number.
+	setbacks map[uint64]*setback
 }
 
 // New starts a node's keeper.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Keeper {
-	k := &Keeper{Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger, dropping: map[*virtuallog.Log]bool{}}
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host,
+	controller *controller.Controller, disk *disk.Store, o Options, logger *slog.Logger,
+) *Keeper {
+	k := &Keeper{
+		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, controller: controller, disk: disk, logger: logger,
+		options: Options{
+			RepairAfter: cmp.Or(o.RepairAfter, Defaults.RepairAfter),
+			Rate:        cmp.Or(o.Rate, Defaults.Rate),
+			ScrubEvery:  cmp.Or(o.ScrubEvery, Defaults.ScrubEvery),
+		},
+		wards: map[*virtuallog.Log]*ward{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{},
+	}
+	k.fills, k.moves = newLane(k, true), newLane(k, false)
+	k.survey = k.newChore("surveying the nodes", after(0), k.surveyNodes)
+	k.audit = k.newChore("checking copies", after(auditDelay), k.auditSuspects)
+	k.retirement = k.newChore("retiring a node", k.inTurn, k.finishRetirements)
+	k.collectGarbage()
+
 	logs.OnChange(k.chainChanged)
-	e.Go(k.sweep)
+	logs.Store.OnNodes(k.survey.poke)
+	peers.OnChange(k.survey.poke)
+	disk.OnMiss(k.suspect)
+	confirmMethod.Serve(e, k.serveConfirm)
+	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
+	e.Go(k.scrub)
 	return k
 }
 
-// chainChanged has a log's sequencer drop the segments that trimming has passed,
-// because only it knows that its own checkpoint is committed.
 func (k *Keeper) chainChanged(log *virtuallog.Log) {
-	own := k.sequencers.Sequencer(log)
-	if log.Deleted && log.Chain.Open().Sequencer == k.Name {
-		k.sweepSoon()
+	if log.Deleted {
+		if w := k.wards[log]; w != nil {
+			k.review(w) // so that the lanes let go of it
+		}
+		delete(k.wards, log)
+	} else {
+		w := k.wards[log]
+		if w == nil {
+			w = &ward{Log: log}
+			w.trimming = k.newChore("trimming a log", after(0), func(t *loop.Task) error { return k.trim(t, w) })
+			k.wards[log] = w
+		}
+		w.changed = k.Now()
+		k.review(w)
 	}
-	if own == nil || own.Started.IsZero() || k.dropping[log] || log.Chain.Drop(own.Segment.Number) == nil {
-		return
-	}
-	k.dropping[log] = true
-	k.Go(func(t *loop.Task) {
-		defer delete(k.dropping, log)
-		for log.Chain.Drop(own.Segment.Number) != nil {
-			if log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Drop(own.Segment.Number), nil }) != nil {
-				return
-			}
-			k.sweepSoon()
-		}
-	})
-}
-
-func (k *Keeper) sweepSoon() {
-	k.dirty = true
-	k.wake.Broadcast()
-}
-
-// sweep deletes garbage: at once on the node that made it, and now and then on the first node that is up.
-func (k *Keeper) sweep(t *loop.Task) {
-	for {
-		if !k.dirty {
-			k.wake.WaitFor(t, sweepEvery)
-		}
-		first := slices.IndexFunc(k.peers.All(), func(p *peers.Peer) bool { return p.Up })
-		if !k.dirty && (first < 0 || k.peers.All()[first].Name != k.Name) {
-			continue
-		}
-		k.dirty = false
-		garbage, _ := k.logs.Store.Garbage(t)
-		for _, g := range garbage {
-			if err := k.collect(t, g); err != nil {
-				k.logger.Debug("cannot delete a dead segment yet", "error", err)
-			}
-		}
+	if k.view.retiring {
+		k.retirement.poke()
 	}
 }
 
-func (k *Keeper) collect(t *loop.Task, g metastore.Garbage) error {
-	store, err := k.logs.Protocols.Store(g.Placement.Protocol)
-	if err != nil {
-		return err
+// review has a log looked at again, soon.
+func (k *Keeper) review(w *ward) {
+	k.fills.add(w)
+	k.moves.add(w)
+	k.reviewTrim(w)
+}
+
+// allWards returns the logs in order of name.
+func (k *Keeper) allWards() []*ward {
+	var all []*ward
+	for _, c := range k.logs.Store.Chains() {
+		all = append(all, k.wards[k.logs.Get(c.Name)])
 	}
-	// A retired node's copy went with it. One that is down is asked again when it is back.
-	whole := true
-	placement := g.Placement.Filter(func(m loglet.Member) bool {
-		node, _ := k.logs.Store.Node(m.Node)
-		up := k.peers.Get(m.Node).Up
-		whole = whole && (up || node.State == metastore.Retired)
-		return up
-	})
-	if err := store.Delete(t, placement); err != nil || !whole {
-		return err
-	}
-	return k.logs.Store.Collected(t, g)
+	return all
 }

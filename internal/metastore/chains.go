@@ -35,7 +35,7 @@ func NoSuchLog(name string) *api.Error {
 // unchanged. So Update never gives up: it asks edit again, about the chain as it
 // then is, until the version moves. To stop waiting, cancel the task.
 func (s *Store) Update(t *loop.Task, name string, id uint64, edit func(*chain.Chain) (*chain.Change, error)) (*chain.Chain, error) {
-	return s.update(t, name, func(c *chain.Chain) ([]Pair, error) {
+	return s.update(t, name, func(c *chain.Chain) (*Txn, error) {
 		if c == nil || c.ID != id {
 			return nil, NoSuchLog(name)
 		}
@@ -43,11 +43,7 @@ func (s *Store) Update(t *loop.Task, name string, id uint64, edit func(*chain.Ch
 		if change == nil || err != nil {
 			return nil, err
 		}
-		pairs := s.encodeChange(name, change)
-		for number := c.First; number < change.Head.First; number++ {
-			pairs = append(pairs, Pair{Key: segmentKey(name, id, number)})
-		}
-		return pairs, nil
+		return s.encodeChange(name, c, change)
 	})
 }
 
@@ -56,38 +52,38 @@ func (s *Store) Update(t *loop.Task, name string, id uint64, edit func(*chain.Ch
 // deleted, must not be made again.
 func (s *Store) Create(t *loop.Task, name string, change *chain.Change) (*chain.Chain, error) {
 	version := s.versions[name]
-	return s.update(t, name, func(c *chain.Chain) ([]Pair, error) {
+	return s.update(t, name, func(c *chain.Chain) (*Txn, error) {
 		if c != nil || s.versions[name] != version {
 			return nil, nil
 		}
-		return s.encodeChange(name, change), nil
+		return s.encodeChange(name, new(chain.Chain), change)
 	})
 }
 
 // Delete replaces a chain with a tombstone, provided that the open segment is
 // still the one with that ID. It returns whatever chain has the name afterwards.
 func (s *Store) Delete(t *loop.Task, name string, open uint64) (*chain.Chain, error) {
-	return s.update(t, name, func(c *chain.Chain) ([]Pair, error) {
+	return s.update(t, name, func(c *chain.Chain) (*Txn, error) {
 		if c == nil || c.Open().ID != open {
 			return nil, nil
 		}
-		return []Pair{
+		return &Txn{Then: []Pair{
 			{Key: headKey(name), Value: encode(chain.Head{})},
 			{Key: fmt.Sprintf("%s%016x", deadLogPrefix, c.ID), Value: encode(segmentPrefix(name, c.ID))},
-		}, nil
+		}}, nil
 	})
 }
 
-func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) ([]Pair, error)) (*chain.Chain, error) {
+func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn, error)) (*chain.Chain, error) {
 	for {
 		version := s.versions[name]
-		pairs, err := edit(s.chains[name])
-		if pairs == nil {
+		txn, err := edit(s.chains[name])
+		if txn == nil {
 			return s.chains[name], err
 		}
-		revision, err := s.kv.Commit(t, Txn{If: []Pair{{Key: headKey(name), Revision: version}}, Then: pairs})
+		revision, err := s.kv.Commit(t, Txn{If: append(txn.If, Pair{Key: headKey(name), Revision: version}), Then: txn.Then})
 		if err == nil && revision != 0 {
-			pairs = slices.DeleteFunc(slices.Clone(pairs), func(p Pair) bool { return !strings.HasPrefix(p.Key, logPrefix) })
+			pairs := slices.DeleteFunc(slices.Clone(txn.Then), func(p Pair) bool { return !strings.HasPrefix(p.Key, logPrefix) })
 			for i := range pairs {
 				pairs[i].Revision = revision
 			}
@@ -98,13 +94,25 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) ([]Pai
 		if s.versions[name] != version {
 			continue
 		}
-		if err := Persist(t, func() error { _, err := s.Refresh(t, name); return err }); err != nil {
+		refused := err == nil
+		err = Persist(t, func() error {
+			_, err := s.Refresh(t, name)
+			if err == nil && refused && s.versions[name] == version {
+				return s.Sync(t) // It was a node's record that had changed.
+			}
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (s *Store) encodeChange(name string, change *chain.Change) []Pair {
+func (s *Store) encodeChange(name string, c *chain.Chain, change *chain.Change) (*Txn, error) {
+	guards, err := s.guard(c, change)
+	if err != nil {
+		return nil, err
+	}
 	pairs := []Pair{{Key: headKey(name), Value: encode(change.Head)}}
 	for _, segment := range change.Segments {
 		pairs = append(pairs, Pair{Key: segmentKey(name, change.Head.ID, segment.Number), Value: encode(segment)})
@@ -112,7 +120,33 @@ func (s *Store) encodeChange(name string, change *chain.Change) []Pair {
 	for _, p := range change.Garbage {
 		pairs = append(pairs, s.condemn(p))
 	}
-	return pairs
+	for number := c.First; number < change.Head.First; number++ {
+		pairs = append(pairs, Pair{Key: segmentKey(name, c.ID, number)})
+	}
+	return &Txn{If: guards, Then: pairs}, nil
+}
+
+// guard makes a change depend on the records of the nodes that it brings into a
+// segment. So however stale a proposer's view, nothing lands on a retired node.
+func (s *Store) guard(c *chain.Chain, change *chain.Change) ([]Pair, error) {
+	var guards []Pair
+	for _, segment := range change.Segments {
+		var before []string
+		if old := c.Segment(segment.Number); old != nil {
+			before = old.Nodes()
+		}
+		for _, name := range segment.Nodes() {
+			key := nodePrefix + name
+			if slices.Contains(before, name) || slices.ContainsFunc(guards, func(p Pair) bool { return p.Key == key }) {
+				continue
+			}
+			if s.nodes[name].State == Retired {
+				return nil, fmt.Errorf("node %s has retired meanwhile", name)
+			}
+			guards = append(guards, Pair{Key: key, Revision: s.nodes[name].revision})
+		}
+	}
+	return guards, nil
 }
 
 func (s *Store) absorbChain(name string, pairs []Pair) error {

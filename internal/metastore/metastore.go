@@ -9,6 +9,8 @@
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
 //	live/logs/NAME/ID/NUMBER   a segment of the log with that ID
 //	dead/placements/ID         data that is to be deleted
+//	dead/nodes/NAME/ID         the part of that which a node holds
+//	dead/shared/ID             the part which no node holds
 //	dead/logs/ID               a deleted log whose segments are still listed
 //
 // Every change to a chain writes its head, so the head's revision is the chain's
@@ -51,12 +53,13 @@ type Store struct {
 	nodes    map[string]Node
 	access   map[string]AccessToken
 	// seen is a revision up to which the mirror has everything.
-	seen     Revision
-	loaded   bool
-	onLoaded loop.Signal
-	onAccess []func([]AccessToken)
-	onChain  []func(name string)
-	onNodes  []func()
+	seen      Revision
+	loaded    bool
+	onLoaded  loop.Signal
+	onAccess  []func([]AccessToken)
+	onChain   []func(name string)
+	onNodes   []func()
+	onGarbage []func(Bin)
 }
 
 // New starts to mirror kv.
@@ -136,6 +139,7 @@ func (s *Store) mirror(t *loop.Task) {
 		err := s.Sync(t)
 		if err == nil {
 			backoff.Reset()
+			s.announceGarbage(Unsorted, Shared, NodeBin(s.endpoint.Name)) // Only a watch brings news of it.
 			intact := true
 			err = s.kv.Watch(t, s.seen, func(pairs []Pair) {
 				if intact = intact && s.absorb(pairs) == nil; intact && len(pairs) > 0 {
@@ -159,6 +163,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			byLog[name] = append(byLog[name], pair)
 		} else if strings.HasPrefix(pair.Key, nodePrefix) && pair.Value != nil {
 			errs = append(errs, s.absorbNode(pair))
+		} else if strings.HasPrefix(pair.Key, deadPrefix) && pair.Value != nil {
+			s.announceGarbage(binOf(pair.Key))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byLog)) {

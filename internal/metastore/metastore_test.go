@@ -164,18 +164,40 @@ func TestALogIsNotConfusedWithAnEarlierOneOfItsName(t *testing.T) {
 		}
 		s.expectSegments(s.b.Chain("log"), 100)
 
-		garbage, err := s.b.Garbage(s.Task)
+		s.must(nil, s.b.SortGarbage(s.Task))
+		garbage, err := s.b.Garbage(s.Task, metastore.Shared)
 		if len(garbage) != 71 || err != nil {
 			t.Fatalf("there are %d pieces of garbage: %v", len(garbage), err)
 		}
+		s.must(nil, s.b.Collected(s.Task, garbage))
 		for _, g := range garbage {
-			if s.must(nil, s.b.Collected(s.Task, g)); g.Placement.ID == 100 {
+			if g.Placement.ID == 100 {
 				t.Error("the new log's segment is garbage")
 			}
 		}
 		if keys := slices.DeleteFunc(s.store.Keys(), func(key string) bool { return strings.Contains(key, "nodes") }); len(keys) != 2 {
 			t.Errorf("these keys are left: %q", keys)
 		}
+	})
+}
+
+func TestAStaleProposerCannotPlaceASegmentOnARetiredNode(t *testing.T) {
+	story(t, func(s *stage) {
+		s.join("c")
+		s.Sleep(time.Second)
+		s.deafen(s.b, "b")
+		s.must(nil, s.a.UpdateNode(s.Task, "c", func(n *metastore.Node) error { n.State = metastore.Retired; return nil }))
+
+		next := segment(2)
+		next.Placement.Members = []loglet.Member{{Node: "c"}}
+		_, err := s.b.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) {
+			return c.Extend(1, batch.Edge{}, c.Layout, next), nil
+		})
+		if err == nil || !strings.Contains(err.Error(), "c has retired") {
+			t.Errorf("the change returned %v", err)
+		}
+		s.Sleep(time.Second)
+		s.expectSegments(s.a.Chain("log"), 1)
 	})
 }
 

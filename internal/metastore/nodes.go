@@ -20,6 +20,8 @@ type Node struct {
 	// Metadata is set if it embeds a member of the metadata store.
 	Metadata bool      `json:"metadata,omitempty"`
 	State    NodeState `json:"state,omitempty"`
+	// Swept is the last identity under which the folder was cleared of copies that no chain names.
+	Swept uint64 `json:"swept,omitempty"`
 
 	revision Revision
 }
@@ -41,6 +43,11 @@ func (s *Store) OnNodes(f func()) { s.onNodes = append(s.onNodes, f) }
 func (s *Store) Nodes() []Node {
 	nodes := slices.SortedFunc(maps.Values(s.nodes), func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
 	return slices.DeleteFunc(nodes, func(n Node) bool { return n.State == Retired })
+}
+
+// Retired names the other nodes, in order.
+func (s *Store) Retired() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.nodes)), func(name string) bool { return s.nodes[name].State != Retired })
 }
 
 // Node returns the node with a name, even if it is retired.

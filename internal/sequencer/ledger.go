@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
@@ -26,7 +25,7 @@ type ledger struct {
 // catchUp brings the ledger to the beginning of the open segment.
 func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limits) error {
 	open := log.Chain.Open()
-	base, ok := lastCheckpoint(log)
+	base, ok := log.Chain.LastCheckpoint()
 	switch {
 	case !ok:
 		*l = ledger{table: writers.NewTable(limits)}
@@ -38,6 +37,9 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limit
 			return err
 		}
 	}
+	if l.table != nil && l.table.Tail < open.Start && open.Start <= log.Chain.LostTo {
+		l.table.Skip(open.Start)
+	}
 	if l.table == nil || l.table.Tail != open.Start {
 		panic(fmt.Sprintf("sequencer: the ledger of log %q does not end where segment %d starts", log.Name(), open.Number))
 	}
@@ -48,21 +50,10 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limit
 // follow keeps the ledger near the tail, until something fails. It calls rest
 // whenever it has caught up.
 func (l *ledger) follow(t *loop.Task, log *virtuallog.Log, rest func()) error {
-	if base, _ := lastCheckpoint(log); l.table == nil || l.at.Segment < max(base, log.Chain.First) {
+	if base, _ := log.Chain.LastCheckpoint(); l.table == nil || l.at.Segment < max(base, log.Chain.First) {
 		*l = ledger{at: virtuallog.Cursor{Segment: log.Chain.Open().Number}}
 	}
 	return l.replay(t, log, virtuallog.Forever, rest)
-}
-
-// lastCheckpoint is the number of the last sealed segment that is not empty.
-// Trimming never drops it.
-func lastCheckpoint(log *virtuallog.Log) (uint64, bool) {
-	for _, s := range slices.Backward(log.Chain.Segments) {
-		if s.End != nil && !s.Empty() {
-			return s.Number, true
-		}
-	}
-	return 0, false
 }
 
 func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, rest func()) error {
@@ -71,6 +62,9 @@ func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, rest fu
 			return err
 		}
 		for _, b := range run.Batches {
+			if start := b.Start().Position; l.table != nil && l.table.Tail < start && start <= log.Chain.LostTo {
+				l.table = nil // The checkpoint after a gap says what became of it.
+			}
 			if err := l.apply(b); err != nil {
 				return err
 			}

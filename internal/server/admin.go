@@ -3,7 +3,9 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 
+	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -58,6 +60,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		c := log.Chain
 		response := &api.GetChainResponse{
 			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), Cursors: map[string]uint64{},
+			Policy: describePolicy(c.Policy),
 		}
 		for name, p := range c.Cursors {
 			response.Cursors[name] = uint64(p)
@@ -76,12 +79,11 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
 		status := &api.StatusResponse{Problems: s.Engine.Problems(t)}
 		status.Logs = s.summaries()
-		for _, c := range s.Engine.Store.Chains() {
-			for _, segment := range c.Segments {
-				if s.Engine.UnderReplicated(segment) {
-					status.UnderReplicatedSegments++
-				}
-			}
+		repair := s.Engine.Keeper.Repair(t)
+		status.UnderReplicatedSegments, status.UnderReplicatedBytes = uint64(repair.Segments), repair.Bytes
+		if status.Problems = append(status.Problems, repair.Stuck...); !repair.Done {
+			status.Problems = append(status.Problems,
+				fmt.Sprintf("%d segments are under-replicated, with %s to repair", repair.Segments, humanize.IBytes(repair.Bytes)))
 		}
 		for _, n := range s.Engine.Store.Nodes() {
 			status.Nodes = append(status.Nodes, s.nodeStatus(n))
@@ -139,7 +141,8 @@ func (s *Server) summaries() []*api.LogSummary {
 func (s *Server) describe(segment *chain.Segment) *api.Segment {
 	described := &api.Segment{
 		Number: segment.Number, Start: uint64(segment.Start), Protocol: segment.Placement.Protocol,
-		Sequencer: segment.Sequencer, Nodes: segment.Placement.Nodes(), UnderReplicated: s.Engine.UnderReplicated(segment),
+		Sequencer: segment.Sequencer, Nodes: segment.Placement.Nodes(), UnderReplicated: s.Engine.Keeper.UnderReplicated(segment),
+		Location: segment.Placement.Location, Moving: segment.Moving != nil,
 		Opened: timestamppb.New(segment.Origin.Time), Reason: segment.Origin.Reason, By: segment.Origin.By,
 	}
 	if segment.End != nil {

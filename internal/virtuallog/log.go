@@ -131,7 +131,7 @@ func (l *Log) Seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
 	if err != nil || tail == 0 {
 		return s.Beginning(), err
 	}
-	last, err := l.logs.read(t, s, tail-1, tail, 1)
+	last, err := l.logs.ReadSegment(t, s, tail-1, tail, 1)
 	if err != nil {
 		return batch.Edge{}, fmt.Errorf("reading the last batch: %w", err)
 	}

@@ -174,7 +174,7 @@ func (l *Log) fetch(t *loop.Task, from Cursor, to loglet.Offset, limit int) ([]b
 		// Followers of the tail all want the same batches; a reader far behind would only flush them out.
 		recent := s.Number+1 >= l.Chain.Open().Number && to+recentBatches >= l.end(s).Offset
 		batches, err := l.logs.cache.load(t, s.ID, from.Offset, to, recent, func() ([]batch.Batch, error) {
-			return l.logs.read(t, s, from.Offset, to, limit)
+			return l.logs.ReadSegment(t, s, from.Offset, to, limit)
 		})
 		if err == nil {
 			return batches, nil
@@ -186,8 +186,8 @@ func (l *Log) fetch(t *loop.Task, from Cursor, to loglet.Offset, limit int) ([]b
 	}
 }
 
-// read reads a segment's loglet once, and checks what it gets.
-func (ls *Logs) read(t *loop.Task, s *chain.Segment, from, to loglet.Offset, limit int) ([]batch.Batch, error) {
+// ReadSegment reads a segment's loglet once, and checks what it gets.
+func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, from, to loglet.Offset, limit int) ([]batch.Batch, error) {
 	store, err := ls.Protocols.Store(s.Placement.Protocol)
 	if err != nil {
 		return nil, err
@@ -225,6 +225,9 @@ func (l *Log) Seek(t *loop.Task, p batch.Position) (Cursor, error) {
 		return Cursor{}, l.Chain.Trimmed(p)
 	}
 	s := l.Chain.Holding(p)
+	if p < s.Start {
+		return Cursor{}, l.Chain.Gap(p, s.Start)
+	}
 	low, high := s.Beginning(), l.end(s)
 	if p == high.Position {
 		return Cursor{s.Number, high.Offset}, nil

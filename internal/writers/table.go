@@ -164,6 +164,12 @@ func (t *Table) Apply(b batch.Batch) {
 	t.forget()
 }
 
+// Skip moves the table past positions whose batches are lost. Any writer may have
+// appended there, so all are forgotten. The fence is the last one known.
+func (t *Table) Skip(to batch.Position) {
+	*t = Table{Tail: to, Fence: t.Fence, limits: t.limits, horizon: to, clock: t.clock, writers: map[batch.WriterID]*writer{}}
+}
+
 // advance moves a tail and a fence past a record, and returns the record's answer.
 func advance(r *batch.Record, tail *batch.Position, fence *uint64) remembered {
 	answer := remembered{value: uint64(*tail), digest: r.Digest, verdict: r.Verdict}

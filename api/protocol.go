@@ -1,0 +1,4 @@
+package api
+
+// ArchiveProtocol names the protocol that keeps sealed segments at a URL.
+const ArchiveProtocol = "archive"

@@ -1,0 +1,43 @@
+package chain
+
+import (
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+)
+
+// When the copies of a segment are gone for good, an operator may end it where its
+// readable batches end. The positions from there to the next segment are a gap:
+// they are never given out again, and a reader who comes to them gets an error.
+
+// forfeitGap is more positions than a lost segment can have given out: a month's
+// worth, at 300,000 a second.
+const forfeitGap = 1_000_000_000_000
+
+// Cut ends a sealed segment early.
+func (c *Chain) Cut(s *Segment, end batch.Edge) *Change {
+	change := c.Revise([]*Segment{s.Revised(func(s *Segment) { s.End, s.Moving, s.Whole = &end, nil, false })})
+	if change != nil {
+		change.Head.LostTo = max(c.LostTo, s.End.Position)
+	}
+	return change
+}
+
+// Forfeit lets the open segment, if it has that ID, end without a seal. The first
+// choice stands, because a handover may already be proposing it.
+func (c *Chain) Forfeit(open uint64, end batch.Edge) *Change {
+	if s := c.Open(); s.ID == open && s.Forfeit == nil {
+		return c.Amend(s, func(s *Segment) { s.Forfeit = &end })
+	}
+	return nil
+}
+
+// Resumption is where the log goes on after its open segment is forfeited at end.
+func (c *Chain) Resumption(end batch.Edge) batch.Position {
+	return (max(end.Position, c.Trim)/forfeitGap + 2) * forfeitGap
+}
+
+// Gap is the error for a position in a gap that ends at next.
+func (c *Chain) Gap(p, next batch.Position) *api.Error {
+	return api.Errorf(api.Error_LOST, "position %d of log %q was lost with its copies; the log goes on at %d", p, c.Name, next).
+		With(uint64(next))
+}

@@ -1,0 +1,101 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// MaxRevised is how many segments one change may revise.
+const MaxRevised = 16
+
+// Revised returns the next edition of a sealed segment, for [Chain.Revise].
+func (s *Segment) Revised(edit func(*Segment)) *Segment {
+	revised := *s
+	revised.Edition++
+	edit(&revised)
+	return &revised
+}
+
+// Revise changes where sealed segments live, and condemns whatever that leaves
+// unnamed. It skips a segment that has been dropped, or revised by someone else:
+// what was decided about one edition says nothing of the next.
+func (c *Chain) Revise(editions []*Segment) *Change {
+	change := &Change{Head: c.Head}
+	for _, next := range editions {
+		old := c.Segment(next.Number)
+		if old == nil || old.Edition+1 != next.Edition {
+			continue
+		}
+		revised := *next
+		revised.Origin = old.Origin
+		change.Segments = append(change.Segments, &revised)
+		for _, p := range old.Placements() {
+			if rest, ok := revised.Leftover(p); ok {
+				change.Garbage = append(change.Garbage, rest)
+			}
+		}
+	}
+	if len(change.Segments) == 0 {
+		return nil
+	}
+	return change
+}
+
+// Leftover returns the part of one of the segment's earlier placements that it no
+// longer names, if there is one. A nil segment has been dropped, and names nothing.
+func (s *Segment) Leftover(p loglet.Placement) (loglet.Placement, bool) {
+	if s == nil {
+		return p, true
+	}
+	for _, kept := range s.Placements() {
+		if kept.ID != p.ID {
+			continue
+		}
+		if p = p.Filter(func(m loglet.Member) bool { return !kept.Has(m) }); len(p.AllMembers()) == 0 {
+			return p, false
+		}
+	}
+	return p, true
+}
+
+// Nodes names the nodes that the segment needs, each once.
+func (s *Segment) Nodes() []string {
+	var nodes []string
+	if s.End == nil {
+		nodes = append(nodes, s.Sequencer)
+	}
+	for _, p := range s.Placements() {
+		nodes = append(nodes, p.Nodes()...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// A Destination is a protocol, and the operator's choice of a place in it.
+type Destination struct {
+	Protocol string `json:"protocol"`
+	Location string `json:"location,omitempty"`
+}
+
+// Holds reports whether p is at the destination.
+func (d Destination) Holds(p loglet.Placement) bool {
+	return p.Protocol == d.Protocol && (d.Location == "" || p.Location == d.Location)
+}
+
+// A Goal sends the segments whose numbers are below some number to a destination.
+// The zero goal sends none.
+type Goal struct {
+	Destination
+	Below uint64 `json:"below"`
+}
+
+// SetGoal replaces the goal.
+func (c *Chain) SetGoal(g Goal) *Change {
+	if c.Goal == g {
+		return nil
+	}
+	change := &Change{Head: c.Head}
+	change.Head.Goal = g
+	return change
+}

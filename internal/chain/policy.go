@@ -1,0 +1,83 @@
+package chain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+)
+
+// A Policy says what becomes of a log's history when nobody asks. The zero
+// policy keeps everything where it is.
+type Policy struct {
+	// What lies beyond Retain is trimmed, and no cursor holds back what lies beyond Cursors.
+	Retain  Limit `json:"retain,omitzero"`
+	Cursors Limit `json:"cursors,omitzero"`
+	// Segments move to the Archive, if there is one, once sealed for ArchiveAfter.
+	Archive      Destination   `json:"archive,omitzero"`
+	ArchiveAfter time.Duration `json:"archive_after,omitempty"`
+}
+
+// A Limit is an amount of history. A segment is beyond it if Bytes have been
+// appended after it, or if it was sealed Age ago. Zero is no limit.
+type Limit struct {
+	Bytes uint64        `json:"bytes,omitempty"`
+	Age   time.Duration `json:"age,omitempty"`
+}
+
+// SetPolicy replaces the policy.
+func (c *Chain) SetPolicy(p Policy) *Change {
+	if c.Policy == p {
+		return nil
+	}
+	change := &Change{Head: c.Head}
+	change.Head.Policy = p
+	return change
+}
+
+// Retain trims what the policy does not keep, given how much the open segment holds.
+func (c *Chain) Retain(now time.Time, openBytes uint64) *Change {
+	head := c.Head
+	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, openBytes))
+	head.Trim = max(c.Trim, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, openBytes)))
+	if head.TrimWish == c.TrimWish && head.Trim == c.Trim {
+		return nil
+	}
+	return head.settleTrim()
+}
+
+// horizon is the end of the last segment that is beyond a limit, or zero.
+func (c *Chain) horizon(l Limit, now time.Time, openBytes uint64) batch.Position {
+	if l == (Limit{}) {
+		return 0
+	}
+	later := openBytes
+	for _, s := range slices.Backward(c.Segments[:len(c.Segments)-1]) {
+		if l.Bytes > 0 && later >= l.Bytes || l.Age > 0 && now.Sub(s.Sealed) >= l.Age {
+			return s.End.Position
+		}
+		later += s.End.Bytes
+	}
+	return 0
+}
+
+// Roll asks for a new segment like the open one, unless that no longer has the
+// given ID, or something else has been asked for.
+func (c *Chain) Roll(open uint64, wish Wish) *Change {
+	if c.Wish != nil || c.Open().ID != open {
+		return nil
+	}
+	wish.Layout = c.Layout
+	return c.Ask(wish)
+}
+
+// LastCheckpoint is the number of the last sealed segment that is not empty. A
+// new sequencer starts from there, so trimming never drops it.
+func (c *Chain) LastCheckpoint() (uint64, bool) {
+	for _, s := range slices.Backward(c.Segments) {
+		if s.End != nil && !s.Empty() {
+			return s.Number, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A log that answers no tail check for this long is not working.
+const lossPatience = 2 * time.Second
+
+// MoveSegments has the segments before a position moved to a destination, and
+// returns where the first of the others starts. With no position it takes the whole
+// log, which swaps too if it can. The zero destination cancels.
+func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, before *batch.Position, by string) (batch.Position, error) {
+	log, err := e.Logs.Latest(t, name)
+	if err != nil {
+		return 0, err
+	}
+	if to == (chain.Destination{}) {
+		return 0, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetGoal(chain.Goal{}), nil })
+	}
+	if err := e.Keeper.Check(log, to); err != nil {
+		return 0, err
+	}
+	if before != nil && *before <= log.Chain.Open().Start {
+		return e.Keeper.Send(t, log, to, *before)
+	}
+	checked, err := e.Gateway.Tail(t, log)
+	if err != nil {
+		return 0, err
+	}
+	tail, open := checked.Mark.Position, log.Chain.Open()
+	if before != nil && *before > tail {
+		return 0, gateway.PastTail(log, *before, tail)
+	}
+
+	// The open segment is sealed for the purpose only if all of it is to go.
+	wish := chain.Wish{ID: t.NewID(), By: by, Reason: "moving segments to " + to.Protocol}
+	if _, err := e.Logs.Protocols.Loglet(to.Protocol); err == nil && before == nil {
+		wish.Layout.Protocol = to.Protocol
+	}
+	full := tail > open.Start && (before == nil || *before == tail)
+	if (full || wish.Layout.Protocol != "") && !to.Holds(open.Placement) {
+		if open, err = e.Controller.Swap(t, log, wish); err != nil {
+			return 0, err
+		}
+	}
+	return e.Keeper.Send(t, log, to, *cmp.Or(before, &open.Start))
+}
+
+// SetPolicy replaces a log's policy.
+func (e *Engine) SetPolicy(t *loop.Task, name string, policy chain.Policy) error {
+	if min(policy.Retain.Age, policy.Cursors.Age, policy.ArchiveAfter) < 0 {
+		return api.Errorf(api.Error_INVALID, "an age cannot be negative")
+	}
+	log, err := e.Logs.Latest(t, name)
+	if err == nil && policy.Archive != (chain.Destination{}) {
+		err = e.Keeper.Check(log, policy.Archive)
+	}
+	if err != nil {
+		return err
+	}
+	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetPolicy(policy), nil })
+}
+
+// AcceptLoss is [keeper.Keeper.AcceptLoss] for the segment with a number. Nothing
+// is lost of one that has been trimmed away, or is open and works.
+func (e *Engine) AcceptLoss(t *loop.Task, name string, number uint64, confirm bool) (from, to batch.Position, err error) {
+	log, err := e.Logs.Latest(t, name)
+	if err != nil {
+		return 0, 0, err
+	}
+	if number == log.Chain.Open().Number {
+		_, err := loop.Within(t, lossPatience, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
+		if err == nil {
+			return 0, 0, nil
+		}
+	}
+	s := log.Chain.Segment(number)
+	if s == nil {
+		return 0, 0, nil
+	}
+	return e.Keeper.AcceptLoss(t, log, s, confirm)
+}

@@ -1,0 +1,126 @@
+package keeper
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// chunkBytes is how much is copied at a time, and so how long it can delay a sync.
+const chunkBytes = 1 << 20
+
+// errUnreadable means that a copy failed for want of its source.
+var errUnreadable = errors.New("no copy that answers has")
+
+// fill makes p hold all of a sealed segment. It takes each node's part by itself,
+// so as to know which is to blame for a failure.
+func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placement) error {
+	store, err := k.logs.Protocols.Store(p.Protocol)
+	if err != nil {
+		return err
+	}
+	var parts []loglet.Placement
+	for _, node := range p.Nodes() {
+		parts = append(parts, p.On(node))
+	}
+	if len(parts) == 0 {
+		parts = append(parts, p)
+	}
+	wrote := false
+	err = loop.Each(t, parts, func(t *loop.Task, _ int, part loglet.Placement) error {
+		var unread error
+		source := k.source(w, s)
+		err := store.Fill(t, part, s.End.Offset, func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
+			batches, err := source(t, from, to)
+			unread, wrote = cmp.Or(unread, err), true
+			return batches, err
+		})
+		for _, m := range part.AllMembers() {
+			if err == nil {
+				delete(k.strikes, m.Copy)
+			} else if unread == nil {
+				k.strikes[m.Copy]++
+			}
+		}
+		return cmp.Or(unread, err)
+	})
+	if wrote {
+		k.condemnLateWrites(t, w, s.Number, p)
+	}
+	return err
+}
+
+// source reads a sealed segment, checked and at the keeper's pace, for as long as
+// that edition is in the chain.
+func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
+	last := s.Beginning()
+	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
+		if !w.has(s) {
+			return nil, errOvertaken
+		}
+		batches, err := k.logs.ReadSegment(t, s, from, to, chunkBytes)
+		if err != nil {
+			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, err)
+		}
+		if last.Offset == from && batches[0].Start() != last {
+			return nil, fmt.Errorf("batch %d does not match the segment's checksum", from)
+		}
+		last = batches[len(batches)-1].End()
+		k.pace(t, last.Bytes-batches[0].Start().Bytes)
+		return raw(batches), nil
+	}
+}
+
+func raw(batches []batch.Batch) [][]byte {
+	all := make([][]byte, len(batches))
+	for i, b := range batches {
+		all[i] = b
+	}
+	return all
+}
+
+// pace waits until this node may copy some more bytes. Idle time earns no credit,
+// because it is the bursts that appends feel.
+func (k *Keeper) pace(t *loop.Task, bytes uint64) {
+	wait := max(0, -t.Since(k.paidUntil))
+	k.paidUntil = t.Now().Add(wait + time.Duration(bytes*uint64(time.Second)/k.options.Rate))
+	t.Sleep(wait)
+}
+
+// verify reads all of a segment from a placement in another protocol, before every
+// old copy is given up for it. Another node must be able to read it too: a folder
+// that only this machine has is no archive.
+func (k *Keeper) verify(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placement) error {
+	moved := *s
+	moved.Placement, moved.Moving = p, nil
+	for at, source := loglet.Offset(0), k.source(w, &moved); at < s.End.Offset; {
+		batches, err := source(t, at, s.End.Offset)
+		if err != nil {
+			return errors.New(err.Error()) // The segment itself is not unreadable.
+		}
+		at += loglet.Offset(len(batches))
+	}
+	others := slices.DeleteFunc(slices.Clone(k.view.up), func(name string) bool { return name == k.Name })
+	if len(others) == 0 {
+		return nil
+	}
+	_, err := confirmMethod.Call(t, k.Endpoint, others[t.Rand.IntN(len(others))], &moved, confirmTimeout)
+	return err
+}
+
+const confirmTimeout = 10 * time.Second
+
+var confirmMethod = rpc.Method[chain.Segment, rpc.Nothing]{Name: "keeper.confirm"}
+
+func (k *Keeper) serveConfirm(t *loop.Task, _ string, s *chain.Segment) (*rpc.Nothing, error) {
+	_, err := k.logs.ReadSegment(t, s, s.End.Offset-1, s.End.Offset, 1)
+	return &rpc.Nothing{}, err
+}

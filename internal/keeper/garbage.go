@@ -1,0 +1,65 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// deletesAtOnce is how many placements are deleted together.
+const deletesAtOnce = 16
+
+// collectGarbage has each node delete its own dead copies. So those of a node that
+// is away cost nobody anything, and go when it returns.
+func (k *Keeper) collectGarbage() {
+	own := metastore.NodeBin(k.Name)
+	empty := func(bin metastore.Bin) func(*loop.Task) error {
+		return func(t *loop.Task) error { return k.empty(t, bin) }
+	}
+	chores := map[metastore.Bin]*chore{
+		metastore.Unsorted: k.newChore("sorting garbage", k.inTurn, k.logs.Store.SortGarbage),
+		metastore.Shared:   k.newChore("deleting garbage", k.inTurn, empty(metastore.Shared)),
+		own:                k.newChore("deleting garbage", after(100*time.Millisecond), empty(own)),
+	}
+	k.logs.Store.OnGarbage(func(bin metastore.Bin) {
+		if c := chores[bin]; c != nil {
+			c.poke()
+		}
+	})
+}
+
+// empty deletes what is in a bin. It tries a place that fails no further, since
+// there may be thousands of items for it and each may cost a timeout.
+func (k *Keeper) empty(t *loop.Task, bin metastore.Bin) error {
+	garbage, failure := k.logs.Store.Garbage(t, bin)
+	t.Rand.Shuffle(len(garbage), func(i, j int) { garbage[i], garbage[j] = garbage[j], garbage[i] })
+	failing := map[chain.Destination]bool{}
+	for some := range slices.Chunk(garbage, deletesAtOnce) {
+		var deleted []metastore.Garbage
+		err := loop.Each(t, some, func(t *loop.Task, _ int, g metastore.Garbage) error {
+			place := chain.Destination{Protocol: g.Placement.Protocol, Location: g.Placement.Location}
+			if failing[place] {
+				return nil
+			}
+			store, err := k.logs.Protocols.Store(place.Protocol)
+			if err == nil {
+				err = store.Delete(t, g.Placement)
+			}
+			if err != nil {
+				failing[place] = true
+			} else {
+				deleted = append(deleted, g)
+			}
+			return err
+		})
+		failure = cmp.Or(failure, err)
+		if err := k.logs.Store.Collected(t, deleted); err != nil {
+			return err
+		}
+	}
+	return failure
+}

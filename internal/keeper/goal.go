@@ -1,0 +1,44 @@
+package keeper
+
+import (
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Check fails if a log's segments could not be placed at a destination.
+func (k *Keeper) Check(log *virtuallog.Log, to chain.Destination) error {
+	_, err := k.place(to, log.Chain.Layout)
+	return err
+}
+
+// Send has the sealed segments that lie wholly before a position moved. It returns
+// where the first of the others starts.
+func (k *Keeper) Send(t *loop.Task, log *virtuallog.Log, to chain.Destination, before batch.Position) (batch.Position, error) {
+	stays := log.Chain.Holding(before)
+	goal := chain.Goal{Destination: to, Below: stays.Number}
+	return stays.Start, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetGoal(goal), nil })
+}
+
+// Sending says how far a log has got towards its goal.
+func (k *Keeper) Sending(t *loop.Task, log *virtuallog.Log) (Progress, error) {
+	c := log.Chain
+	if c.Goal.Protocol == "" {
+		return Progress{}, api.Errorf(api.Error_INVALID, "no segments of log %q are to be moved; that may have been cancelled", c.Name)
+	}
+	var p Progress
+	for i, s := range c.Segments {
+		if breathe(t, i); k.goal(c, s) == (chain.Destination{}) {
+			continue
+		}
+		if p.add(s); k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
+			p.Stuck = append(p.Stuck, describeMissing(c, s, s))
+		}
+	}
+	if p.Done = p.Segments == 0; !p.Done {
+		p.Stuck = append(p.Stuck, k.gather(t, topic{Log: c.Name})...)
+	}
+	return p, nil
+}

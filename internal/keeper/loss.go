@@ -1,0 +1,72 @@
+package keeper
+
+import (
+	"math"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A batch is taken for lost after this many attempts to read it, this far apart.
+const (
+	salvageAttempts = 3
+	salvagePause    = 100 * time.Millisecond
+)
+
+// AcceptLoss returns the positions that are lost if a segment ends where its
+// readable batches do, and with confirm makes it so. Only an operator calls it:
+// no node can tell a machine that is gone from one that is cut off.
+func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, confirm bool) (from, to batch.Position, err error) {
+	end := k.salvage(t, s)
+	if s.End == nil && s.Forfeit != nil {
+		end = *s.Forfeit
+	}
+	if s.End == nil {
+		to = log.Chain.Resumption(end)
+	} else if to = s.End.Position; end == *s.End {
+		return to, to, nil
+	}
+	if !confirm {
+		return end.Position, to, nil
+	}
+	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+		switch now := c.Segment(s.Number); {
+		case now == nil || now.End != nil && *now.End == end || now.End == nil && now.Forfeit != nil && *now.Forfeit == end:
+			return nil, nil
+		case now.Edition != s.Edition || (now.End == nil) != (s.End == nil) || now.End == nil && now.Forfeit != nil:
+			return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
+		case s.End == nil:
+			return c.Forfeit(s.ID, end), nil
+		}
+		return c.Cut(s, end), nil
+	})
+	if err == nil {
+		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "from", end.Position, "to", to)
+	}
+	return end.Position, to, err
+}
+
+// salvage returns the edge up to which a segment can be read.
+func (k *Keeper) salvage(t *loop.Task, s *chain.Segment) batch.Edge {
+	read, end, limit := s.Beginning(), s.Beginning(), batch.Edge{Offset: math.MaxInt64}
+	if s.End != nil {
+		limit = *s.End
+	}
+	for failures := 0; read.Offset < limit.Offset && failures < salvageAttempts; {
+		batches, err := k.logs.ReadSegment(t, s, read.Offset, limit.Offset, chunkBytes)
+		if err != nil {
+			failures++
+			t.Sleep(salvagePause)
+			continue
+		}
+		last := batches[len(batches)-1]
+		if read, failures = last.End(), 0; last.Kind() != batch.CheckpointPart {
+			end = read
+		}
+	}
+	return end
+}

@@ -1,0 +1,164 @@
+package keeper
+
+import (
+	"errors"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// auditDelay lets suspects gather, since finding them takes a pass over every chain.
+	auditDelay = time.Second
+	auditAgain = 10 * time.Second
+	// A scrub's period has at least minSlots, none longer than maxSlot.
+	minSlots, maxSlot = 4, 5 * time.Minute
+)
+
+// A holding is one of this node's copies.
+type holding struct {
+	*ward
+	segment *chain.Segment
+	copy    uint64
+}
+
+// holdings lists those of this node's copies, under any identity, that keep accepts.
+func (k *Keeper) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
+	var found []holding
+	seen := 0
+	for _, w := range k.allWards() {
+		for _, s := range w.Chain.Segments {
+			seen++
+			breathe(t, seen)
+			for _, p := range s.Placements() {
+				for _, m := range p.AllMembers() {
+					if m.Node == k.Name && keep(m.Copy) {
+						found = append(found, holding{w, s, m.Copy})
+					}
+				}
+			}
+		}
+	}
+	return found
+}
+
+// scrub reads each of this node's copies once in every period, at a time that its
+// ID picks. So it needs no memory, and restarts do not keep it from getting round.
+func (k *Keeper) scrub(t *loop.Task) {
+	k.takeStock(t)
+	period := k.options.ScrubEvery
+	for done := t.Now(); ; {
+		t.Sleep(min(period/minSlots, maxSlot))
+		from, length := time.Duration(done.UnixNano())%period, t.Since(done)
+		done = t.Now()
+		due := func(copy uint64) bool { return (time.Duration(copy%uint64(period))-from+period)%period < length }
+		for _, h := range k.holdings(t, due) {
+			_, _ = loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Scrub(h.copy, done) }) // The audit sees what it found.
+			k.suspect(h.copy)
+		}
+	}
+}
+
+// takeStock compares the disk with the chains, once after each start.
+func (k *Keeper) takeStock(t *loop.Task) {
+	// A copy is recorded before it is written, so one that was here before the
+	// chains were read, and is not in them, never will be.
+	copies, unnamed := k.disk.Copies(), map[uint64]bool{}
+	for _, id := range copies {
+		unnamed[id] = true
+	}
+	k.logs.Store.AwaitLoaded(t)
+	held := k.holdings(t, func(uint64) bool { return true })
+	for _, h := range held {
+		if !unnamed[h.copy] {
+			k.suspect(h.copy)
+		}
+	}
+	for _, h := range held {
+		delete(unnamed, h.copy)
+	}
+
+	// A folder that has been given a new identity may be an old one, with copies whose
+	// deaths have been forgotten. In any other, an unnamed copy may be all that is left
+	// of what a restored metadata store has forgotten, and it stays.
+	self := k.awaitJoined(t)
+	if self.Swept == self.Disk {
+		return
+	}
+	for _, id := range copies {
+		if unnamed[id] && t.Wait(func(done func(error)) { k.disk.Delete(id, done) }) != nil {
+			return // until the next start
+		}
+	}
+	_ = k.logs.Store.UpdateNode(t, k.Name, func(n *metastore.Node) error {
+		n.Swept = self.Disk
+		return nil
+	})
+}
+
+// awaitJoined returns this node's record, once that has the identity of its folder.
+func (k *Keeper) awaitJoined(t *loop.Task) metastore.Node {
+	for backoff := (loop.Backoff{Min: 100 * time.Millisecond, Max: time.Minute}); ; backoff.Wait(t) {
+		if self, ok := k.logs.Store.Node(k.Name); ok && self.Disk == k.peers.Get(k.Name).Disk {
+			return self
+		}
+	}
+}
+
+func (k *Keeper) suspect(copy uint64) {
+	k.suspects[copy] = true
+	k.audit.poke()
+}
+
+func (k *Keeper) auditSuspects(t *loop.Task) error {
+	k.logs.Store.AwaitLoaded(t)
+	suspects := k.suspects
+	k.suspects = map[uint64]bool{}
+	for _, h := range k.holdings(t, func(copy uint64) bool { return suspects[copy] }) {
+		_ = k.auditCopy(t, h) // It fails only if the log is gone.
+	}
+	return nil
+}
+
+var errLacking = errors.New("the copy lacks a batch")
+
+// auditCopy says in the chain if a copy is not whole. Mending it is then like
+// filling the holes of a fresh segment, and until then everyone can see the risk.
+func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
+	s := h.Chain.Segment(h.segment.Number)
+	if s == nil {
+		return nil
+	}
+	own := s.Placement.Filter(func(m loglet.Member) bool { return m.Copy == h.copy && k.present(m) })
+	if !hasMembers(own) {
+		return nil
+	}
+	if s.End == nil {
+		contents, _ := loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Inspect(h.copy, done) })
+		if !contents.Damaged {
+			return nil
+		}
+		return k.roll(t, h.ward, s, "the copy on "+k.Name+" was damaged")
+	}
+	store, err := k.logs.Protocols.Store(own.Protocol)
+	if err != nil || s.Empty() {
+		return err
+	}
+	// Only the protocol knows what each copy should hold, and it asks for what is missing.
+	err = store.Fill(t, own, s.End.Offset, func(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) { return nil, errLacking })
+	if err == nil {
+		return nil
+	}
+	if s.Whole {
+		k.logger.Warn("a copy is damaged, and will be repaired", "log", h.Name(), "segment", s.Number, "error", err)
+		k.revise(t, h.ward, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
+	}
+	// Look again until it is mended: whoever fills it may have asked before the damage was found.
+	k.suspects[h.copy] = true
+	k.audit.pokeIn(auditAgain)
+	return nil
+}

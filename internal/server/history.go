@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/keeper"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// RetireNode implements [api.AdminServer].
+func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*api.RetireNodeResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.RetireNodeResponse, error) {
+		if req.Cancel {
+			return &api.RetireNodeResponse{}, s.Engine.Keeper.CancelRetirement(t, req.Node)
+		}
+		return &api.RetireNodeResponse{}, s.Engine.Keeper.Retire(t, req.Node)
+	})
+}
+
+// MoveSegments implements [api.AdminServer].
+func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest) (*api.MoveSegmentsResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
+		to := chain.Destination{Protocol: req.Protocol, Location: req.Location}
+		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), wish(ctx, 0, nil).By)
+		return &api.MoveSegmentsResponse{Before: uint64(before)}, err
+	})
+}
+
+// GetProgress implements [api.AdminServer].
+func (s *Server) GetProgress(ctx context.Context, req *api.GetProgressRequest) (*api.Progress, error) {
+	p, err := call(ctx, s, func(t *loop.Task) (keeper.Progress, error) {
+		if node := req.GetNode(); node != "" {
+			return s.Engine.Keeper.Retirement(t, node)
+		}
+		log, err := s.Engine.Logs.Latest(t, req.GetLog())
+		if err != nil {
+			return keeper.Progress{}, err
+		}
+		return s.Engine.Keeper.Sending(t, log)
+	})
+	return &api.Progress{Done: p.Done, SegmentsLeft: uint64(p.Segments), BytesLeft: p.Bytes, Stuck: p.Stuck}, err
+}
+
+// SetPolicy implements [api.AdminServer].
+func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api.SetPolicyResponse, error) {
+	p := req.Policy
+	policy := chain.Policy{
+		Retain:  chain.Limit{Bytes: p.GetRetainBytes(), Age: p.GetRetainAge().AsDuration()},
+		Cursors: chain.Limit{Bytes: p.GetCursorBytes(), Age: p.GetCursorAge().AsDuration()},
+	}
+	if p.GetArchiveTo() != "" {
+		policy.Archive = chain.Destination{Protocol: api.ArchiveProtocol, Location: p.ArchiveTo}
+		policy.ArchiveAfter = p.ArchiveAfter.AsDuration()
+	}
+	return call(ctx, s, func(t *loop.Task) (*api.SetPolicyResponse, error) {
+		return &api.SetPolicyResponse{}, s.Engine.SetPolicy(t, req.Log, policy)
+	})
+}
+
+func describePolicy(p chain.Policy) *api.Policy {
+	return &api.Policy{
+		RetainBytes: p.Retain.Bytes, RetainAge: durationpb.New(p.Retain.Age),
+		CursorBytes: p.Cursors.Bytes, CursorAge: durationpb.New(p.Cursors.Age),
+		ArchiveTo: p.Archive.Location, ArchiveAfter: durationpb.New(p.ArchiveAfter),
+	}
+}
+
+// AcceptLoss implements [api.AdminServer].
+func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.AcceptLossResponse, error) {
+		from, to, err := s.Engine.AcceptLoss(t, req.Log, req.Segment, req.Confirm)
+		return &api.AcceptLossResponse{From: uint64(from), To: uint64(to)}, err
+	})
+}
