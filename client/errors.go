@@ -26,6 +26,8 @@ var (
 	ErrNoSuchNode error = api.Errorf(api.Error_NO_SUCH_NODE, "no such node")
 	// ErrTrimmed means that a position is below the trim point, which is the Value.
 	ErrTrimmed error = api.Errorf(api.Error_TRIMMED, "position is trimmed")
+	// ErrLost means that an operator has accepted the loss of a position. The log goes on at the Value.
+	ErrLost error = api.Errorf(api.Error_LOST, "position is lost")
 	// ErrPastTail means that a position is beyond the tail, which is the Value.
 	ErrPastTail error = api.Errorf(api.Error_PAST_TAIL, "position is past the tail")
 	// ErrWrongTail means that the tail, which is the Value, was not the one expected.

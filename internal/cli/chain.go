@@ -52,10 +52,21 @@ func printChain(w io.Writer, chain *api.GetChainResponse) {
 		if s.Pause != nil {
 			pause = s.Pause.AsDuration().Round(100 * time.Microsecond).String()
 		}
+		if s.Location != "" {
+			nodes = s.Location
+		}
+		if s.Moving {
+			nodes += " (moving)"
+		}
 		if s.UnderReplicated {
 			nodes += " (under-replicated)"
 		}
 		row(w, s.Number, s.Start, end, s.Protocol, s.Sequencer, nodes, size, opened, pause, s.By, s.Reason)
+	}
+	for i, s := range chain.Segments[1:] {
+		if end := chain.Segments[i].GetEnd(); end < s.Start {
+			fmt.Fprintf(w, "\nPositions %d to %d were lost.\n", end, s.Start)
+		}
 	}
 	if chain.SwappingTo != "" {
 		fmt.Fprintf(w, "\nA swap to %s is under way.\n", chain.SwappingTo)

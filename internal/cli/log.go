@@ -14,7 +14,8 @@ import (
 )
 
 func newLogCommand() *cobra.Command {
-	return newGroup("log", "Create, list and delete logs", newLogCreateCommand(), newLogListCommand(), newLogDeleteCommand())
+	return newGroup("log", "Create, list, configure and delete logs",
+		newLogCreateCommand(), newLogListCommand(), newLogPolicyCommand(), newLogDeleteCommand(), newAcceptLossCommand())
 }
 
 func newLogCreateCommand() *cobra.Command {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/node"
 )
 
@@ -67,12 +68,16 @@ replaced by another node. Every founder must be up for the first start.`,
 	flags.StringVar(&config.MetadataCerts, "metadata-certs", "", "a `folder` with ca.crt, tls.crt and tls.key for calling the etcd in --metadata")
 	flags.StringVar(&config.EtcdLogletCerts, "etcd-loglet-certs", "", "the same `folder` for --etcd-loglet, if that is not 'switchyard etcd'")
 	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
+	config.RepairRate = keeper.Defaults.Rate
+	flags.Var((*byteSize)(&config.RepairRate), "repair-rate", "the most that this node copies in a second, to repair, retire or archive")
+	flags.DurationVar(&config.RepairAfter, "repair-after", keeper.Defaults.RepairAfter, "how long a node may be away before its segments are copied again")
+	flags.DurationVar(&config.ScrubEvery, "scrub-every", keeper.Defaults.ScrubEvery, "how often to read and check all that this node holds")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one")
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	takeSettings(cmd)
-	cmd.AddCommand(newVouchCommand())
+	cmd.AddCommand(newRetireCommand(), newVouchCommand())
 	return cmd
 }

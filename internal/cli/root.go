@@ -23,6 +23,8 @@ func commands() []*cobra.Command {
 		newTrimCommand(),
 		newCursorCommand(),
 		newSwapCommand(),
+		newMigrateCommand(),
+		newArchiveCommand(),
 		newChainCommand(),
 		newStatusCommand(),
 		newAccessCommand(),

@@ -45,9 +45,6 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(w, "  -", problem)
 	}
-	if status.UnderReplicatedSegments > 0 {
-		fmt.Fprintln(w, "Under-replicated segments:", status.UnderReplicatedSegments)
-	}
 
 	fmt.Fprintln(w)
 	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "USED", "FREE")

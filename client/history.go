@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// RetireNode has everything moved off a node, live or dead, and the node then
+// removed. It returns once the cluster has taken that on: see [Client.Retirement].
+func (c *Client) RetireNode(ctx context.Context, name string) error {
+	return c.retire(ctx, &api.RetireNodeRequest{Node: name})
+}
+
+// CancelRetirement puts a node that is still retiring back into service.
+func (c *Client) CancelRetirement(ctx context.Context, name string) error {
+	return c.retire(ctx, &api.RetireNodeRequest{Node: name, Cancel: true})
+}
+
+func (c *Client) retire(ctx context.Context, request *api.RetireNodeRequest) error {
+	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.RetireNodeResponse, error) {
+		return api.NewAdminClient(to).RetireNode(ctx, request)
+	})
+	return err
+}
+
+// Retirement says what is left on a retiring node. Once it is done, the machine is safe to remove.
+func (c *Client) Retirement(ctx context.Context, name string) (*api.Progress, error) {
+	return c.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Node{Node: name}})
+}
+
+func (c *Client) progress(ctx context.Context, request *api.GetProgressRequest) (*api.Progress, error) {
+	return query(ctx, c, func(ctx context.Context, to *conn) (*api.Progress, error) {
+		return api.NewAdminClient(to).GetProgress(ctx, request)
+	})
+}
+
+// Migrate swaps the log to a protocol, and has every older segment that is not
+// archived moved to it. It returns once the cluster has taken that on: see [Log.Moving].
+func (l *Log) Migrate(ctx context.Context, protocol string) error {
+	_, err := l.move(ctx, &api.MoveSegmentsRequest{Log: l.name, Protocol: protocol})
+	return err
+}
+
+// Archive has the segments that lie wholly before a position moved to an s3:// or
+// file:// URL, and returns where they end. Like [Log.Migrate] it does not wait, and
+// either takes the place of an earlier call of both.
+func (l *Log) Archive(ctx context.Context, before uint64, location string) (uint64, error) {
+	return l.move(ctx, &api.MoveSegmentsRequest{Log: l.name, Protocol: api.ArchiveProtocol, Location: location, Before: &before})
+}
+
+// CancelMove stops a migration or an archiving. What has moved stays where it is.
+func (l *Log) CancelMove(ctx context.Context) error {
+	_, err := l.move(ctx, &api.MoveSegmentsRequest{Log: l.name})
+	return err
+}
+
+func (l *Log) move(ctx context.Context, request *api.MoveSegmentsRequest) (uint64, error) {
+	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.MoveSegmentsResponse, error) {
+		return api.NewAdminClient(to).MoveSegments(ctx, request)
+	})
+	return response.GetBefore(), err
+}
+
+// Moving says what is left of the last migration or archiving.
+func (l *Log) Moving(ctx context.Context) (*api.Progress, error) {
+	return l.client.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Log{Log: l.name}})
+}
+
+// SetPolicy replaces the log's policy, which [Log.Chain] shows.
+func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy) error {
+	_, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.SetPolicyResponse, error) {
+		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, Policy: policy})
+	})
+	return err
+}
+
+// AcceptLoss returns the range of positions that cannot be read in the segment with
+// a number, which may be empty. With confirm it gives them up for good.
+func (l *Log) AcceptLoss(ctx context.Context, segment uint64, confirm bool) (from, to uint64, err error) {
+	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.AcceptLossResponse, error) {
+		return api.NewAdminClient(to).AcceptLoss(ctx, &api.AcceptLossRequest{Log: l.name, Segment: segment, Confirm: confirm})
+	})
+	return response.GetFrom(), response.GetTo(), err
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newMigrateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "migrate LOG --to PROTOCOL",
+		Short: "Move a whole log to a protocol, its history too",
+		Long: `Swap a log to a protocol, and move its older segments there too, so that the
+protocol it leaves can be switched off. Archived segments stay where they are.
+Readers and writers do not notice.`,
+		Example: `  switchyard migrate orders --to quorum`,
+		Args:    takes("LOG"),
+	}
+	to := cmd.Flags().String("to", "", "the `name` of the protocol")
+	must(cmd.RegisterFlagCompletionFunc("to", completeProtocol))
+	runMove(cmd, func(ctx context.Context, log *client.Log) (string, error) {
+		return fmt.Sprintf("%s is on %s", log.Name(), *to), log.Migrate(ctx, *to)
+	})
+	return cmd
+}
+
+func newArchiveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "archive LOG --before POSITION --to URL",
+		Short: "Move sealed segments to S3-compatible storage or a folder",
+		Long: `Move the segments that lie wholly before a position to an archive, and free the
+disks that held them. Readers do not notice. To archive by age, see 'log policy'.
+
+Every node must be able to reach the URL: a folder has to be shared, and nodes take
+credentials for S3 from where the AWS SDK looks for them.`,
+		Example: `  switchyard archive orders --before 1000000 --to s3://bucket/orders
+  switchyard archive orders --to 's3://bucket/orders?endpoint=http://minio:9000'
+  switchyard archive orders --to file:///mnt/shared/archive`,
+		Args: takes("LOG"),
+	}
+	to := cmd.Flags().String("to", "", "the s3:// or file:// `URL` of the archive")
+	before := cmd.Flags().Uint64("before", 0, "the first `position` that must stay (default the tail)")
+	runMove(cmd, func(ctx context.Context, log *client.Log) (_ string, err error) {
+		if !cmd.Flags().Changed("before") {
+			if *before, err = log.Tail(ctx); err != nil {
+				return "", err
+			}
+		}
+		end, err := log.Archive(ctx, *before, *to)
+		done := fmt.Sprintf("%s is archived before %d", log.Name(), end)
+		if end < *before {
+			done += ", where the last whole segment ends"
+		}
+		return done, err
+	})
+	return cmd
+}
+
+// runMove has cmd start a move, which says what to print when it is done, and wait for it.
+func runMove(cmd *cobra.Command, start func(context.Context, *client.Log) (done string, err error)) {
+	cancel := cmd.Flags().Bool("cancel", false, "stop the log's migration or archiving; what has moved stays where it is")
+	cmd.MarkFlagsOneRequired("to", "cancel")
+	cmd.MarkFlagsMutuallyExclusive("to", "cancel")
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var done string
+		err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
+			if *cancel {
+				return c.Log(args[0]).CancelMove(ctx)
+			}
+			done, err = start(ctx, c.Log(args[0]))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if *cancel {
+			return flags.print(cmd, map[string]any{"cancelled": args[0]}, func(w io.Writer) { fmt.Fprintln(w, "cancelled") })
+		}
+		return flags.await(cmd, done, func(ctx context.Context, c *client.Client) (*api.Progress, error) {
+			return c.Log(args[0]).Moving(ctx)
+		})
+	}
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newLogPolicyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "policy LOG",
+		Short: "Show or change how long a log's history is kept, and where",
+		Long: `Show a log's policy, after changing the parts that flags name. Zero removes a limit.
+The policy acts on whole segments, so a log keeps somewhat more than it says.
+
+Cursors hold back all trimming, the policy's too, unless they are given a limit.`,
+		Example: `  switchyard log policy orders --retain-bytes 2TB --retain-age 168h
+  switchyard log policy orders --cursor-age 48h
+  switchyard log policy orders --archive-to s3://bucket/orders --archive-after 24h`,
+		Args: takes("LOG"),
+	}
+	var edits []func(*api.Policy)
+	given := func(flag string, edit func(*api.Policy)) {
+		edits = append(edits, func(p *api.Policy) {
+			if cmd.Flags().Changed(flag) {
+				edit(p)
+			}
+		})
+	}
+	size := func(flag, usage string, field func(*api.Policy) *uint64) {
+		value := new(byteSize)
+		cmd.Flags().Var(value, flag, usage)
+		given(flag, func(p *api.Policy) { *field(p) = uint64(*value) })
+	}
+	age := func(flag, usage string, field func(*api.Policy) **durationpb.Duration) {
+		value := cmd.Flags().Duration(flag, 0, usage)
+		given(flag, func(p *api.Policy) { *field(p) = durationpb.New(*value) })
+	}
+	size("retain-bytes", "trim entries once this much follows them", func(p *api.Policy) *uint64 { return &p.RetainBytes })
+	age("retain-age", "trim entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.RetainAge })
+	size("cursor-bytes", "no cursor holds entries once this much follows them", func(p *api.Policy) *uint64 { return &p.CursorBytes })
+	age("cursor-age", "no cursor holds entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.CursorAge })
+	age("archive-after", "archive segments once they have been sealed this long", func(p *api.Policy) **durationpb.Duration { return &p.ArchiveAfter })
+	archive := cmd.Flags().String("archive-to", "", "the s3:// or file:// `URL` to archive to; empty for none")
+	given("archive-to", func(p *api.Policy) { p.ArchiveTo = *archive })
+
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			log := c.Log(args[0])
+			chain, err := log.Chain(ctx)
+			if err != nil {
+				return err
+			}
+			policy := proto.CloneOf(chain.Policy)
+			for _, edit := range edits {
+				edit(policy)
+			}
+			if !proto.Equal(policy, chain.Policy) {
+				if err := log.SetPolicy(ctx, policy); err != nil {
+					return err
+				}
+			}
+			return flags.print(cmd, policy, func(w io.Writer) { printPolicy(w, policy) })
+		})
+	}
+	return cmd
+}
+
+func printPolicy(w io.Writer, p *api.Policy) {
+	limit := func(bytes uint64, age time.Duration) string {
+		switch {
+		case bytes > 0 && age > 0:
+			return fmt.Sprintf("%s or %s, whichever is less", humanize.IBytes(bytes), age)
+		case bytes > 0:
+			return humanize.IBytes(bytes)
+		case age > 0:
+			return age.String()
+		}
+		return "everything"
+	}
+	archive := "never"
+	if p.ArchiveTo != "" {
+		archive = fmt.Sprintf("to %s, after %s", p.ArchiveTo, p.ArchiveAfter.AsDuration())
+	}
+	row(w, "retain:", limit(p.RetainBytes, p.RetainAge.AsDuration()))
+	row(w, "cursors may hold:", limit(p.CursorBytes, p.CursorAge.AsDuration()))
+	row(w, "archive:", archive)
+}

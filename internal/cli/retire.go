@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+)
+
+func newRetireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retire NAME",
+		Short: "Move everything off a node, live or dead, and remove it",
+		Long: `Move everything off a node, live or dead, and remove it from the cluster. The
+cluster does the work, so this command may be interrupted and repeated. With --wait
+it shows what is left and why any of it is stuck, and succeeds once the machine is
+safe to remove.`,
+		Example: `  switchyard node retire n4 --wait
+  switchyard node retire n4 --cancel`,
+		Args:              takes("NAME"),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	wait := cmd.Flags().Bool("wait", false, "show progress until the machine is safe to remove")
+	cancel := cmd.Flags().Bool("cancel", false, "put a node that is still retiring back into service")
+	cmd.MarkFlagsMutuallyExclusive("wait", "cancel")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		name := args[0]
+		err := flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			if *cancel {
+				return c.CancelRetirement(ctx, name)
+			}
+			return c.RetireNode(ctx, name)
+		})
+		switch {
+		case err != nil:
+			return err
+		case *cancel:
+			return flags.print(cmd, map[string]any{"serving": name}, func(w io.Writer) { fmt.Fprintln(w, name, "is in service") })
+		case !*wait:
+			return flags.print(cmd, map[string]any{"retiring": name}, func(w io.Writer) {
+				fmt.Fprintln(w, name, "is retiring; repeat this with --wait to learn when the machine is safe to remove")
+			})
+		}
+		return flags.await(cmd, name+" has retired: the machine is safe to remove", func(ctx context.Context, c *client.Client) (*api.Progress, error) {
+			return c.Retirement(ctx, name)
+		})
+	}
+	return cmd
+}
