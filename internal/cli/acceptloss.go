@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/apijson"
 )
 
 func newAcceptLossCommand() *cobra.Command {
@@ -63,7 +64,7 @@ A log whose open segment is lost can be deleted only after this.`,
 				return fmt.Errorf("segment %d: %w", s.Number, err)
 			}
 		}
-		return flags.print(cmd, map[string]any{"lost": jsonList(lost), "accepted": *yes}, func(w io.Writer) { printLoss(w, lost, *yes) })
+		return flags.print(cmd, map[string]any{"lost": apijson.List(lost), "accepted": *yes}, func(w io.Writer) { printLoss(w, lost, *yes) })
 	}
 	return cmd
 }

@@ -294,7 +294,7 @@ func FuzzValues(f *testing.F) {
 				{Key: "dead/placements/1", Value: other},
 			}})
 			s.Sleep(time.Second)
-			_, _ = s.a.Garbage(s.Task)
+			_ = s.a.SortGarbage(s.Task)
 			for _, c := range s.a.Chains() {
 				for _, p := range []batch.Position{0, 15, 25} {
 					if found := c.Holding(p); c.Segment(found.Number) != found {

@@ -154,7 +154,7 @@ func (m *Monitor) sampleLogs() (s sample) {
 	for _, c := range e.Store.Chains() {
 		var sealedBytes uint64
 		for _, segment := range c.Segments {
-			if e.UnderReplicated(segment) {
+			if e.Keeper.UnderReplicated(segment) {
 				lacking++
 			}
 			if segment.End != nil {
