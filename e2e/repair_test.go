@@ -30,7 +30,13 @@ func (c *cluster) status(t *testing.T) *api.StatusResponse {
 
 func (c *cluster) awaitHealthy(t *testing.T) {
 	t.Helper()
-	await(t, "the cluster is healthy", func() bool { return c.status(t).Healthy })
+	var status *api.StatusResponse
+	defer func() {
+		if t.Failed() {
+			t.Logf("the last status had %q", status.GetProblems())
+		}
+	}()
+	await(t, "the cluster is healthy", func() bool { status = c.status(t); return status.Healthy })
 }
 
 func (c *cluster) awaitProblem(t *testing.T, text string) {

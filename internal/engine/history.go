@@ -76,15 +76,19 @@ func (e *Engine) AcceptLoss(t *loop.Task, name string, number uint64, confirm bo
 	if err != nil {
 		return 0, 0, err
 	}
-	if number == log.Chain.Open().Number {
+	works := func() bool {
 		_, err := loop.Within(t, lossPatience, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
-		if err == nil {
-			return 0, 0, nil
-		}
+		return err == nil
+	}
+	if number == log.Chain.Open().Number && works() {
+		return 0, 0, nil
 	}
 	s := log.Chain.Segment(number)
 	if s == nil {
 		return 0, 0, nil
 	}
-	return e.Keeper.AcceptLoss(t, log, s, confirm)
+	if from, to, err = e.Keeper.AcceptLoss(t, log, s, confirm); err == nil && confirm && s.End == nil {
+		works() // It may need more nodes first, which is for status to say.
+	}
+	return from, to, err
 }
