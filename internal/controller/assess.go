@@ -46,7 +46,10 @@ func (s *steward) assess() *cause {
 
 func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 	for _, node := range own.Failing() {
-		s.shunned[node] = s.Now()
+		// Once is enough: it stays failing, and may be the only node that can take its own place.
+		if !slices.Contains(s.blamed, node) {
+			s.blamed, s.shunned[node] = append(s.blamed, node), s.Now()
+		}
 	}
 	c := s.log.Chain
 	switch {

@@ -53,6 +53,8 @@ type steward struct {
 	stuckSince time.Time
 	// lostSince is when its sequencer was first found to be gone.
 	lostSince time.Time
+	// blamed are the members that have dropped out of it.
+	blamed []string
 	// declined are the nodes that were asked to take over from it, and failed.
 	declined map[string]bool
 }
