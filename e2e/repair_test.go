@@ -237,7 +237,7 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 	require.Contains(t, cmd.ok("log", "accept-loss", "orders", "--from", "0"), losses)
 	require.EqualValues(t, 8, chain(t, log)[1].GetEnd(), "a dry run changed the chain")
 	require.Equal(t, strings.ReplaceAll(losses, "would be", "are"), cmd.ok("log", "accept-loss", "orders", "--from", "0", "--yes"))
-	requireAppend(t, c.client.Log("orders"), "after", resumption)
+	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "after", resumption) // Every earlier writer has expired.
 
 	var got []string
 	for _, from := range []uint64{0, 8, resumption} {
