@@ -1,7 +1,7 @@
 TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: build demo test lint unit sim spec kestrel compare-etcd generate clean
+.PHONY: build demo test lint unit sim fuzz spec kestrel compare-etcd generate clean
 
 build: ## Build bin/switchyard.
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/switchyard ./cmd/switchyard
@@ -23,6 +23,14 @@ SEEDS ?= 2000
 
 sim: ## Simulate SEEDS clusters under faults, and say which rare events they reached.
 	go test ./internal/sim -v -timeout 0 -run 'TestSeeds|TestASeedReplaysExactly' -seeds $(SEEDS)
+
+FUZZTIME ?= 10s
+
+fuzz: ## Fuzz each decoder for FUZZTIME. The seeds, and whatever once failed, run with the unit tests.
+	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' * | sed 's/:func / /' | while read -r file target; do \
+		echo "$$target in $$(dirname $$file)"; \
+		go test "./$$(dirname $$file)" -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 2s || exit 1; \
+	done
 
 spec: ## Check the models of the handover with Spin, and that they catch planted mistakes.
 	spec/check.sh

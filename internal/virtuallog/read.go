@@ -122,8 +122,8 @@ func (l *Log) plan(next *Cursor, until uint64) (span, error) {
 		}
 		end := l.end(s)
 		if next.Offset < end.Offset {
-			average := int(end.Bytes/uint64(end.Offset)) + 1
-			n := min(int(end.Offset-next.Offset), spanBytes/average+1, spanBatches)
+			average := int(min(end.Bytes/uint64(end.Offset), loglet.MaxBatch)) + 1
+			n := min(int(min(end.Offset-next.Offset, spanBatches)), spanBytes/average+1)
 			from := *next
 			next.Offset += loglet.Offset(n)
 			return span{from: from, to: next.Offset, bytes: n * average}, nil
