@@ -177,8 +177,10 @@ func TestAStreamTakesWhatIsAtItsLimitsAndEndsAtWhatIsOver(t *testing.T) {
 	large, long := &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes+1)}}, &api.Batch{Entries: make([][]byte, api.MaxBatchEntries+1)}
 	d.expect(d.send("", batch(0, "before"), large, batch(0, "after")), api.Error_TOO_LARGE, "32768")
 	d.expect(d.send("", long), api.Error_TOO_LARGE)
-	d.expect(d.send("", slices.Repeat([]*api.Batch{batch(0, "x")}, api.MaxUnanswered+1)...), api.Error_TOO_LARGE)
-	require.Len(t, d.readAll(), 32769)
+	answers, end = outcomes(d.send("", slices.Repeat([]*api.Batch{batch(0, "x")}, api.MaxUnanswered+1)...))
+	require.Equal(t, api.Error_TOO_LARGE, end)
+	require.Equal(t, api.MaxUnanswered, len(answers))
+	require.Equal(t, 32769+api.MaxUnanswered, len(d.readAll()))
 }
 
 func TestAReaderHearsWhereItIsAtOnceAndWhileNothingHappens(t *testing.T) {
