@@ -126,6 +126,30 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+// Small frames that come one at a time take a short cut, which the socket may accept only in part.
+func TestSmallFramesSurviveAFullSocket(t *testing.T) {
+	t.Parallel()
+	const frames = 3000 // more than the sockets hold
+	a, b := start(t, "c", "a"), start(t, "c", "b")
+	a.SetAddress("b", b.address)
+	b.SetAddress("a", a.address)
+	frame := func(i int) rpc.Frame { return rpc.Frame{Head: bytes.Repeat([]byte{byte(i), byte(i >> 8), 0}, 1300)} }
+	talk := func() {
+		b.Send("a", rpc.Frame{Head: []byte("still here")})
+		next(t, a.frames)
+	}
+	for i := range frames {
+		a.Send("b", frame(i))
+		talk()
+		time.Sleep(directCost)
+	}
+	for i := range frames {
+		if talk(); !equal(next(t, b.frames), frame(i)) {
+			t.Fatalf("frame %d is not what was sent", i)
+		}
+	}
+}
+
 func TestAPeerThatDiesIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 	a, b := start(t, "c", "a"), start(t, "c", "b")
 	a.SetAddress("b", b.address)

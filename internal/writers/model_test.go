@@ -205,14 +205,14 @@ func (m *machine) check(t *rapid.T) {
 			t.Fatalf("%+v was committed twice", d.Record)
 		}
 	}
-	answers := 0
+	spare := map[*roll]int{}
 	for _, w := range m.table.writers {
-		if answers += len(w.answers) - 1; len(w.answers) > m.model.limits.Answers {
-			t.Fatalf("a writer has %d answers", len(w.answers))
+		if spare[w.roll] += len(w.answers) - 1; len(w.answers) > m.model.limits.Answers || spare[w.roll] > m.model.limits.Spare {
+			t.Fatalf("a writer has %d answers, and its kind %d spare ones", len(w.answers), spare[w.roll])
 		}
 	}
-	if answers > 2*m.model.limits.Spare || len(m.draft.pending) > len(m.uncommitted) {
-		t.Fatalf("there are %d spare answers, and %d writers in the draft", answers, len(m.draft.pending))
+	if len(m.draft.pending) > len(m.uncommitted) {
+		t.Fatalf("the draft has %d writers for %d records", len(m.draft.pending), len(m.uncommitted))
 	}
 }
 
@@ -220,7 +220,7 @@ func TestAgainstAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		limits := Limits{
 			Born: rapid.IntRange(1, 3).Draw(t, "born"), Idle: 8 * time.Second, Unborn: rapid.IntRange(1, 3).Draw(t, "unborn"),
-			Answers: rapid.SampledFrom([]int{1, 3, 12}).Draw(t, "answers"), Spare: rapid.SampledFrom([]int{1000, 2}).Draw(t, "spare"),
+			Answers: rapid.SampledFrom([]int{1, 3, 12}).Draw(t, "answers"), Spare: rapid.SampledFrom([]int{1000, 4, 1}).Draw(t, "spare"),
 		}
 		m := &machine{model: model{limits: limits}, table: NewTable(limits), follower: NewTable(limits), now: time.Unix(1000, 0)}
 		m.draft = NewDraft(m.table)
