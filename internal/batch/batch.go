@@ -103,20 +103,30 @@ func (b Batch) finish(kind Kind, segment uint64, at Edge, now time.Time, entries
 	return b
 }
 
-// Check returns raw as a batch if it is intact and belongs at that offset of that segment.
-func Check(raw []byte, segment uint64, offset loglet.Offset) (Batch, error) {
+// Intact returns raw as a batch if it is one, wherever it belongs.
+func Intact(raw []byte) (Batch, error) {
 	b := Batch(raw)
 	switch {
 	case len(b) < headerSize || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli):
 		return nil, errors.New("a batch fails its checksum")
 	case b[4] != version || b.Kind() < CheckpointPart || b.Kind() > Records:
 		return nil, fmt.Errorf("a batch has format %d and kind %d, which this version does not know", b[4], b[5])
-	case le.Uint64(b[8:]) != segment || b.Start().Offset != offset:
-		return nil, fmt.Errorf("batch %d of segment %x is in the place of batch %d of %x",
-			b.Start().Offset, le.Uint64(b[8:]), offset, segment)
 	}
 	return b, nil
 }
+
+// Check returns raw as a batch if it is intact and belongs at that offset of that segment.
+func Check(raw []byte, segment uint64, offset loglet.Offset) (Batch, error) {
+	b, err := Intact(raw)
+	if err == nil && (b.Segment() != segment || b.Start().Offset != offset) {
+		return nil, fmt.Errorf("batch %d of segment %x is in the place of batch %d of %x",
+			b.Start().Offset, b.Segment(), offset, segment)
+	}
+	return b, err
+}
+
+// Segment is the ID of the segment that the batch was made for.
+func (b Batch) Segment() uint64 { return le.Uint64(b[8:]) }
 
 // Kind says what the body is.
 func (b Batch) Kind() Kind { return Kind(b[5]) }

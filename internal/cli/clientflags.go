@@ -24,9 +24,15 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	if fromEnvironment := os.Getenv(environmentName("endpoints")); fromEnvironment != "" {
 		endpoints = fromEnvironment
 	}
-	f := new(clientFlags)
+	f := addJSONFlag(cmd)
 	cmd.Flags().StringSliceVar(&f.endpoints, "endpoints", strings.Split(endpoints, ","), "`host:port` of some nodes, separated by commas; also SWITCHYARD_ENDPOINTS")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to keep trying without progress")
+	return f
+}
+
+// addJSONFlag is for a command that prints like the others, but needs no cluster.
+func addJSONFlag(cmd *cobra.Command) *clientFlags {
+	f := new(clientFlags)
 	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
 	f.credentials.add(cmd.Flags())
 	return f

@@ -36,6 +36,8 @@ func commands() []*cobra.Command {
 		newBenchCommand(),
 		newVerifyCommand(),
 		newDBCommand(),
+		newInspectCommand(),
+		newVersionCommand(),
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"math"
 	"os"
+
+	"github.com/switchyard-log/switchyard/loglet"
 )
 
 // A Report is what [Check] found out about one copy.
@@ -20,20 +22,31 @@ type Report struct {
 
 // Check lists the copies in dir, and verifies every batch of each as its report
 // is asked for. It changes nothing. No node may be using the folder.
-func Check(dir string) (iter.Seq[Report], error) {
-	return CheckFS(osFS{dir: dir, flags: os.O_RDONLY | directFlag})
+func Check(dir string, o CheckOptions) (iter.Seq[Report], error) {
+	return CheckFS(osFS{dir: dir, flags: os.O_RDONLY | directFlag}, o)
+}
+
+// CheckOptions may all be left out.
+type CheckOptions struct {
+	// Only is the ID of the one copy to check.
+	Only uint64
+	// Visit is given a copy's intact batches in order, ahead of its report.
+	Visit func(loglet.Offset, []byte)
 }
 
 // CheckFS is [Check] for any folder.
-func CheckFS(fs FS) (iter.Seq[Report], error) {
+func CheckFS(fs FS, o CheckOptions) (iter.Seq[Report], error) {
 	found, err := listFolder(fs)
 	if err != nil {
 		return nil, err
 	}
 	return func(yield func(Report) bool) {
 		for _, c := range found.copies {
+			if o.Only != 0 && c.id != o.Only {
+				continue
+			}
 			report := Report{ID: c.id, File: c.name(copySuffix), Size: c.size}
-			report.Contents, report.Torn, report.Err = checkCopy(fs, c.identity)
+			report.Contents, report.Torn, report.Err = checkCopy(fs, c.identity, o.Visit)
 			if !yield(report) {
 				return
 			}
@@ -41,7 +54,7 @@ func CheckFS(fs FS) (iter.Seq[Report], error) {
 	}, nil
 }
 
-func checkCopy(fs FS, i identity) (contents Contents, torn bool, err error) {
+func checkCopy(fs FS, i identity, visit func(loglet.Offset, []byte)) (contents Contents, torn bool, err error) {
 	file, err := fs.Open(i.name(copySuffix))
 	if err != nil {
 		return Contents{}, false, err
@@ -56,9 +69,14 @@ func checkCopy(fs FS, i identity) (contents Contents, torn bool, err error) {
 		if len(points) == 0 {
 			return r.index.contents(), len(r.pending) > 0, nil
 		}
-		_, lost, err := readPoints(file, i, points)
+		batches, lost, err := readPoints(file, i, points)
 		if err != nil {
 			return Contents{}, false, err
+		}
+		for n, b := range batches {
+			if b != nil && visit != nil {
+				visit(points[0].From+loglet.Offset(n), b)
+			}
 		}
 		for _, p := range lost {
 			r.index.lose(p)

@@ -230,7 +230,7 @@ func TestCheckFindsDamageAndChangesNothing(t *testing.T) {
 		return nil
 	})
 
-	reports, err := disk.CheckFS(fs)
+	reports, err := disk.CheckFS(fs, disk.CheckOptions{})
 	r.must(err)
 	var got []string
 	for report := range reports {

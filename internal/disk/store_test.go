@@ -24,7 +24,7 @@ func TestRealFiles(t *testing.T) {
 
 	r = r.next(fs)
 	defer r.store.Close()
-	reports, err := disk.Check(dir)
+	reports, err := disk.Check(dir, disk.CheckOptions{})
 	r.must(err)
 	var checked []uint64
 	for _, report := range slices.Collect(reports) {

@@ -181,7 +181,7 @@ func stripes(p loglet.Placement) []loglet.Placement {
 
 // durable is what a copy would hold after the worst power cut.
 func (m *machine) durable(id uint64) []disk.Range {
-	reports, err := disk.CheckFS(oneCopy{m.fs.Crash(nil), fmt.Sprintf("%016x", id)})
+	reports, err := disk.CheckFS(oneCopy{m.fs.Crash(nil), fmt.Sprintf("%016x", id)}, disk.CheckOptions{})
 	if err != nil {
 		panic(err)
 	}
