@@ -17,6 +17,7 @@ lint:
 	$(TOOL) staticcheck ./...
 
 unit:
+	@tools/install.sh chromium curl jq
 	go test -race ./...
 
 SEEDS ?= 2000

@@ -10,18 +10,6 @@ spec=$(cd "$(dirname "$0")" && pwd)
 
 have_spin() { command -v spin >/dev/null && command -v gcc >/dev/null; }
 
-install_spin() {
-	command -v apt-get >/dev/null || return 1
-	local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
-	if [ "$(id -u)" != 0 ]; then
-		# Only a CI machine's sudo is ours to use.
-		[ "${CI:-}" = true ] || return 1
-		apt=(sudo -n "${apt[@]}")
-	fi
-	echo "spec: installing spin and gcc"
-	"${apt[@]}" update && "${apt[@]}" install -y --no-install-recommends spin gcc libc6-dev >/dev/null
-}
-
 check() {
 	local want=$1 model=$2 got optimize=-O0
 	shift 2
@@ -57,7 +45,8 @@ check() {
 	printf 'ok    %-21s %8d states %3ds  %s %s\n' "$got" "$(awk '/states, stored/ { print $1 }' report)" "$SECONDS" "$model" "$*"
 }
 
-if ! have_spin && ! install_spin; then
+have_spin || "$spec/../tools/install.sh" spin gcc libc6-dev
+if ! have_spin; then
 	if [ "${CI:-}" = true ]; then
 		echo "spec: spin and gcc are required, and could not be installed" >&2
 		exit 1

@@ -40,7 +40,7 @@ export function drawTrack(chain, tail) {
   place(all, width);
   const lanes = [...new Set(all.map((s) => s.protocol))].sort();
   const y = (protocol) => top + thickness / 2 + laneHeight * lanes.indexOf(protocol);
-  const axis = y(lanes.at(-1)) + thickness + 4, open = all.at(-1);
+  const axis = y(lanes.at(-1)) + thickness + 12, open = all.at(-1);
   track.setAttribute("height", axis + 20);
   show(track,
     svg("g", {}, lanes.flatMap((protocol) => [
@@ -51,17 +51,17 @@ export function drawTrack(chain, tail) {
     svg("g", {}, all.slice(1).flatMap((s, i) => points(all[i], s, y))),
     svg("g", {}, all.map((s) => stretch(s, y(s.protocol)))),
     svg("g", {}, positions(all, axis, width - right)),
-    svg("g", {}, Object.entries(chain.cursors).map(([name, position]) => cursor(all, name, position, axis))));
+    svg("g", {}, cursors(all, chain.cursors, axis, width)));
 }
 
 // points leads from one stretch to the next, and says how long appends paused there.
 function points(from, to, y) {
-  if (from.protocol === to.protocol) return [];
+  if (from.protocol === to.protocol && to.reason === "the segment was full") return [];
   const x = from.x + from.width, middle = (x + to.x) / 2;
   return [
     svg("path", { class: "switch", d: `M${x} ${y(from.protocol)}C${middle + 4} ${y(from.protocol)} ${middle - 4} ${y(to.protocol)} ${to.x} ${y(to.protocol)}` }),
-    to.pause_ms != null && to.width > 34 &&
-      svg("text", { class: "pause", x: to.x, y: y(to.protocol) - thickness / 2 - 4 }, duration(to.pause_ms)),
+    to.pause_ms != null && to.width > 40 &&
+      svg("text", { class: "pause", x: to.x, y: y(to.protocol) - thickness / 2 - 4 }, to.width > 90 && "paused ", duration(to.pause_ms)),
   ];
 }
 
@@ -95,9 +95,14 @@ function positions(all, axis, end) {
   return parts;
 }
 
-function cursor(all, name, position, axis) {
-  const s = all.find((s) => position < s.end) ?? all.at(-1);
-  const x = s.x + s.width * Math.min(1, Math.max(0, (position - s.start) / (s.end - s.start || 1)));
-  return svg("polygon", { class: "cursor", points: `${x - 5},${axis - 8} ${x + 5},${axis - 8} ${x},${axis}` },
-    svg("title", {}, `Cursor ${name}, at ${count(position)}`));
+// cursors points at each cursor's position, and names those that have room.
+function cursors(all, positions, axis, width) {
+  const placed = Object.entries(positions).map(([name, position]) => {
+    const s = all.find((s) => position < s.end) ?? all.at(-1);
+    return { name, position, x: s.x + s.width * Math.min(1, Math.max(0, (position - s.start) / (s.end - s.start || 1))) };
+  }).sort((a, b) => a.x - b.x);
+  return placed.map(({ name, position, x }, i) => svg("g", { class: "cursor" },
+    svg("title", {}, `Cursor ${name}, at ${count(position)}`),
+    svg("polygon", { points: `${x - 5},${axis - 9} ${x + 5},${axis - 9} ${x},${axis}` }),
+    x + 6.2 * name.length + 16 < (placed[i + 1]?.x ?? width) && svg("text", { x: x + 9, y: axis - 3 }, name)));
 }

@@ -1,0 +1,135 @@
+package web_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+type page struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// open shows a page in a real browser. The test fails if the page throws, or
+// breaks its own security policy, which forbids all that is not the node's.
+func open(t *testing.T, url string) page {
+	browser := need(t, "chromium", "chromium-browser", "google-chrome")
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	ctx, stop := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browser), chromedp.NoSandbox)...)
+	ctx, _ = chromedp.NewContext(ctx)
+	var listening sync.WaitGroup
+	t.Cleanup(func() {
+		stop()
+		cancel()
+		listening.Wait()
+	})
+	console := chromedp.Console(ctx)
+	listening.Go(func() {
+		for m, err := range console {
+			if err == nil && !strings.HasPrefix(m.Text, "Failed to load resource") { // An error of the API is for the page to show.
+				t.Errorf("the browser's console says: %v", m)
+			}
+		}
+	})
+	p := page{t, ctx}
+	p.do(chromedp.EmulateViewport(1440, 900), chromedp.Navigate(url))
+	return p
+}
+
+func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	require.NoError(p.t, chromedp.Do(p.ctx, steps...))
+}
+
+func (p page) click(selector string) { p.do(chromedp.Click(chromedp.CSS(selector))) }
+
+// enter replaces the text of a field, and submits its form.
+func (p page) enter(selector, text string) {
+	p.do(chromedp.Evaluate[chromedp.Void](fmt.Sprintf("document.querySelector(%q).value = ''", selector)),
+		chromedp.SendKeys(chromedp.CSS(selector), text+"\r"))
+}
+
+// shows waits until the texts of the elements that a selector finds, joined by bars, match a pattern.
+func (p page) shows(selector, pattern string) {
+	p.t.Helper()
+	eventually(p.t, func(t *assert.CollectT) {
+		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](fmt.Sprintf(
+			"[...document.querySelectorAll(%q)].filter((e) => e.checkVisibility()).map((e) => e.textContent).join('|')", selector)))
+		require.NoError(t, err)
+		assert.Regexp(t, pattern, text, selector)
+	})
+}
+
+func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
+	cluster, sites := start(t, switchyardtest.Nodes(5))
+	p := open(t, string(sites["n1"]))
+	p.shows("#health", "^Healthy$")
+	p.shows("#empty", "no logs yet")
+
+	// The page must show what goes through other nodes than its own.
+	s := sites["n2"]
+	s.ok(t, "PUT /v1/logs/orders", `{"nodes": ["n3", "n4", "n5"]}`)
+	s.ok(t, "POST /v1/logs/orders/entries", `{"entries": ["<img src=x onerror=alert(1)>", {"base64": "/wA="}]}`)
+	s.ok(t, "PUT /v1/logs/orders/cursors/billing", `{"position": 1}`)
+	s.follow(t, "orders")
+	p.shows("#entries .preview", `^<img src=x onerror=alert\(1\)>\|ff 00$`)
+	p.shows("#readers td", `^billing\|cursor\|1\|127\.0\.0\.1:\d+\|n2\|0$`)
+
+	loading, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	elsewhere, err := client.Dial(cluster.Endpoints()[1:4])
+	require.NoError(t, err)
+	defer elsewhere.Close()
+	log := elsewhere.Log("orders")
+	load.Go(func() {
+		for pace := time.Tick(20 * time.Millisecond); loading.Err() == nil; <-pace {
+			_, _ = log.Append(loading, []byte("more"))
+		}
+	})
+	p.shows("#figures dd", `^[1-9]\d*\|[^|]+\|[\d.]+ m?s\|`)
+
+	p.click("#open-swap")
+	p.enter("#swap input", "paxos")
+	p.shows("#swap output", `there is no protocol "paxos"`)
+	p.enter("#swap input", "striped")
+	p.shows("#track .lane", `^quorum\|striped$`)
+	p.shows("#history tr", `stripedswap127\.0\.0\.1:\d+.* m?s\|`)
+	p.shows("#rate text[data-protocol]", "striped")
+
+	p.enter("#position", "1")
+	p.shows("#entries .preview", `^ff 00\|more`)
+	p.click("#track .segment")
+	p.shows("#entries .preview", `^<img`)
+
+	requests := chromedp.Events(p.ctx, network.RequestWillBeSent)
+	p.click("#open-token")
+	p.enter("#token input", "sesame")
+	for sent, err := range requests {
+		require.NoError(t, err)
+		if strings.Contains(fmt.Sprint(sent.Request.Headers), "Bearer sesame") {
+			break
+		}
+	}
+
+	cluster.Kill("n5")
+	p.shows("#health", "^Not healthy$")
+	p.shows("#problems", "node n5 has been down")
+	p.shows("#track .lacking", "lacks a copy")
+
+	cluster.Kill("n1")
+	p.shows("#health", "^No answer$")
+}
