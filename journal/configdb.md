@@ -44,7 +44,7 @@ and any replica may propose an expiry, which names the renewal that it saw last.
 | 6 replicas, 30,000 services, single puts | 75,000/s | 69,030/s | 4.5, 11.1, 5.3 |
 | 12 replicas, 60,000 services, puts in tens | 150,000/s | 49,190/s | 2.7, 10.5, 3.0 |
 
-No run saw a stale read or a missed event, and in those that ran to the end the checksums agreed. In none was the killed node retired.
+No run saw a stale read or a missed event, and in those that ran to the end the checksums agreed. In none of these was the killed node retired: that step has run only at a fiftieth of the size, or less.
 
 - **The gRPC call is the cost, not the put**: about 80 µs in the replica and 60 µs in the client, for each request or event. By that
   sum the full story with single puts needs some 44 cores, so its writers send ten puts to a transaction unless told otherwise.

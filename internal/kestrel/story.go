@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -113,13 +114,17 @@ func (s *story) rise(ctx context.Context) (err error) {
 	return err
 }
 
-// loseNode kills the sequencer's node, which is the storage node whose loss costs most.
+// loseNode kills one of the nodes that only store: the sequencer's if it can, since
+// its loss costs most, or else one that holds the open segment.
 func (s *story) loseNode(ctx context.Context) error {
 	chain, err := s.client.Log(logName).Chain(ctx)
 	if err != nil {
 		return err
 	}
-	victim := chain.Segments[len(chain.Segments)-1].Sequencer
+	open, storage := chain.Segments[len(chain.Segments)-1], []string{"n4", "n5"}
+	choices := slices.Concat([]string{open.Sequencer}, open.Nodes, storage)
+	victim := choices[slices.IndexFunc(choices, func(name string) bool { return slices.Contains(storage, name) })]
+	log.Printf("killing %s; the sequencer is on %s", victim, open.Sequencer)
 	s.cluster.Node(victim).Kill()
 	retire := exec.CommandContext(ctx, s.binary, "node", "retire", victim, "--wait", "--timeout", patience.String(), "--endpoints", strings.Join(s.cluster.Endpoints(), ","))
 	if output, err := retire.CombinedOutput(); err != nil {
