@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "{{ $value }} segments lack a copy."
 
+      - alert: SwitchyardRepairStalled
+        expr: min(switchyard_under_replicated_bytes) > 0 and sum(rate(switchyard_copied_bytes_total[5m])) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Segments lack a copy, and no node is making one. switchyard status says why.
+
       - alert: SwitchyardDiskFilling
         expr: switchyard_disk_free_bytes / (switchyard_disk_free_bytes + switchyard_disk_used_bytes) < 0.15
         for: 10m

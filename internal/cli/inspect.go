@@ -44,17 +44,36 @@ may end in entries that were never committed and whose positions went to others.
 			return fmt.Errorf("a node is using %s: stop it first", args[0])
 		}
 		defer lock.Close()
-		dir := filepath.Join(args[0], "segments")
 		if *dump != "" {
-			return dumpCopy(cmd, dir, *dump, flags.json)
+			return dumpCopy(cmd, args[0], *dump, flags.json)
 		}
-		copies, err := inspectCopies(cmd, dir, 0, func(batch.Batch) {})
-		if err == nil {
-			err = flags.print(cmd, map[string]any{"copies": copies}, func(w io.Writer) { printCopies(w, copies) })
+		folder, err := inspectFolder(cmd, args[0])
+		if err != nil {
+			return err
 		}
-		return cmp.Or(err, firstDamage(copies))
+		return cmp.Or(flags.print(cmd, folder, folder.print), firstDamage(folder.Copies))
 	}
 	return cmd
+}
+
+type inspectedFolder struct {
+	Node    string          `json:"node"`
+	Cluster string          `json:"cluster"`
+	Format  int             `json:"format"`
+	Copies  []inspectedCopy `json:"copies"`
+}
+
+func inspectFolder(cmd *cobra.Command, dir string) (*inspectedFolder, error) {
+	f := new(inspectedFolder)
+	text, err := os.ReadFile(filepath.Join(dir, "node.json"))
+	if err == nil {
+		err = json.Unmarshal(text, f)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot tell whose folder this is: %w", err)
+	}
+	f.Copies, err = inspectCopies(cmd, dir, 0, func(batch.Batch) {})
+	return f, err
 }
 
 type inspectedCopy struct {
@@ -82,7 +101,7 @@ func (c *inspectedCopy) add(b batch.Batch) {
 
 func inspectCopies(cmd *cobra.Command, dir string, only uint64, visit func(batch.Batch)) ([]inspectedCopy, error) {
 	var c inspectedCopy
-	reports, err := disk.Check(dir, disk.CheckOptions{Only: only, Visit: func(offset loglet.Offset, raw []byte) {
+	reports, err := disk.Check(filepath.Join(dir, "segments"), disk.CheckOptions{Only: only, Visit: func(offset loglet.Offset, raw []byte) {
 		if b, err := batch.Intact(raw); err != nil {
 			c.Damage = fmt.Sprintf("at offset %d, %v", offset, err)
 		} else {
@@ -123,9 +142,10 @@ func firstDamage(copies []inspectedCopy) error {
 	return nil
 }
 
-func printCopies(w io.Writer, copies []inspectedCopy) {
+func (f *inspectedFolder) print(w io.Writer) {
+	fmt.Fprintf(w, "Node %s of cluster %s, in format %d.\n\n", f.Node, f.Cluster, f.Format)
 	row(w, "COPY", "SEGMENT", "START", "END", "ENTRIES", "BATCHES", "SIZE", "WRITTEN", "STATE")
-	for _, c := range copies {
+	for _, c := range f.Copies {
 		written := ""
 		if !c.Written.IsZero() {
 			written = c.Written.Format(time.DateTime)

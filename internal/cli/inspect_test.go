@@ -38,8 +38,9 @@ func TestInspectListsDumpsAndFindsAFlippedBit(t *testing.T) {
 
 	out, err := inspect("--json")
 	require.NoError(t, err)
-	var listing struct{ Copies []inspectedCopy }
+	var listing inspectedFolder
 	require.NoError(t, json.Unmarshal([]byte(out), &listing))
+	assert.Equal(t, "n1", listing.Node)
 	require.Len(t, listing.Copies, 1)
 	only := listing.Copies[0]
 	assert.Equal(t, "intact", only.State)

@@ -35,8 +35,8 @@ type Controller struct {
 	// shunned is when each node last let a segment down.
 	shunned map[string]time.Time
 
-	// OnHandover, if set, is told of each handover that this node wins.
-	OnHandover func(log, reason string, pause time.Duration)
+	// OnHandover, if set, is told of each handover that this node wins, and its [Kind].
+	OnHandover func(kind string, pause time.Duration)
 }
 
 // A steward is the controller's state for one log.

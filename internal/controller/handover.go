@@ -127,7 +127,7 @@ func (s *steward) record(t *loop.Task, segment uint64, since time.Time) {
 	s.logger.Info("handed over", "log", s.log.Name(), "segment", own.Segment.Number, "start", own.Segment.Start,
 		"protocol", own.Segment.Placement.Protocol, "reason", own.Segment.Origin.Reason, "pause", pause)
 	if s.OnHandover != nil {
-		s.OnHandover(s.log.Name(), own.Segment.Origin.Reason, pause)
+		s.OnHandover(Kind(own.Segment.Origin), pause)
 	}
 	_, _ = loop.Within(t, 5*time.Second, func(t *loop.Task) (struct{}, error) { // It is only history.
 		return struct{}{}, s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) {

@@ -90,6 +90,7 @@ func raw(batches []batch.Batch) [][]byte {
 // pace waits until this node may copy some more bytes. Idle time earns no credit,
 // because it is the bursts that appends feel.
 func (k *Keeper) pace(t *loop.Task, bytes uint64) {
+	k.Copied += bytes
 	wait := max(0, -t.Since(k.paidUntil))
 	k.paidUntil = t.Now().Add(wait + time.Duration(bytes*uint64(time.Second)/k.options.Rate))
 	t.Sleep(wait)

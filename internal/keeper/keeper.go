@@ -39,6 +39,8 @@ var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 64 << 20, ScrubEvery
 // A Keeper is one node's share of that work.
 type Keeper struct {
 	*rpc.Endpoint
+	// Copied is how many bytes of segments this node has set out to copy.
+	Copied uint64
 
 	logs       *virtuallog.Logs
 	peers      *peers.Table

@@ -45,6 +45,9 @@ var (
 	diskFree         = gauge("disk_free_bytes", "Space left for more.")
 	diskSick         = gauge("disk_sick", "1 if the disk is full, has failed or has stalled.")
 	underReplicated  = gauge("under_replicated_segments", "Segments of all logs that lack a copy, as this node sees them.")
+	repairBytes      = gauge("under_replicated_bytes", "Size of those that are sealed: what is left to repair.")
+	moving           = gauge("moving_segments", "Segments of all logs that are being copied to a new place.")
+	copied           = counter("copied_bytes_total", "Bytes that this node has copied, to repair, retire, migrate or archive.")
 
 	// Only a log's sequencer reports these, so a log costs a few series in the whole cluster.
 	logTail     = gauge("log_tail", "The first unwritten position.", "log", "protocol")
@@ -150,15 +153,20 @@ func (m *Monitor) sampleNodes() (s sample) {
 
 func (m *Monitor) sampleLogs() (s sample) {
 	e := m.server.Engine
-	lacking := 0
+	var lacking, lackingBytes, onTheMove uint64
 	for _, c := range e.Store.Chains() {
 		var sealedBytes uint64
 		for _, segment := range c.Segments {
-			if e.Keeper.UnderReplicated(segment) {
-				lacking++
-			}
+			var size uint64
 			if segment.End != nil {
-				sealedBytes += segment.End.Bytes
+				size = segment.End.Bytes
+			}
+			sealedBytes += size
+			if e.Keeper.UnderReplicated(segment) {
+				lacking, lackingBytes = lacking+1, lackingBytes+size
+			}
+			if segment.Moving != nil {
+				onTheMove++
 			}
 		}
 		own := e.Sequencers.Sequencer(e.Logs.Get(c.Name))
@@ -174,5 +182,8 @@ func (m *Monitor) sampleLogs() (s sample) {
 		}
 	}
 	add(&s, underReplicated, lacking)
+	add(&s, repairBytes, lackingBytes)
+	add(&s, moving, onTheMove)
+	add(&s, copied, e.Keeper.Copied)
 	return s
 }

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/server"
 	"github.com/switchyard-log/switchyard/loop"
@@ -46,8 +45,8 @@ type Monitor struct {
 func Start(ctx context.Context, s *server.Server, metadataRequests func() uint64) (*Monitor, error) {
 	m := &Monitor{server: s, metadataRequests: metadataRequests, pauses: newPauses()}
 	return m, s.Loop.Do(ctx, func(t *loop.Task) error {
-		s.Engine.Controller.OnHandover = func(_, reason string, pause time.Duration) {
-			m.pauses.WithLabelValues(controller.Kind(reason)).Observe(pause.Seconds())
+		s.Engine.Controller.OnHandover = func(kind string, pause time.Duration) {
+			m.pauses.WithLabelValues(kind).Observe(pause.Seconds())
 		}
 		activityMethod.Handle(s.Engine.Endpoint, m.serveActivity)
 		t.Every(time.Second, m.review)
@@ -99,7 +98,7 @@ func (m *Monitor) Healthy() error {
 
 func (m *Monitor) stuck() []string {
 	e := m.server.Engine
-	stuck := e.Gateway.Problems()
+	stuck := append(e.Gateway.Problems(), e.Keeper.Problems()...)
 	say := func(format string, args ...any) { stuck = append(stuck, fmt.Sprintf(format, args...)) }
 	if sick := e.Peers.Get(e.Name).Sick; sick != "" {
 		say("the disk takes no new segments: %s", sick)

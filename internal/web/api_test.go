@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,7 +25,7 @@ import (
 func TestTheDocumentsCommandsPrintWhatItShows(t *testing.T) {
 	need(t, "curl")
 	need(t, "jq")
-	_, sites := start(t)
+	_, sites := start(t, switchyardtest.Nodes(4))
 	document, err := os.ReadFile("../../docs/http.md")
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```console\n(.*?)```").FindAllStringSubmatch(string(document), -1)
@@ -37,7 +39,9 @@ func TestTheDocumentsCommandsPrintWhatItShows(t *testing.T) {
 				want += line
 			}
 		}
-		shell := exec.Command("bash", "-eo", "pipefail", "-c", script)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		shell := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", script)
 		shell.Env = append(os.Environ(), "NODE="+string(sites["n2"]), "no_proxy=*")
 		got, err := shell.CombinedOutput()
 		require.NoError(t, err, "%s%s", script, got)
@@ -93,6 +97,8 @@ func TestBadRequestsGetTypedErrorsAndAppendNothing(t *testing.T) {
 		{"no such log", "GET /v1/logs/b/entries", "", nil, 404, "NO_SUCH_LOG"},
 		{"no such call", "GET /v1/logs/a/swap", "", nil, 404, "INVALID"},
 		{"no such protocol", "POST /v1/logs/a/swap", `{"protocol": "paxos"}`, nil, 400, "NO_SUCH_PROTOCOL"},
+		{"no such node", "POST /v1/nodes/n9/retire", "", nil, 404, "NO_SUCH_NODE"},
+		{"a retirement with a body", "POST /v1/nodes/n3/retire", `{"cancel": true}`, nil, 400, "INVALID"},
 		{"made twice", "PUT /v1/logs/a", "", nil, 409, "LOG_EXISTS"},
 		{"a bad position", "GET /v1/logs/a/entries?from=-1", "", nil, 400, "INVALID"},
 		{"past the tail", "GET /v1/logs/a/entries?from=9", "", nil, 416, "PAST_TAIL"},

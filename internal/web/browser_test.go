@@ -129,6 +129,15 @@ func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
 	p.shows("#health", "^Not healthy$")
 	p.shows("#problems", "node n5 has been down")
 	p.shows("#track .lacking", "lacks a copy")
+	p.shows("#redundancy .job", `^Repair\d+ segments?, .* left`)
+
+	p.click(`[data-node="n5"] button`)
+	p.enter("#retire input", "n4")
+	p.shows("#retire output", "That is not n5")
+	p.enter("#retire input", "n5")
+	p.shows("#nodes b", `^n1\|n2\|n3\|n4$`)
+	p.shows("#health", "^Healthy$")
+	p.shows("#track .lacking, #redundancy .job", "^$")
 
 	cluster.Kill("n1")
 	p.shows("#health", "^No answer$")

@@ -1,6 +1,10 @@
 package web
 
-import "github.com/switchyard-log/switchyard/api"
+import (
+	"net/http"
+
+	"github.com/switchyard-log/switchyard/api"
+)
 
 func status(c *call) (any, error) { return c.Status(c.ctx, &api.StatusRequest{}) }
 
@@ -50,4 +54,15 @@ func setCursor(c *call) (any, error) {
 
 func deleteCursor(c *call) (any, error) {
 	return c.DeleteCursor(c.ctx, &api.DeleteCursorRequest{Log: c.log(), Name: c.PathValue("cursor")})
+}
+
+func retire(c *call) (any, error) {
+	if len(c.body) > 0 { // It might ask for the opposite.
+		return nil, api.Errorf(api.Error_INVALID, "this call takes no body")
+	}
+	return c.RetireNode(c.ctx, &api.RetireNodeRequest{Node: c.PathValue("node"), Cancel: c.Method == http.MethodDelete})
+}
+
+func retirement(c *call) (any, error) {
+	return c.GetProgress(c.ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Node{Node: c.PathValue("node")}})
 }

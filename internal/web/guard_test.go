@@ -22,7 +22,7 @@ var admitted = map[string]string{
 	"GET /{$}": anyone, "GET /dashboard/{file}": anyone, "/v1/": anyone,
 
 	"GET /metrics":   "metrics",
-	"GET /v1/status": anyGrant, "GET /v1/activity": anyGrant, "GET /v1/logs": anyGrant,
+	"GET /v1/status": anyGrant, "GET /v1/logs": anyGrant,
 
 	"GET /v1/logs/{log}/tail":                "read:a append:a admin:a",
 	"POST /v1/logs/{log}/entries":            "append:a admin:a",

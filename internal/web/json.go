@@ -154,7 +154,7 @@ func httpStatus(code api.Error_Code) int {
 		return http.StatusForbidden
 	case api.Error_NO_SUCH_LOG, api.Error_NO_SUCH_NODE:
 		return http.StatusNotFound
-	case api.Error_TRIMMED:
+	case api.Error_TRIMMED, api.Error_LOST:
 		return http.StatusGone
 	case api.Error_TOO_LARGE:
 		return http.StatusRequestEntityTooLarge

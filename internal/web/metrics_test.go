@@ -59,6 +59,14 @@ func TestMetricsCountWhatHappened(t *testing.T) {
 	s.reports(t, `readers 0`, `connections 0`, `handover_pause_seconds_count{reason="swap"} 1`)
 	cluster.Shutdown("n4")
 	s.reports(t, `handover_pause_seconds_count{reason="stopping"} 1`, `peers{state="down"} 1`, `under_replicated_segments 2`)
+
+	s.ok(t, "POST /v1/nodes/n4/retire", "")
+	s.reports(t, `under_replicated_segments 0`, `under_replicated_bytes 0`, `moving_segments 0`, `peers{state="down"} 0`)
+	var all string
+	for _, name := range []string{"n1", "n2", "n3"} {
+		all += sites[name].ok(t, "GET /metrics", "")
+	}
+	assert.Regexp(t, `\nswitchyard_copied_bytes_total [1-9]`, all)
 }
 
 func load(t *testing.T, path string, unmarshal func([]byte, any, ...yaml.JSONOpt) error, into any) {

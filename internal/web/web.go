@@ -118,7 +118,6 @@ func (s *Site) routes() []route {
 		{"GET /dashboard/{file}", public, http.FileServerFS(dashboard).ServeHTTP},
 
 		{"GET /v1/status", access.Known, s.call(status)},
-		{"GET /v1/activity", access.Known, s.call(activity)},
 		{"GET /v1/logs", access.Known, s.call(listLogs)},
 		{"PUT /v1/logs/{log}", access.Admin, s.call(createLog)},
 		{"DELETE /v1/logs/{log}", access.Admin, s.call(deleteLog)},
@@ -131,6 +130,9 @@ func (s *Site) routes() []route {
 		{"POST /v1/logs/{log}/trim", access.Admin, s.call(trim)},
 		{"PUT /v1/logs/{log}/cursors/{cursor}", access.Read, s.call(setCursor)},
 		{"DELETE /v1/logs/{log}/cursors/{cursor}", access.Read, s.call(deleteCursor)},
+		{"POST /v1/nodes/{node}/retire", access.Cluster, s.call(retire)},
+		{"DELETE /v1/nodes/{node}/retire", access.Cluster, s.call(retire)},
+		{"GET /v1/nodes/{node}/retire", access.Cluster, s.call(retirement)},
 		{"/v1/", public, noSuchCall},
 	}
 	if s.config.Card != nil {

@@ -4,6 +4,8 @@ export const setToken = (token) => sessionStorage.setItem("token", token);
 
 export const logPath = (log, call) => `logs/${encodeURIComponent(log)}/${call}`;
 
+export const retirePath = (node) => `nodes/${encodeURIComponent(node)}/retire`;
+
 async function request(method, path, body) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`v1/${path}`, {

@@ -33,8 +33,14 @@ async function pollStatus() {
   }
   drawHealth(status);
   drawNodes(status);
-  drawRedundancy(status);
   select();
+  drawRedundancy(status, await retirements());
+}
+
+async function retirements() {
+  const names = status.nodes.filter((node) => node.state === "retiring").map((node) => node.name);
+  const all = await Promise.all(names.map(async (name) => [name, await api.get(api.retirePath(name)).catch(() => null)]));
+  return new Map(all.filter(([, progress]) => progress));
 }
 
 function select() {
@@ -45,16 +51,17 @@ function select() {
     browse(null);
     pollLog();
   }
-  $("empty").hidden = Boolean(log);
   draw();
 }
 
-// pollLog ignores failures, which the status explains, and keeps what it last knew.
+// note keeps an error for when there is nothing else to show. What was last known is shown if there is any.
+const note = (polled) => (error) => void (polled.error = error);
+
 async function pollLog() {
   const polled = log;
   if (!polled || polled.polling) return;
   polled.polling = true;
-  const activity = await api.get(api.logPath(polled.name, "activity")).catch(() => null);
+  const activity = await api.get(api.logPath(polled.name, "activity")).catch(note(polled));
   if (activity) {
     if (polled.activity) {
       const next = sample(polled.activity, activity);
@@ -74,7 +81,7 @@ async function pollChain(polled) {
   const current = polled.chain?.version >= polled.activity.chain_version && Date.now() - polled.fetched < chainMaxAge;
   if (current || polled.fetching) return;
   polled.fetching = true;
-  polled.chain = await api.get(api.logPath(polled.name, "chain")).catch(() => polled.chain);
+  polled.chain = await api.get(api.logPath(polled.name, "chain")).catch(note(polled)) ?? polled.chain;
   Object.assign(polled, { fetching: false, fetched: Date.now() });
   draw();
 }
@@ -82,6 +89,9 @@ async function pollChain(polled) {
 function draw() {
   if (status) drawLogs(status, logRates, log?.name);
   $("log").hidden = !log?.chain;
+  $("empty").hidden = !status || Boolean(log);
+  $("unavailable").hidden = !log?.error || Boolean(log.chain);
+  $("unavailable").textContent = log?.error?.message;
   if (log?.chain) {
     drawLog(log);
     drawEntries(log);

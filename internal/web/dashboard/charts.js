@@ -58,7 +58,7 @@ function handovers(segments, from, now, x, floor) {
     if (i > 0 && opened > from && segment.reason !== "the segment was full") {
       parts.push(svg("path", { ...hue, class: "mark", d: `M${left} 2V${floor}` }));
       if (left - labelled > 60 && x(now) - left > 50) {
-        parts.push(svg("text", { ...hue, x: left + 5, y: 11 }, segment.reason === "swap" ? segment.protocol : "moved"));
+        parts.push(svg("text", { ...hue, x: left + 5, y: 11 }, segment.reason === "swap" ? segment.protocol : "handover"));
         labelled = left;
       }
     }

@@ -4,6 +4,9 @@ import { $, bar, compact, html, plural, quiet, show, size } from "./dom.js";
 
 const maxLogs = 200;
 
+// An access token without the metrics grant is told nothing of disks or copies.
+const hasDisk = (node) => node.used_bytes + node.free_bytes > 0;
+
 // drawHealth shows the cluster's problems, or the error that keeps the page from knowing them.
 export function drawHealth(status, error) {
   const locked = ["UNAUTHENTICATED", "FORBIDDEN"].includes(error?.code);
@@ -39,17 +42,30 @@ export function drawNodes(status) {
         node.state !== "up" && html("span", { class: "pill" }, node.state),
         quiet([node.zone, node.state === "up" && role].filter(Boolean).join(" · ")),
         node.state !== "retiring" && html("button", { class: "end", "aria-label": `Retire ${node.name}` }, "Retire")),
-      bar(node.used_bytes / (node.used_bytes + node.free_bytes)),
+      hasDisk(node) && bar(node.used_bytes / (node.used_bytes + node.free_bytes)),
       html("div", { class: "row" },
-        quiet(`${size(node.used_bytes)} used, ${size(node.free_bytes)} free`),
+        hasDisk(node) && quiet(`${size(node.used_bytes)} used, ${size(node.free_bytes)} free`),
         sequenced > 0 && html("span", { class: "end quiet" }, plural(sequenced, "log"))));
   }));
 }
 
-export function drawRedundancy(status) {
+// peaks holds the most bytes seen left in each piece of work, which its bar is measured against.
+let peaks = new Map();
+
+// drawRedundancy also shows the work in hand. Retirements maps nodes to their progress.
+export function drawRedundancy(status, retirements) {
+  $("redundancy").parentElement.hidden = !status.nodes.some(hasDisk);
   const segments = status.logs.reduce((n, log) => n + log.segments, 0), lacking = status.under_replicated_segments;
+  const jobs = [...retirements].map(([node, progress]) => [`Retiring ${node}`, progress]);
+  if (lacking) jobs.unshift(["Repair", { segments_left: lacking, bytes_left: status.under_replicated_bytes, stuck: [] }]);
+  peaks = new Map(jobs.map(([name, job]) => [name, Math.max(job.bytes_left, peaks.get(name) ?? 0)]));
   show($("redundancy"),
     html("div", { "data-state": lacking ? "repairing" : "up" },
       `${segments - lacking} of ${plural(segments, "segment")} fully copied`,
-      bar(segments ? 1 - lacking / segments : 1)));
+      bar(segments ? 1 - lacking / segments : 1)),
+    jobs.map(([name, job]) => html("div", { class: "job" },
+      html("b", {}, name),
+      bar(1 - job.bytes_left / peaks.get(name)),
+      quiet(`${plural(job.segments_left, "segment")}, ${size(job.bytes_left)} left`),
+      job.stuck.map((why) => html("p", { class: "bad" }, why)))));
 }

@@ -31,7 +31,7 @@ export const askSwap = (log) =>
 export const askRetire = (node) =>
   ask("retire", `Retire ${node}`, ({ name }) => {
     if (name !== node) throw new Error(`That is not ${node}.`);
-    return api.post(`nodes/${encodeURIComponent(node)}/retire`);
+    return api.post(api.retirePath(node));
   });
 
 export const askToken = () => ask("token", "Access token", ({ token }) => api.setToken(token.trim()));

@@ -73,7 +73,9 @@ function stretch(s, y) {
     `Segment ${name}, ${s.protocol}`,
     `${plural(s.end - s.start, "position")} from ${count(s.start)}, ${s.open ? "open" : size(s.bytes)}`,
     nodes && `on ${nodes}`,
+    s.location,
     s.under_replicated && "lacks a copy",
+    s.moving && "is being copied elsewhere",
   ];
   return svg("g", { class: `segment${s.under_replicated ? " lacking" : ""}`, "data-protocol": s.protocol, "data-start": s.start },
     svg("title", {}, details.filter(Boolean).join("\n")),
