@@ -73,6 +73,7 @@ func (l *lane) work(t *loop.Task) {
 		if len(jobs) > 0 {
 			l.keeper.round(t, next.ward, jobs)
 			next.due = t.Now().Add(quietFor)
+			l.keeper.review(next.ward) // A failure may have made work for the other lane.
 		}
 		switch next.active = false; {
 		case next.Deleted:

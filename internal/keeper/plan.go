@@ -153,7 +153,13 @@ func (k *Keeper) place(to chain.Destination, layout chain.Layout) (*loglet.Place
 	if err != nil {
 		return nil, err
 	}
-	p, err := store.Place(loglet.Request{Replicas: layout.Replicas, Stripes: layout.Stripes, Location: to.Location, Candidates: k.candidates()})
+	request := loglet.Request{
+		Replicas: layout.Replicas, Stripes: layout.Stripes, Location: to.Location, Candidates: k.candidates(), Zones: map[string]string{},
+	}
+	for _, n := range k.logs.Store.Nodes() {
+		request.Zones[n.Name] = n.Zone
+	}
+	p, err := store.Place(request)
 	if err != nil {
 		return nil, fmt.Errorf("placing it in %s: %w", to.Protocol, err)
 	}

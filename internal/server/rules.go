@@ -26,9 +26,10 @@ var Rules = map[string]access.Need{
 	api.Admin_CreateLog_FullMethodName: access.Admin,
 	api.Admin_DeleteLog_FullMethodName: access.Admin,
 	api.Admin_Swap_FullMethodName:      access.Admin,
-	api.Admin_GetChain_FullMethodName:  access.Read,
-	api.Admin_ListLogs_FullMethodName:  access.Known, // and see visibleLogs
-	api.Admin_Status_FullMethodName:    access.Known, // and see visibleStatus
+	// MoveSegments and SetPolicy are left out on purpose: they have nodes write to any URL, with the nodes' credentials.
+	api.Admin_GetChain_FullMethodName: access.Read,
+	api.Admin_ListLogs_FullMethodName: access.Known, // and see visibleLogs
+	api.Admin_Status_FullMethodName:   access.Known, // and see visibleStatus
 
 	api.Access_MirrorAccessTokens_FullMethodName: access.Admin,
 

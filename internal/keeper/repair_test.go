@@ -1,0 +1,275 @@
+package keeper_test
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/keeper"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// slow takes a second to copy ten entries, so that a story can act in the middle of a move.
+var slow = keeper.Options{Rate: 10 * entryBytes}
+
+func (r *rig) awaitMove() {
+	r.await("a move is under way", func() bool {
+		return slices.ContainsFunc(r.sealed(), func(s *chain.Segment) bool { return s.Moving != nil })
+	})
+	r.Sleep(200 * time.Millisecond)
+}
+
+func TestRepairWritesOnlyTheLostCopiesAndKeepsZonesApart(t *testing.T) {
+	for _, protocol := range []string{"quorum", "striped"} {
+		t.Run(protocol, func(t *testing.T) {
+			story(t, keeper.Options{}, []string{"a", "b", "c", "a", "b", "c", "c"}, func(r *rig) {
+				r.create(chain.Layout{Protocol: protocol}, "n1", "n2", "n3")
+				r.grow(20, 4, "n1", "n2", "n3")
+				r.awaitRepaired()
+				before := r.sealed()
+
+				r.kill("n3")
+				r.Sleep(repairAfter / 2)
+				require.Equal(t, before, r.sealed()[:len(before)], "a node that may only be restarting was replaced")
+				r.awaitTidy()
+				targets := map[string]bool{}
+				for i, was := range before {
+					now := r.sealed()[i].Placement.AllMembers()
+					for j, m := range was.Placement.AllMembers() {
+						if m.Node != "n3" {
+							require.Equal(t, m, now[j])
+						} else {
+							targets[now[j].Node] = true
+						}
+					}
+				}
+				require.Equal(t, map[string]bool{"n6": true, "n7": true}, targets)
+				r.requireReadable()
+			})
+		})
+	}
+}
+
+func TestABornSealedMemberIsFilledWhereItIs(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{}, "n1")
+		r.kill("n3")
+		r.Sleep(time.Second)
+		r.grow(3, 4)
+		require.Equal(t, 4, r.home().Keeper.Repair(r.Task).Segments)
+		before := r.sealed()[2].Placement
+
+		r.start("n3")
+		r.awaitTidy()
+		require.Equal(t, before, r.sealed()[2].Placement)
+		r.kill("n2")
+		r.home().fs.Intercept(func(op memfs.Op, _ string) error {
+			if op == memfs.Read {
+				return syscall.EACCES
+			}
+			return nil
+		})
+		r.requireReadable()
+	})
+}
+
+func TestAMoveSurvivesTheLossOfAnyNodeThatTakesPartInIt(t *testing.T) {
+	for _, victim := range []string{"a holder", "the other holder", "the target"} {
+		t.Run(victim, func(t *testing.T) {
+			story(t, slow, nodes(7), func(r *rig) {
+				r.create(chain.Layout{}, "n2", "n3", "n4")
+				r.grow(1, 300, "n1", "n5", "n6")
+				r.awaitRepaired()
+				r.nodes["n1"].fs.SetCapacity(0) // so that it is not the target
+				r.kill("n4")
+				r.awaitMove()
+				name := r.sealed()[0].Moving.Members[slices.Index([]string{"a holder", "the other holder", "the target"}, victim)].Node
+				r.kill(name)
+				r.awaitTidy()
+				r.requireReadable()
+
+				r.start(name)
+				r.start("n4")
+				r.awaitTidy()
+				r.await("no garbage is left", func() bool { return len(r.garbage()) == 0 })
+			})
+		})
+	}
+}
+
+func TestAMoveThatIsOvertakenLeaksNothing(t *testing.T) {
+	overtakers := map[string]func(*rig){
+		"trim": func(r *rig) { r.trim(r.tail) },
+		"deletion": func(r *rig) {
+			require.NoError(r.t, r.home().DeleteLog(r.Task, "log"))
+			r.create(chain.Layout{})
+		},
+	}
+	for name, overtake := range overtakers {
+		t.Run(name, func(t *testing.T) {
+			// The mover waits ten seconds between two writes. By the second, the target has
+			// deleted its copy and restarted, which makes it forget that it has.
+			story(t, slow, nodes(5), func(r *rig) {
+				r.create(chain.Layout{}, "n2", "n3", "n4")
+				r.grow(1, 300, "n1", "n2", "n3")
+				r.awaitRepaired()
+				r.home().fs.SetCapacity(0)
+				r.kill("n4")
+				r.awaitMove()
+				r.home().fs.SetCapacity(1 << 40)
+				copy := r.named("n5")
+				overtake(r)
+				r.await("the target has deleted its copy", func() bool {
+					return !slices.ContainsFunc(r.nodes["n5"].copies(), func(id string) bool {
+						return slices.Contains(copy, id) && !slices.Contains(r.named("n5"), id)
+					})
+				})
+				r.kill("n5")
+				r.start("n5")
+				r.Sleep(time.Minute)
+				r.awaitTidy()
+			})
+		})
+	}
+}
+
+func TestAFailingDiskLosesTheLogAndGetsNoCopies(t *testing.T) {
+	faults := map[string]func(*node){
+		"full":    func(n *node) { n.fs.SetCapacity(0) },
+		"stalled": func(n *node) { n.run.stalled = true },
+		"failed sync": func(n *node) {
+			n.fs.Intercept(func(op memfs.Op, _ string) error {
+				if op == memfs.Sync {
+					return syscall.EIO
+				}
+				return nil
+			})
+		},
+	}
+	for name, fail := range faults {
+		t.Run(name, func(t *testing.T) {
+			story(t, keeper.Options{}, nodes(5), func(r *rig) {
+				r.create(chain.Layout{}, "n2", "n3", "n4")
+				r.append(5)
+				fail(r.nodes["n2"])
+				r.Sleep(time.Second)
+				r.append(5)
+				r.await("the log has left", func() bool { return !slices.Contains(r.chain().Open().Nodes(), "n2") })
+				r.append(5)
+				r.awaitRepaired()
+				r.kill("n3")
+				r.awaitRepaired()
+				for _, s := range r.sealed() {
+					// What it had whole it keeps, but it cannot have been given the rest.
+					require.False(t, s.End.Position > 5 && slices.Contains(s.Nodes(), "n2"), "segment %d is on %v", s.Number, s.Nodes())
+				}
+				r.requireReadable()
+			})
+		})
+	}
+}
+
+func TestAnOlderDiskIsRefilledAndLosesItsStrays(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{}, "n1")
+		r.grow(4, 2)
+		older := r.nodes["n3"].fs.Clone()
+		r.trim(4)
+		r.grow(2, 2)
+		r.awaitTidy()
+
+		r.kill("n3")
+		n3 := r.nodes["n3"]
+		n3.fs, n3.identity = older, r.NewID()
+		r.start("n3")
+		r.awaitTidy()
+		for _, s := range r.sealed() {
+			require.True(t, slices.ContainsFunc(s.Placement.Members, func(m loglet.Member) bool { return m.Disk == n3.identity }))
+		}
+	})
+}
+
+// They may be all that is left of what a metadata store forgot when it was restored.
+func TestCopiesThatNoChainNamesStayOnADiskThatKeptItsIdentity(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.kill("n3")
+		_, err := r.nodes["n3"].fs.Create("0000000000000001-0000000000000001.copy")
+		require.NoError(t, err)
+		r.start("n3")
+		r.Sleep(time.Minute)
+		require.Len(t, r.nodes["n3"].copies(), 1)
+	})
+}
+
+func TestScrubFindsDamageAndStatusShowsItUntilItIsMended(t *testing.T) {
+	story(t, keeper.Options{ScrubEvery: time.Minute}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{}, "n1")
+		r.grow(1, 10)
+		r.awaitRepaired()
+		r.Sleep(5 * time.Second)
+		flip := func(n *node) {
+			files, _ := n.fs.List()
+			for _, f := range files {
+				if strings.HasSuffix(f.Name, ".copy") {
+					n.fs.FlipBit(f.Name, 8*50_000)
+				}
+			}
+		}
+		for _, name := range []string{"n1", "n2", "n3"} {
+			flip(r.nodes[name])
+			r.await("the damage is found", func() bool { return r.home().Keeper.Repair(r.Task).Segments == 1 })
+			r.awaitRepaired()
+		}
+		r.requireReadable()
+	})
+}
+
+func TestAQuietClusterLeavesTheStoreAloneWhateverGarbageWaits(t *testing.T) {
+	story(t, keeper.Options{}, nodes(4), func(r *rig) {
+		r.create(chain.Layout{}, "n1", "n2", "n3")
+		r.grow(150, 1, "n1", "n2", "n3")
+		r.kill("n3")
+		r.trim(r.tail)
+		r.Sleep(time.Minute)
+		require.GreaterOrEqual(t, len(r.garbage()), 150)
+
+		before, writes := r.requests, len(r.store.History)
+		r.Sleep(5 * time.Minute)
+		require.Equal(t, before, r.requests)
+		require.Len(t, r.store.History, writes)
+
+		r.start("n3")
+		r.awaitTidy()
+		r.await("no garbage is left", func() bool { return len(r.garbage()) == 0 })
+	})
+}
+
+func TestARetirementWaitsForTheMetadataMember(t *testing.T) {
+	story(t, keeper.Options{}, nodes(4), func(r *rig) {
+		r.create(chain.Layout{}, "n4", "n3", "n2")
+		r.swap("n4", "n3", "n2")
+		r.grow(2, 2, "n4", "n3", "n2")
+		seat := func(member bool) {
+			require.NoError(t, r.home().Store.UpdateNode(r.Task, "n4", func(n *metastore.Node) error { n.Metadata = member; return nil }))
+		}
+		progress := func() keeper.Progress {
+			p, err := r.home().Keeper.Retirement(r.Task, "n4")
+			require.NoError(t, err)
+			return p
+		}
+		seat(true)
+		require.NoError(t, r.home().Keeper.Retire(r.Task, "n4"))
+		r.Sleep(time.Minute)
+		require.Equal(t, keeper.Progress{Stuck: []string{"n4 is still a member of the metadata store, until another node has taken its place"}}, progress())
+		seat(false)
+		r.await("it has retired", func() bool { return progress().Done })
+		r.requireReadable()
+	})
+}

@@ -1,0 +1,78 @@
+package keeper_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/keeper"
+)
+
+func TestTrimmingFreesDisksThatAreAllFull(t *testing.T) {
+	for name, segmentBytes := range map[string]uint64{"of sealed segments": 200 << 10, "of the open segment": 1 << 30} {
+		for _, restart := range []bool{false, true} {
+			if restart {
+				name += ", whose sequencer has restarted"
+			}
+			t.Run(name, func(t *testing.T) {
+				story(t, keeper.Options{}, nodes(3), func(r *rig) {
+					for _, n := range r.nodes {
+						n.fs.SetCapacity(2 << 20)
+					}
+					r.create(chain.Layout{SegmentBytes: segmentBytes}, "n2")
+					for r.tryAppend() == nil {
+						r.Sleep(300 * time.Millisecond)
+					}
+					if restart {
+						r.kill("n2")
+						r.start("n2")
+					}
+					r.Sleep(10 * time.Second)
+					r.trim(r.tail)
+					r.await("appends work again", func() bool { return r.tryAppend() == nil })
+					r.Sleep(10 * time.Second)
+					r.append(50)
+					r.requireReadable()
+				})
+			})
+		}
+	}
+}
+
+func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{})
+		require.NoError(t, r.home().SetCursor(r.Task, "log", "slow", 5))
+		r.grow(10, 4)
+		trimPoint := func(policy chain.Policy) int {
+			require.NoError(t, r.home().SetPolicy(r.Task, "log", policy))
+			r.Sleep(5 * time.Second)
+			r.requireReadable()
+			return int(r.chain().Trim)
+		}
+		retain, cursors := chain.Limit{Bytes: 10 * entryBytes}, chain.Limit{Bytes: 22 * entryBytes}
+		require.Equal(t, 0, trimPoint(chain.Policy{Cursors: cursors}), "a limit on cursors trimmed by itself")
+		require.Equal(t, 5, trimPoint(chain.Policy{Retain: retain}))
+		require.Equal(t, 16, trimPoint(chain.Policy{Retain: retain, Cursors: cursors}))
+		require.NoError(t, r.home().DeleteCursor(r.Task, "log", "slow"))
+		require.Equal(t, 28, trimPoint(chain.Policy{Retain: retain}))
+		r.awaitTidy()
+	})
+}
+
+func TestRetentionByAgeNeverTrimsEarlyAndLetsAnIdleLogRest(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{})
+		require.NoError(t, r.home().SetPolicy(r.Task, "log", chain.Policy{Retain: chain.Limit{Age: time.Minute}}))
+		r.append(3)
+		r.Sleep(59 * time.Second)
+		require.Zero(t, r.chain().Trim)
+		r.await("the entries have aged out", func() bool { return r.chain().Trim == 3 })
+		r.awaitTidy()
+		version := r.chain().Version
+		r.Sleep(3 * time.Minute)
+		require.Equal(t, version, r.chain().Version)
+	})
+}
