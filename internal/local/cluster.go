@@ -71,6 +71,8 @@ type Cluster struct {
 	ports *Ports // nil if the range was not ours to choose
 	nodes []*Process
 	etcd  []*Process
+	// guest plans a node that is not one of nodes.
+	guest func(name string) *Process
 	// asNode is n1's certificate, if the cluster is secure.
 	asNode *tls.Config
 }
@@ -201,13 +203,17 @@ func (c *Cluster) plan(config Config, s shape) {
 		shared = append(shared, "--etcd-loglet", strings.Join(endpoints(c.etcd), ","))
 	}
 
-	var members []string
-	for i := range s.Nodes {
-		p := newProcess("node", fmt.Sprint("n", i+1), s.Port+i*nodeSpacing, portsPerNode)
+	newNode := func(name string, i int) *Process {
+		p := newProcess("node", name, s.Port+i*nodeSpacing, portsPerNode)
 		if p.HTTP = "http://" + loopback(p.port+1); s.Secure {
 			p.HTTP = "https://" + loopback(p.port+1)
 		}
 		p.probe = func(ctx context.Context) error { return probeHTTP(ctx, p.HTTP+"/readyz", c.asNode) }
+		return p
+	}
+	var members []string
+	for i := range s.Nodes {
+		p := newNode(fmt.Sprint("n", i+1), i)
 		advertised := p.Endpoint
 		if config.Advertise != nil {
 			advertised = loopback(config.Advertise(p.Name, p.port))
@@ -224,6 +230,23 @@ func (c *Cluster) plan(config Config, s shape) {
 	for _, p := range c.nodes {
 		p.Command = slices.Concat(p.Command, shared, config.NodeArgs)
 	}
+	if s.Nodes < maxNodes && !s.Secure {
+		c.guest = func(name string) *Process {
+			p := newNode(name, s.Nodes)
+			p.Command = slices.Concat(p.Command, shared, config.NodeArgs)
+			return p
+		}
+	}
+}
+
+// StartGuest starts one more node, without waiting for it, or returns nil if there
+// is no room for one. It is the caller's to end, before the next guest is started.
+func (c *Cluster) StartGuest(name string) (*Process, error) {
+	if c.guest == nil {
+		return nil, nil
+	}
+	p := c.guest(name)
+	return p, p.Start()
 }
 
 // Dir returns the absolute path of the cluster's folder.

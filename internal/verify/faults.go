@@ -101,6 +101,9 @@ var faultKinds = []faultKind{
 		}
 		return p.Name + " killed", n.kill([]*local.Process{p})
 	}},
+	{name: "migrate", weight: 2, inject: (*nemesis).migrate},
+	{name: "archive", weight: 2, inject: (*nemesis).archive},
+	{name: "retire", weight: 2, inject: (*nemesis).retire},
 	{name: "swap-storm", weight: 12, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		swappers := 1 + rng.IntN(3)
 		return fmt.Sprint(swappers, " at a time"), repeat(rng, swappers, func(ctx context.Context, rng *rand.Rand) {

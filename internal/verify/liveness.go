@@ -108,7 +108,7 @@ func (w *workload) finish() bool {
 	w.followers.Wait()
 	// A hang has been recorded by now, and what can still be read is evidence.
 	w.waiting, w.stopWaiting = context.WithCancel(context.Background())
-	return w.readBack() && finished
+	return w.readBack() && finished && w.awaitRepair()
 }
 
 func (w *workload) awaitFollowers(ctx context.Context) error {

@@ -20,6 +20,9 @@ type nemesis struct {
 	workload *workload
 	kinds    []faultKind
 	killed   map[*local.Process]bool
+	// guest is the node that has joined in this round, to be retired, and guests counts them.
+	guest  *local.Process
+	guests int
 }
 
 // torment returns with every fault undone, when the time is up or the cluster is stuck.
@@ -40,6 +43,9 @@ func (n *nemesis) torment(ctx context.Context) {
 			n.pileUp(ctx, kind, rng)
 		}
 		n.reviveCrashed()
+		if !n.dismissGuest(fork(rng)) {
+			return
+		}
 		// Some rounds hit a cluster that is still recovering, but if all did it
 		// would seldom have appends in flight to lose.
 		if !oneIn(rng, 3) && !n.workload.probe("with every fault undone") {

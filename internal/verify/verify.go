@@ -135,6 +135,8 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		Dir:          r.Dir,
 		Nodes:        r.Nodes,
 		NoEtcdLoglet: !slices.Contains(r.Protocols, "etcd"),
+		// Copies are replaced while a fault still lasts, and scrubbed while they are being moved.
+		NodeArgs: []string{"--repair-after", "1s", "--scrub-every", "10s"},
 		Advertise: func(name string, port int) int {
 			front, err := r.network.front(name, port)
 			if err != nil {
