@@ -2,11 +2,13 @@ package main
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
 	"github.com/switchyard-log/switchyard/internal/local"
 )
@@ -33,6 +35,14 @@ var cases = []benchmark{
 	{"sequencer-frozen", "the sequencer's node frozen at peak, 20 times", failure(sequencer, syscall.SIGSTOP)},
 	{"leader-killed", "the same killed while it leads the metadata store", failure(leader, syscall.SIGKILL)},
 	{"leader-frozen", "the same frozen while it leads the metadata store", failure(leader, syscall.SIGSTOP)},
+	{"crowd", "peak from 60,000 connections, each its own writer", crowdCalm},
+	{"crowd-swaps", "20 swaps and a gateway's loss under that crowd", func(r *rig) error { return crowdSwaps(r, *crowdSize) }},
+	{"few-swaps", "the same with 10 clients, to compare metadata requests", func(r *rig) error { return crowdSwaps(r, 10) }},
+	{"overload", "three million a second offered, beside a modest writer and a stalled reader", overload},
+	{"logs", "1,000 logs: idle, and then losing a node", manyLogs},
+	{"catch-up", "a reader replays 8 GB, and a dead node is repaired, beside peak", catchUp},
+	{"holdings", "memory and restart as the logs grow to 17 GB", holdings},
+	{"segments", "memory and restart with a chain of 10,000 segments", manySegments},
 }
 
 func peak() bench.Config { return bench.Config{Rate: *rate, Warmup: warmup, Retain: retain} }
@@ -60,11 +70,7 @@ func calm(r *rig) error {
 
 func light(r *rig) error {
 	_, err := r.steady(bench.Config{Rate: 1000, Warmup: 2 * time.Second}, 30*time.Second)
-	r.sleep(3 * time.Second)
-	idle := r.meter()
-	r.sleep(5 * time.Second)
-	_, busiest := idle()
-	r.add("idle_percent", 100*busiest)
+	r.idle(3 * time.Second)
 	return err
 }
 
@@ -107,17 +113,70 @@ func bursts(r *rig) error {
 	return err
 }
 
+func overload(r *rig) error {
+	_, err := r.load(bench.Config{Rate: 20 * *rate, Clients: 4, Warmup: warmup / 2, Retain: retain / 2}, func(load *bench.Load) error {
+		open, err := r.openSegment()
+		if err != nil {
+			return err
+		}
+		next, stop := iter.Pull2(r.log.ReadChunks(r.ctx, client.Follow()))
+		defer stop()
+		next() // and never again
+		from := time.Now()
+		modest, err := bench.Run(r.ctx, bench.Config{
+			Endpoints: r.cluster.Endpoints(), Options: r.cluster.ClientOptions(), Log: "modest", Rate: 1000, Duration: scaled(30 * time.Second),
+			Layout: &api.Layout{Nodes: open.Nodes},
+		})
+		if modest != nil {
+			r.add("refused_a_second", float64(int(float64(load.Window(from, time.Now()).Refused)/time.Since(from).Seconds())))
+			r.add("modest_rate", float64(int(modest.AppendsPerSecond)))
+			r.add("modest_p99", modest.Wait.P99)
+		}
+		return err
+	})
+	return err
+}
+
+func manyLogs(r *rig) error {
+	const logs = 1000
+	_, err := r.load(bench.Config{Rate: 5 * logs, Logs: logs, Clients: logs, Warmup: 3 * time.Second}, func(load *bench.Load) error {
+		from := time.Now()
+		r.sleep(5 * time.Second)
+		r.add("calm_p99", load.Window(from, time.Now()).Wait.P99)
+		from = time.Now()
+		r.mark("failure")
+		r.cluster.Node("n5").Kill()
+		r.add("node_lost", load.Window(from, from.Add(5*time.Second)).Wait.Max)
+		return nil
+	})
+	r.idle(40 * time.Second)
+	return err
+}
+
+// idle reports the busiest node's share of a core, once it has had time to settle.
+func (r *rig) idle(settle time.Duration) {
+	r.sleep(settle)
+	cost := r.meter()
+	r.sleep(10 * time.Second)
+	_, busiest := cost()
+	r.add("idle_percent", 100*busiest)
+}
+
 func swaps(r *rig) error {
 	_, err := r.load(peak(), func(load *bench.Load) error {
 		return r.repeat(load, 100, 400*time.Millisecond, "swap", func(i int) (do, undo func() error, err error) {
-			var nodes []string
-			for j := range 3 {
-				nodes = append(nodes, fmt.Sprint("n", (3*i+j)%5+1))
-			}
-			return r.swap(&api.Layout{Nodes: nodes}), nil, nil
+			return r.swap(&api.Layout{Nodes: rotation(i, 5)}), nil, nil
 		})
 	})
 	return err
+}
+
+// rotation is the ith choice of three among the first n nodes. Each has another sequencer than the last.
+func rotation(i, n int) (nodes []string) {
+	for j := range 3 {
+		nodes = append(nodes, fmt.Sprint("n", (3*i+j)%n+1))
+	}
+	return nodes
 }
 
 func (r *rig) swap(layout *api.Layout) func() error {

@@ -21,12 +21,13 @@ import (
 )
 
 var (
-	binary = flag.String("binary", "bin/switchyard", "the build to measure")
-	out    = flag.String("out", "", "a folder for each case's figures and timeline, as JSON")
-	scale  = flag.Float64("scale", 1, "multiplies each case's length, or its number of faults")
-	rate   = flag.Float64("peak", 150_000, "appends a second at peak")
-	secure = flag.Bool("secure", false, "use TLS everywhere, and access tokens")
-	runs   = flag.Int("runs", 1, "how often to run each case")
+	binary    = flag.String("binary", "bin/switchyard", "the build to measure")
+	out       = flag.String("out", "", "a folder for each case's figures and timeline, as JSON")
+	scale     = flag.Float64("scale", 1, "multiplies each case's length, or its number of faults")
+	rate      = flag.Float64("peak", 150_000, "appends a second at peak")
+	secure    = flag.Bool("secure", false, "use TLS everywhere, and access tokens")
+	crowdSize = flag.Int("crowd", 60_000, "how many clients a crowd has")
+	runs      = flag.Int("runs", 1, "how often to run each case")
 )
 
 func main() {

@@ -141,11 +141,14 @@ func (r *rig) load(config bench.Config, during func(*bench.Load) error) (*bench.
 	}
 	r.add("cores", cores)
 	r.add("peak_mib", r.peakMemory())
-	if result.Violations > 0 || result.Unacknowledged > 0 {
-		err = errors.Join(err, fmt.Errorf("%d violations %q, %d unacknowledged %s",
-			result.Violations, result.Examples, result.Unacknowledged, result.Failure))
+	return result, errors.Join(err, checkErr, judge(result))
+}
+
+func judge(result *bench.Result) error {
+	if result.Violations == 0 && result.Unacknowledged == 0 {
+		return nil
 	}
-	return result, errors.Join(err, checkErr)
+	return fmt.Errorf("%d violations %q, %d unacknowledged %s", result.Violations, result.Examples, result.Unacknowledged, result.Failure)
 }
 
 // steady is [rig.load] with nothing going on.

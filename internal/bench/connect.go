@@ -19,6 +19,9 @@ import (
 // that share a connection share requests too.
 const tailClients = 12
 
+// crowd is the number of clients beyond which each is expected to send little.
+const crowd = 500
+
 // connect makes the logs and every connection, so that the load pays for none of it.
 func (l *Load) connect(ctx context.Context) error {
 	c := l.config
@@ -39,6 +42,10 @@ func (l *Load) connect(ctx context.Context) error {
 		var opts []client.Option
 		if len(c.Sources) > 0 {
 			opts = append(opts, from(c.Sources[i%len(c.Sources)]))
+		}
+		if c.Clients > crowd {
+			// Each would have a process to itself. Here, their buffers add up.
+			opts = append(opts, client.WithDialOptions(grpc.WithWriteBufferSize(8<<10), grpc.WithReadBufferSize(4<<10)))
 		}
 		own, err := l.dial(opts...)
 		if err != nil {

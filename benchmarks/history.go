@@ -1,0 +1,144 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/bench"
+)
+
+// fill writes about that many gigabytes to a log of its own, and checks them.
+func (r *rig) fill(name string, gigabytes int) (*client.Log, error) {
+	const perSecond = 250_000
+	result, err := bench.Run(r.ctx, bench.Config{
+		Endpoints: r.cluster.Endpoints(), Options: r.cluster.ClientOptions(), Log: name, Rate: perSecond, Clients: 2,
+		Duration: time.Duration(gigabytes) * 1e6 * time.Second / perSecond,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return r.client.Log(name), judge(result)
+}
+
+// replay reads a whole log, and returns the megabytes a second.
+func (r *rig) replay(log *client.Log) (float64, error) {
+	began, bytes := time.Now(), 0
+	for chunk, err := range log.ReadChunks(r.ctx, client.Borrow()) {
+		if err != nil {
+			return 0, err
+		}
+		for _, entry := range chunk.Entries {
+			bytes += len(entry)
+		}
+	}
+	return float64(bytes) / 1e6 / time.Since(began).Seconds(), nil
+}
+
+func catchUp(r *rig) error {
+	old, err := r.fill("old", scaled(8))
+	if err != nil {
+		return err
+	}
+	alone, err := r.replay(old)
+	if err != nil {
+		return err
+	}
+	r.add("alone_mb_s", alone)
+	_, err = r.load(peak(), func(load *bench.Load) error {
+		p99 := func(name string, during func() error) error {
+			from := time.Now()
+			r.mark(name)
+			err := during()
+			r.add(name+"_p99", load.Window(from, time.Now()).Wait.P99)
+			return err
+		}
+		return errors.Join(
+			p99("calm", func() error { r.sleep(8 * time.Second); return nil }),
+			p99("catch_up", func() error {
+				beside, err := r.replay(old)
+				r.add("beside_peak_mb_s", beside)
+				return err
+			}),
+			p99("repair", func() error { return r.retireHolder(old) }))
+	})
+	return err
+}
+
+// manySegments measures a node that holds a chain of 10,000 segments.
+func manySegments(r *rig) error {
+	if err := r.client.CreateLog(r.ctx, logName, &api.Layout{SegmentBytes: 4 << 10, Nodes: []string{"n1"}}); err != nil {
+		return err
+	}
+	for {
+		for range 500 {
+			if _, err := r.log.Append(r.ctx, make([]byte, 4<<10)); err != nil {
+				return err
+			}
+		}
+		open, err := r.openSegment()
+		if err != nil {
+			return err
+		}
+		if open.Number >= uint64(scaled(10_000)) {
+			r.add("segments", float64(open.Number))
+			break
+		}
+	}
+	return r.restart("n1")
+}
+
+// holdings measures a node's memory and restart as what it holds grows.
+func holdings(r *rig) error {
+	total := 0
+	for i, gigabytes := range []int{1, scaled(4), scaled(12)} {
+		if _, err := r.fill(fmt.Sprint("part", i), gigabytes); err != nil {
+			return err
+		}
+		total += gigabytes
+		r.add("log_gb", float64(total))
+		if err := r.restart("n1"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rig) restart(name string) error {
+	r.add("peak_mib", r.peakMemory())
+	node := r.cluster.Node(name)
+	node.Kill()
+	began := time.Now()
+	if err := errors.Join(node.Start(), r.cluster.WaitReady(r.ctx)); err != nil {
+		return err
+	}
+	r.add("restart_ms", float64(time.Since(began).Milliseconds()))
+	return nil
+}
+
+// retireHolder kills and retires a node that holds copies of the log, and is not the load's sequencer.
+func (r *rig) retireHolder(log *client.Log) error {
+	open, err := r.openSegment()
+	if err != nil {
+		return err
+	}
+	chain, err := log.Chain(r.ctx)
+	if err != nil {
+		return err
+	}
+	holders := chain.Segments[0].Nodes
+	name := holders[slices.IndexFunc(holders, func(n string) bool { return n != open.Sequencer })]
+	r.cluster.Node(name).Kill()
+	began := time.Now()
+	for err = r.client.RetireNode(r.ctx, name); err == nil; r.sleep(250 * time.Millisecond) {
+		var progress *api.Progress
+		if progress, err = r.client.Retirement(r.ctx, name); progress.GetDone() {
+			r.add("repair_seconds", time.Since(began).Seconds())
+			break
+		}
+	}
+	return err
+}
