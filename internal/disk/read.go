@@ -14,6 +14,8 @@ import (
 const (
 	// maxRead bounds one read from the disk, and so how long it can delay a write.
 	maxRead = 4 << 20
+	// For this long after a write, reads take turns, so that the next finds the device's queue short.
+	yieldFor = 50 * time.Millisecond
 	// A scrub reads at most 100 MiB a second.
 	scrubBytes = 1 << 20
 	scrubPause = 10 * time.Millisecond
@@ -59,6 +61,10 @@ func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
 
 func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
 	s := c.store
+	if s.loop.Since(s.wrote) < yieldFor {
+		s.yielding.wait(t)
+		defer s.yielding.leave()
+	}
 	if err := c.acquire(t, &s.reads); err != nil {
 		return nil, err
 	}

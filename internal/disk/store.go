@@ -100,9 +100,10 @@ type Store struct {
 	spares  spares
 
 	// Each kind of blocking work has its own bound, so none waits for another.
-	writes, reads, loads, sidecars, scrubs, deletes gate
+	writes, reads, yielding, loads, sidecars, scrubs, deletes gate
 
-	failure  error // the last write or sync that failed
+	wrote    time.Time // when the last write was asked for
+	failure  error     // the last write or sync that failed
 	failedAt time.Time
 	closed   bool
 	onMiss   func(id uint64)
@@ -133,6 +134,7 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		onMiss:   func(uint64) {},
 		writes:   gate{free: 64},
 		reads:    gate{free: 4},
+		yielding: gate{free: 1},
 		loads:    gate{free: 4},
 		sidecars: gate{free: 1},
 		scrubs:   gate{free: 1},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // Silence is counted in ticks, not read off the clock, so that a node which was
@@ -70,6 +71,7 @@ type Table struct {
 	report   func() Report
 	peers    []*Peer // by name
 	onChange []func()
+	roused   loop.Signal
 }
 
 // New starts to answer pings with report.
@@ -82,7 +84,7 @@ func New(e *rpc.Endpoint, report func() Report) *Table {
 			t.ping(p)
 		}
 	})
-	e.Every(tick, t.tick)
+	e.Go(t.run)
 	return t
 }
 
@@ -120,6 +122,7 @@ func (t *Table) Get(name string) *Peer {
 func (t *Table) Watch(name string) {
 	if p := t.find(name); p != nil {
 		p.interest = interestTicks
+		t.roused.Broadcast()
 	}
 }
 
@@ -163,6 +166,26 @@ func (t *Table) ownReport() *Report {
 	return &report
 }
 
+// run ticks, but sleeps through the ticks in which nothing could happen.
+func (t *Table) run(task *loop.Task) {
+	for {
+		idle := idleTicks
+		for _, p := range t.peers {
+			if idle = min(idle, p.interval()-p.quiet-1); p.silent > 0 {
+				idle = 0
+			}
+		}
+		if began := task.Now(); idle > 0 {
+			t.roused.WaitFor(task, time.Duration(idle)*tick)
+			for _, p := range t.peers {
+				p.quiet += int(task.Since(began) / tick)
+			}
+		}
+		task.Sleep(tick)
+		t.tick()
+	}
+}
+
 func (t *Table) tick() {
 	for _, p := range t.peers {
 		p.quiet++
@@ -197,6 +220,7 @@ func (t *Table) ping(p *Peer) {
 		return
 	}
 	p.silent = max(p.silent, 1)
+	t.roused.Broadcast()
 	ping.Go(t.endpoint, p.Name, &rpc.Nothing{}, pingTimeout, func(report *Report, err error) {
 		if err == nil && !now.Before(p.Asked) {
 			t.heard(p, report, now)

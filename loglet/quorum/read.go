@@ -35,6 +35,9 @@ func (q *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, 
 func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member,
 	from, to loglet.Offset, limit int,
 ) ([][]byte, error) {
+	if len(members) == 0 {
+		return nil, errors.New("the segment has no members")
+	}
 	members = q.byPreference(members)
 	stopHedge := func() {}
 	defer func() { stopHedge() }()
