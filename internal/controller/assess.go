@@ -69,7 +69,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 		return nil
 	case c.Wish != nil:
 		return &cause{Reason: cmp.Or(c.Wish.Reason, "swap")}
-	case own.Mark().Bytes >= own.Limit():
+	case own.Full():
 		return &cause{Reason: "the segment was full", Full: true}
 	case s.Since(s.log.Opened) < minLifetime:
 		return nil

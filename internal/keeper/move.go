@@ -146,7 +146,7 @@ func (k *Keeper) update(t *loop.Task, w *ward, edit func(*chain.Chain) *chain.Ch
 }
 
 func (k *Keeper) handoverDue(w *ward) bool {
-	if own := k.sequencers.Sequencer(w.Log); own != nil && (own.Err != nil || own.Mark().Bytes >= own.Limit()) {
+	if own := k.sequencers.Sequencer(w.Log); own != nil && (own.Err != nil || own.Full()) {
 		return true
 	}
 	open := w.Chain.Open()

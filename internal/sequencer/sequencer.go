@@ -211,7 +211,7 @@ func (s *Sequencer) commit(b batch.Batch) {
 		s.host.Soon(s.check)
 		s.host.notify(s.log)
 	}
-	if limit := s.Limit(); b.Start().Bytes < limit && s.mark.Bytes >= limit {
+	if s.Full() && !s.fills(b.Start()) {
 		s.host.notify(s.log)
 	}
 }
@@ -247,9 +247,17 @@ func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
 // Mark is the edge below which everything is committed.
 func (s *Sequencer) Mark() batch.Edge { return s.mark }
 
-// Limit is the size at which the segment is full. A large checkpoint raises it,
-// or a log with many writers and small segments would write little else.
-func (s *Sequencer) Limit() uint64 { return max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes) }
+// Full reports whether the segment has reached its size.
+func (s *Sequencer) Full() bool { return s.fills(s.mark) }
+
+// A large checkpoint raises the limit, or a log with many writers and small
+// segments would write little else. A trickle of small batches reaches it sooner,
+// because each takes a whole block of a disk.
+func (s *Sequencer) fills(e batch.Edge) bool {
+	const block, minBlocks = 4 << 10, 16 << 10
+	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes)
+	return e.Bytes >= limit || uint64(e.Offset) >= max(limit/block, minBlocks)
+}
 
 // Stalled is how long the loglet has had batches and committed none.
 func (s *Sequencer) Stalled() time.Duration {
