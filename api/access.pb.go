@@ -7,14 +7,13 @@
 package api
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -583,23 +582,20 @@ func file_switchyard_v1_access_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_access_proto_rawDescData
 }
 
-var (
-	file_switchyard_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
-	file_switchyard_v1_access_proto_goTypes  = []any{
-		(*AccessToken)(nil),                // 0: switchyard.v1.AccessToken
-		(*CreateAccessTokenRequest)(nil),   // 1: switchyard.v1.CreateAccessTokenRequest
-		(*CreateAccessTokenResponse)(nil),  // 2: switchyard.v1.CreateAccessTokenResponse
-		(*ListAccessTokensRequest)(nil),    // 3: switchyard.v1.ListAccessTokensRequest
-		(*ListAccessTokensResponse)(nil),   // 4: switchyard.v1.ListAccessTokensResponse
-		(*RevokeAccessTokenRequest)(nil),   // 5: switchyard.v1.RevokeAccessTokenRequest
-		(*RevokeAccessTokenResponse)(nil),  // 6: switchyard.v1.RevokeAccessTokenResponse
-		(*MirrorAccessTokensRequest)(nil),  // 7: switchyard.v1.MirrorAccessTokensRequest
-		(*MirrorAccessTokensResponse)(nil), // 8: switchyard.v1.MirrorAccessTokensResponse
-		(*timestamppb.Timestamp)(nil),      // 9: google.protobuf.Timestamp
-		(*durationpb.Duration)(nil),        // 10: google.protobuf.Duration
-	}
-)
-
+var file_switchyard_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_switchyard_v1_access_proto_goTypes = []any{
+	(*AccessToken)(nil),                // 0: switchyard.v1.AccessToken
+	(*CreateAccessTokenRequest)(nil),   // 1: switchyard.v1.CreateAccessTokenRequest
+	(*CreateAccessTokenResponse)(nil),  // 2: switchyard.v1.CreateAccessTokenResponse
+	(*ListAccessTokensRequest)(nil),    // 3: switchyard.v1.ListAccessTokensRequest
+	(*ListAccessTokensResponse)(nil),   // 4: switchyard.v1.ListAccessTokensResponse
+	(*RevokeAccessTokenRequest)(nil),   // 5: switchyard.v1.RevokeAccessTokenRequest
+	(*RevokeAccessTokenResponse)(nil),  // 6: switchyard.v1.RevokeAccessTokenResponse
+	(*MirrorAccessTokensRequest)(nil),  // 7: switchyard.v1.MirrorAccessTokensRequest
+	(*MirrorAccessTokensResponse)(nil), // 8: switchyard.v1.MirrorAccessTokensResponse
+	(*timestamppb.Timestamp)(nil),      // 9: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 10: google.protobuf.Duration
+}
 var file_switchyard_v1_access_proto_depIdxs = []int32{
 	9,  // 0: switchyard.v1.AccessToken.created:type_name -> google.protobuf.Timestamp
 	9,  // 1: switchyard.v1.AccessToken.expires:type_name -> google.protobuf.Timestamp

@@ -8,7 +8,6 @@ package api
 
 import (
 	context "context"
-
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -119,15 +118,12 @@ type UnimplementedAccessServer struct{}
 func (UnimplementedAccessServer) CreateAccessToken(context.Context, *CreateAccessTokenRequest) (*CreateAccessTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateAccessToken not implemented")
 }
-
 func (UnimplementedAccessServer) ListAccessTokens(context.Context, *ListAccessTokensRequest) (*ListAccessTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAccessTokens not implemented")
 }
-
 func (UnimplementedAccessServer) RevokeAccessToken(context.Context, *RevokeAccessTokenRequest) (*RevokeAccessTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeAccessToken not implemented")
 }
-
 func (UnimplementedAccessServer) MirrorAccessTokens(context.Context, *MirrorAccessTokensRequest) (*MirrorAccessTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MirrorAccessTokens not implemented")
 }

@@ -459,9 +459,11 @@ func (x *LogSummary) GetSwappingTo() string {
 }
 
 type SwapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	Layout        *Layout                `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Layout *Layout                `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Any random number. A retry that repeats it waits for the same swap.
+	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +510,13 @@ func (x *SwapRequest) GetLayout() *Layout {
 		return x.Layout
 	}
 	return nil
+}
+
+func (x *SwapRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type SwapResponse struct {
@@ -1824,10 +1833,12 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bsegments\x18\x05 \x01(\x04R\bsegments\x12!\n" +
 	"\fsealed_bytes\x18\x06 \x01(\x04R\vsealedBytes\x12\x1f\n" +
 	"\vswapping_to\x18\a \x01(\tR\n" +
-	"swappingTo\"N\n" +
+	"swappingTo\"m\n" +
 	"\vSwapRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
-	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\"@\n" +
+	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\"@\n" +
 	"\fSwapResponse\x120\n" +
 	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"#\n" +
 	"\x0fGetChainRequest\x12\x10\n" +

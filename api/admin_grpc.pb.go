@@ -46,7 +46,8 @@ type AdminClient interface {
 	ListLogs(ctx context.Context, in *ListLogsRequest, opts ...grpc.CallOption) (*ListLogsResponse, error)
 	// Swap seals the open segment and opens one with the given layout. It answers
 	// once that takes appends. The wish is stored first, so the cluster finishes
-	// the swap even if the caller and this node die. A later wish replaces it.
+	// the swap even if the caller and this node die. A later wish waits two
+	// seconds for it, and then takes its place.
 	Swap(ctx context.Context, in *SwapRequest, opts ...grpc.CallOption) (*SwapResponse, error)
 	// GetChain returns the chain as the metadata store has it now.
 	GetChain(ctx context.Context, in *GetChainRequest, opts ...grpc.CallOption) (*GetChainResponse, error)
@@ -213,7 +214,8 @@ type AdminServer interface {
 	ListLogs(context.Context, *ListLogsRequest) (*ListLogsResponse, error)
 	// Swap seals the open segment and opens one with the given layout. It answers
 	// once that takes appends. The wish is stored first, so the cluster finishes
-	// the swap even if the caller and this node die. A later wish replaces it.
+	// the swap even if the caller and this node die. A later wish waits two
+	// seconds for it, and then takes its place.
 	Swap(context.Context, *SwapRequest) (*SwapResponse, error)
 	// GetChain returns the chain as the metadata store has it now.
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)

@@ -97,5 +97,6 @@ var grpcCodes = map[Error_Code]codes.Code{
 	Error_UNKNOWN:          codes.Unavailable,
 	Error_UNAUTHENTICATED:  codes.Unauthenticated,
 	Error_FORBIDDEN:        codes.PermissionDenied,
+	Error_SUPERSEDED:       codes.Aborted,
 	Error_LOST:             codes.DataLoss,
 }

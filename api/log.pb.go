@@ -59,6 +59,8 @@ const (
 	Error_UNAUTHENTICATED Error_Code = 17
 	// The credentials do not grant this.
 	Error_FORBIDDEN Error_Code = 18
+	// The swap was not made, because a later one took its place.
+	Error_SUPERSEDED Error_Code = 20
 	// An operator has accepted the loss of the position. The log goes on at value.
 	Error_LOST Error_Code = 19
 )
@@ -85,6 +87,7 @@ var (
 		16: "UNKNOWN",
 		17: "UNAUTHENTICATED",
 		18: "FORBIDDEN",
+		20: "SUPERSEDED",
 		19: "LOST",
 	}
 	Error_Code_value = map[string]int32{
@@ -107,6 +110,7 @@ var (
 		"UNKNOWN":          16,
 		"UNAUTHENTICATED":  17,
 		"FORBIDDEN":        18,
+		"SUPERSEDED":       20,
 		"LOST":             19,
 	}
 )
@@ -388,7 +392,11 @@ type AppendStreamRequest struct {
 	Batches []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
 	// The writer will never again send a sequence number below this, so the log
 	// may forget those answers.
-	Settled       uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	// Until the next request, a sign of life every 250 ms will do. Set it while
+	// appends are rare: thousands of clients that each want one every 25 ms can
+	// turn a short pause into an overload.
+	Patient       bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,11 +459,18 @@ func (x *AppendStreamRequest) GetSettled() uint64 {
 	return 0
 }
 
+func (x *AppendStreamRequest) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
+}
+
 type AppendStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answers to the oldest unanswered batches. While any is unanswered, a
-	// response comes at least every 25 ms, empty if need be: silence means that
-	// the node is frozen or cut off.
+	// response comes at least every 25 ms (but see patient), empty if need be:
+	// silence means that the node is frozen or cut off.
 	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Where the log's sequencer is, sent when that changes. A heavy writer saves a
 	// hop by going there.
@@ -1159,12 +1174,13 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12*\n" +
 	"\x05batch\x18\x03 \x01(\v2\x14.switchyard.v1.BatchR\x05batch\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa0\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xba\x01\n" +
 	"\x13AppendStreamRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12.\n" +
 	"\abatches\x18\x03 \x03(\v2\x14.switchyard.v1.BatchR\abatches\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\x04R\asettled\"y\n" +
+	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
+	"\apatient\x18\x05 \x01(\bR\apatient\"y\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\"Q\n" +
@@ -1202,11 +1218,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x13DeleteCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xb2\x03\n" +
+	"\x14DeleteCursorResponse\"\xc2\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x04R\x05value\"\xc9\x02\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\"\xd9\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +
@@ -1230,7 +1246,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\aREFUSED\x10\x0f\x12\v\n" +
 	"\aUNKNOWN\x10\x10\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x11\x12\r\n" +
-	"\tFORBIDDEN\x10\x12\x12\b\n" +
+	"\tFORBIDDEN\x10\x12\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\x14\x12\b\n" +
 	"\x04LOST\x10\x132\x97\x04\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +

@@ -36,10 +36,10 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 
 // Field numbers from log.proto.
 const (
-	requestLog, requestWriter, requestBatches, requestSettled = 1, 2, 3, 4
-	writerName, writerBirth                                   = 1, 2
-	batchEntries, batchSequence, batchExpectTail, batchFence  = 1, 2, 3, 4
-	responseEntries, responsePosition                         = 1, 2
+	requestLog, requestWriter, requestBatches, requestSettled, requestPatient = 1, 2, 3, 4, 5
+	writerName, writerBirth                                                   = 1, 2
+	batchEntries, batchSequence, batchExpectTail, batchFence                  = 1, 2, 3, 4
+	responseEntries, responsePosition                                         = 1, 2
 )
 
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
@@ -69,7 +69,7 @@ func encodeGreeting(log string, writer *api.Writer) []byte {
 
 // encodeRequest encodes an api.AppendStreamRequest whose batches are numbered
 // from sequence. The result holds references to their entries, not copies.
-func encodeRequest(greeting []byte, batches []*batch, sequence, settled uint64) mem.BufferSlice {
+func encodeRequest(greeting []byte, batches []*batch, sequence, settled uint64, patient bool) mem.BufferSlice {
 	pieces := make(mem.BufferSlice, 0, 2*len(batches)+1)
 	glue := append(make([]byte, 0, len(greeting)+16*len(batches)+16), greeting...)
 	for i, b := range batches {
@@ -89,6 +89,9 @@ func encodeRequest(greeting []byte, batches []*batch, sequence, settled uint64) 
 	}
 	if settled != 0 {
 		glue = appendNumber(glue, requestSettled, settled)
+	}
+	if patient {
+		glue = appendNumber(glue, requestPatient, 1)
 	}
 	return append(pieces, mem.SliceBuffer(glue))
 }

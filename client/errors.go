@@ -49,6 +49,8 @@ var (
 	ErrUnknown error = api.Errorf(api.Error_UNKNOWN, "outcome unknown")
 	// ErrUnauthenticated means that the credentials are missing or not valid.
 	ErrUnauthenticated error = api.Errorf(api.Error_UNAUTHENTICATED, "unauthenticated")
+	// ErrSuperseded means that a later swap took the place of this one.
+	ErrSuperseded error = api.Errorf(api.Error_SUPERSEDED, "superseded")
 	// ErrForbidden means that the credentials do not grant the request.
 	ErrForbidden error = api.Errorf(api.Error_FORBIDDEN, "forbidden")
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/switchyard-log/switchyard/api"
 )
@@ -55,8 +56,9 @@ func (l *Log) DeleteCursor(ctx context.Context, name string) error {
 // once it takes appends. The cluster finishes a swap that it has heard of even
 // if ctx ends. If a node fails during the call, the log may swap twice.
 func (l *Log) Swap(ctx context.Context, layout *api.Layout) (*api.Segment, error) {
+	request := &api.SwapRequest{Log: l.name, Layout: layout, RequestId: rand.Uint64() | 1}
 	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.SwapResponse, error) {
-		return api.NewAdminClient(to).Swap(ctx, &api.SwapRequest{Log: l.name, Layout: layout})
+		return api.NewAdminClient(to).Swap(ctx, request)
 	})
 	return response.GetSegment(), err
 }

@@ -44,6 +44,27 @@ func (ns *nodes) observe(took time.Duration) {
 	}
 }
 
+// A writer with fewer than busySends in the last second or two waits patientFactor
+// times as long for a silent node. Such writers come in tens of thousands, and if
+// they all reconnected whenever a node was slow, it would never catch up.
+const (
+	busySends     = 20
+	patientFactor = 8
+)
+
+// activity remembers a writer's count of Sends at the last two turns of a second.
+type activity struct {
+	turned        time.Time
+	before, since uint64
+}
+
+func (a *activity) quiet(sends uint64) bool {
+	if age := time.Since(a.turned); age >= time.Second {
+		a.turned, a.before, a.since = time.Now(), a.since, sends
+	}
+	return sends-a.before < busySends
+}
+
 // A retrier follows the failures of one call since it last made progress.
 type retrier struct {
 	failures, timeouts, refusals int

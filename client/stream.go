@@ -39,6 +39,7 @@ type appendStream struct {
 
 	// Guarded by the writer's lock.
 	timeouts   int
+	patient    bool  // what the node was last told
 	delivering bool  // the receiver is in the caller's callbacks
 	fromIdle   bool  // the next response is the first since nothing was owed
 	spent      bool  // the log takes nothing more from this identity
@@ -71,7 +72,7 @@ func (s *appendStream) run() error {
 
 	w.mu.Lock()
 	s.timeouts, s.fromIdle = s.retry.timeouts, true
-	s.resending = w.queue.batches[0].attempts > 0
+	s.resending, s.patient = w.queue.batches[0].attempts > 0, w.activity.quiet(w.accepted)
 	s.watch()
 	w.mu.Unlock()
 	stream, err := api.NewLogClient(s.conn).AppendStream(s.ctx)
@@ -94,7 +95,11 @@ func (s *appendStream) run() error {
 // watch starts the watchdog. The writer's lock is held.
 func (s *appendStream) watch() {
 	ns := s.conn.nodes
-	s.dog.start(ns.patience(ns.silence, s.timeouts))
+	silence := ns.silence
+	if s.patient {
+		silence *= patientFactor
+	}
+	s.dog.start(ns.patience(silence, s.timeouts))
 }
 
 // send stops at the first failure, whose cause the receiver learns.
@@ -110,6 +115,12 @@ func (s *appendStream) send(stream grpc.ClientStream, greeting []byte) {
 			}
 			continue
 		}
+		if patient := w.activity.quiet(w.accepted); patient != s.patient {
+			s.patient = patient
+			if s.dog.stop(); w.queue.sent > 0 && !s.delivering {
+				s.watch()
+			}
+		}
 		if w.queue.sent == 0 && !s.delivering {
 			s.fromIdle = true
 			s.watch()
@@ -119,7 +130,7 @@ func (s *appendStream) send(stream grpc.ClientStream, greeting []byte) {
 			settled = w.queue.sequence
 		}
 		batches, sequence := w.queue.take()
-		request := encodeRequest(greeting, batches, sequence, settled)
+		request := encodeRequest(greeting, batches, sequence, settled, s.patient)
 		w.mu.Unlock()
 
 		if stream.SendMsg(request) != nil {

@@ -45,6 +45,7 @@ type Writer struct {
 	queue queue
 	// Sends accepted, and those whose done has returned.
 	accepted, finished uint64
+	activity           activity
 	// Closed when either of queue.memory and finished moves; nil if nobody waits.
 	progress chan struct{}
 }

@@ -32,6 +32,8 @@ type Head struct {
 	Layout Layout `json:"layout"`
 	// Wish is a swap that has been asked for and not yet made.
 	Wish *Wish `json:"wish,omitempty"`
+	// Superseded are the IDs of the last few wishes that gave way, so that their retries do not come back.
+	Superseded []uint64 `json:"superseded,omitempty"`
 
 	// Trim is the first readable position. TrimWish is ahead of it while a cursor holds it back.
 	Trim     batch.Position            `json:"trim"`

@@ -106,13 +106,24 @@ func (c *Chain) Fulfilment(wish uint64) *Segment {
 	return nil
 }
 
+// maxSuperseded bounds [Head.Superseded].
+const maxSuperseded = 16
+
+// Heard reports whether a wish is waiting, was fulfilled, or gave way.
+func (c *Chain) Heard(wish uint64) bool {
+	return c.Wish != nil && c.Wish.ID == wish || slices.Contains(c.Superseded, wish) || c.Fulfilment(wish) != nil
+}
+
 // Ask stores a wish, in place of any other.
 func (c *Chain) Ask(wish Wish) *Change {
-	if c.Wish != nil && c.Wish.ID == wish.ID || c.Fulfilment(wish.ID) != nil {
+	if c.Heard(wish.ID) {
 		return nil
 	}
 	change := &Change{Head: c.Head}
 	change.Head.Wish = &wish
+	if c.Wish != nil {
+		change.Head.Superseded = append([]uint64{c.Wish.ID}, c.Superseded[:min(len(c.Superseded), maxSuperseded-1)]...)
+	}
 	return change
 }
 

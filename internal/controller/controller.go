@@ -18,8 +18,11 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// reviewEvery is the pace of the rules that depend on time. The rest run on events.
-const reviewEvery = 100 * time.Millisecond
+const (
+	// reviewEvery is the pace of the rules that depend on time. The rest run on events.
+	reviewEvery = 400 * time.Millisecond
+	pollEvery   = 100 * time.Millisecond
+)
 
 // A Controller looks after every log, from one node.
 type Controller struct {
@@ -66,7 +69,10 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 		byLog: map[*virtuallog.Log]*steward{}, shunned: map[string]time.Time{},
 	}
 	logs.OnChange(c.chainChanged)
-	sequencers.OnChange(c.review)
+	sequencers.OnChange(func(log *virtuallog.Log) {
+		c.review(log)
+		c.After(max(sealGrace, minLifetime), func() { c.review(log) })
+	})
 	peers.OnChange(c.reviewAll)
 	e.Every(reviewEvery, c.reviewAll)
 	takeOverMethod.Serve(e, c.serveTakeOver)

@@ -47,7 +47,7 @@ func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
 		return takeOverMethod.Call(t, s.Endpoint, to, request, delegateTimeout)
 	})
-	for !call.DoneWithin(t, reviewEvery/4) {
+	for !call.DoneWithin(t, pollEvery/4) {
 		if s.peers.Watch(to); s.peers.Get(to).Down {
 			return errors.New(to + " was lost while taking over")
 		}

@@ -118,7 +118,7 @@ func (s *steward) broken() bool {
 func (s *steward) record(t *loop.Task, segment uint64, since time.Time) {
 	own := s.sequencers.Sequencer(s.log)
 	for own != nil && own.Err == nil && own.Started.IsZero() {
-		t.Sleep(reviewEvery)
+		t.Sleep(pollEvery)
 	}
 	if own == nil || own.Segment.ID != segment || own.Started.IsZero() {
 		return

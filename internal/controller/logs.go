@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -126,17 +127,28 @@ func (c *Controller) leastLoaded() []string {
 	return best
 }
 
-// Swap stores a wish, and waits for whichever node fulfils it. It returns the
-// segment that did, or that fulfilled a later wish which took its place.
+// Swap stores a wish, and returns the segment with which some node fulfils it.
 func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*chain.Segment, error) {
-	for began := t.Now(); log.Chain.Wish != nil && t.Since(began) < wishPatience; {
-		log.Changed.WaitFor(t, reviewEvery)
-	}
-	if _, err := c.settle(&wish, log.Chain.Layout); err != nil {
-		return nil, err
-	}
-	if err := log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Ask(wish), nil }); err != nil {
-		return nil, err
+	for began := t.Now(); !log.Chain.Heard(wish.ID); {
+		settled, asked := wish, false
+		if _, err := c.settle(&settled, log.Chain.Layout); err != nil {
+			return nil, err
+		}
+		err := log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+			if asked = c.Wish == nil || t.Since(began) >= wishPatience; !asked {
+				return nil, nil
+			}
+			return c.Ask(settled), nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if asked {
+			break
+		}
+		if log.Chain.Wish.ID != wish.ID {
+			log.Changed.WaitFor(t, pollEvery)
+		}
 	}
 	for {
 		switch segment := log.Chain.Fulfilment(wish.ID); {
@@ -144,8 +156,10 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 			return nil, metastore.NoSuchLog(log.Name())
 		case segment != nil:
 			return segment, nil
-		case log.Chain.Wish == nil:
-			return log.Chain.Open(), nil
+		case slices.Contains(log.Chain.Superseded, wish.ID):
+			return nil, api.Errorf(api.Error_SUPERSEDED, "a later swap of log %q has taken the place of this one", log.Name())
+		case log.Chain.Wish == nil || log.Chain.Wish.ID != wish.ID:
+			return log.Chain.Open(), nil // Its segment has been trimmed away already.
 		}
 		log.Changed.Wait(t)
 	}

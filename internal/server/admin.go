@@ -42,7 +42,7 @@ func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.Lis
 // Swap implements [api.AdminServer].
 func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.SwapResponse, error) {
-		segment, err := s.Engine.Swap(t, req.Log, wish(ctx, t.NewID(), req.Layout))
+		segment, err := s.Engine.Swap(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
 		if err != nil {
 			return nil, err
 		}

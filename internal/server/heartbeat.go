@@ -5,15 +5,19 @@ import (
 	"time"
 )
 
-// A client whose appends are held hears from this node after two ticks at most.
-const heartbeatTick = 10 * time.Millisecond
+// A client whose appends are held hears from this node after so many quiet ticks.
+const (
+	heartbeatTick = 10 * time.Millisecond
+	eagerTicks    = 2
+	patientTicks  = 24
+)
 
 // heartbeats wakes the streams that owe an answer and have gone quiet. One clock
 // serves them all, and runs only while there are any: most appends are answered
 // long before a timer of their own would have been needed.
 type heartbeats struct {
 	mu      sync.Mutex
-	owing   map[*appendStream]bool // whether it has been quiet since the last tick
+	owing   map[*appendStream]int // how many ticks it has been quiet
 	ticking bool
 }
 
@@ -26,9 +30,11 @@ func (h *heartbeats) set(a *appendStream, owing, sent bool) {
 		return
 	}
 	if h.owing == nil {
-		h.owing = map[*appendStream]bool{}
+		h.owing = map[*appendStream]int{}
 	}
-	h.owing[a] = h.owing[a] && !sent
+	if _, known := h.owing[a]; sent || !known {
+		h.owing[a] = 0
+	}
 	if !h.ticking {
 		h.ticking = true
 		time.AfterFunc(heartbeatTick, h.tick)
@@ -39,10 +45,10 @@ func (h *heartbeats) tick() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for a, quiet := range h.owing {
-		if quiet {
+		if quiet++; quiet >= patientTicks || quiet >= eagerTicks && !a.patient.Load() {
 			signal(a.beat)
 		}
-		h.owing[a] = true
+		h.owing[a] = quiet
 	}
 	if h.ticking = len(h.owing) > 0; h.ticking {
 		time.AfterFunc(heartbeatTick, h.tick)

@@ -61,9 +61,10 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 		// Fixed windows spare every request the ping with which gRPC would size them.
 		grpc.StaticStreamWindowSize(4 << 20),
 		grpc.StaticConnWindowSize(16 << 20),
-		// A connection borrows these only while it reads or writes.
-		grpc.ReadBufferSize(128 << 10),
-		grpc.WriteBufferSize(128 << 10),
+		// A connection borrows these only while it reads or writes, but after a pause
+		// thousands do so at once.
+		grpc.ReadBufferSize(64 << 10),
+		grpc.WriteBufferSize(32 << 10),
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(4096),
 		grpc.ConnectionTimeout(10 * time.Second),

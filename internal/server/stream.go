@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
@@ -21,6 +22,7 @@ type appendStream struct {
 	writer *writer
 
 	sequencer string // the node that the client was last told of; used on the loop
+	patient   atomic.Bool
 
 	wake, room, beat chan struct{}
 	mu               sync.Mutex
@@ -71,6 +73,7 @@ func (a *appendStream) receive(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		a.patient.Store(req.Patient)
 		a.setReceiving(true)
 		if a.log == nil {
 			err = a.open(ctx, req)
