@@ -15,7 +15,8 @@ func (r *run) serveHTTP() error {
 	}
 	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
 	r.site = web.New(web.Config{
-		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Keyring: r.keyring, Card: nodesOnly(r.serveCard), Logger: r.config.Logger,
+		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Logger: r.config.Logger,
+		Identity: r.identity, Keyring: r.keyring, Card: nodesOnly(r.serveCard),
 	})
 	httpServer := r.site.Server()
 	httpServer.ConnContext = withConn

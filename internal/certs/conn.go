@@ -69,6 +69,15 @@ func (c *conn) Write(p []byte) (int, error) {
 	return secured.Write(p)
 }
 
+// CloseWrite lets an HTTP server end its answer to a request that it will not read.
+func (c *conn) CloseWrite() error {
+	secured, err := c.secured()
+	if err != nil {
+		return err
+	}
+	return secured.CloseWrite()
+}
+
 // Confirm fails unless a connection leads to the named node, or to any node if the
 // name is empty. One that was made without an identity proves nothing, and passes.
 func Confirm(connection net.Conn, node string) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"time"
 
@@ -40,7 +41,11 @@ func (m *Member) attend() (done func() bool) {
 
 // settleDoubts runs until the member closes.
 func (m *Member) settleDoubts() {
-	transport := new(http.Transport)
+	transport := &http.Transport{DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		return m.config.Identity.DialNode(ctx, address)
+	}}
 	defer transport.CloseIdleConnections()
 	for {
 		select {

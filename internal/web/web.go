@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/switchyard-log/switchyard/internal/access"
+	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/monitor"
 	"github.com/switchyard-log/switchyard/internal/server"
 )
@@ -41,8 +42,9 @@ var dashboard embed.FS
 type Config struct {
 	// Hosts are the names by which the node may be asked, besides localhost and any IP address.
 	Hosts []string
-	// Keyring, if set, turns on access control.
-	Keyring *access.Keyring
+	// Identity and Keyring are set if the node has TLS and access control.
+	Identity *certs.Identity
+	Keyring  *access.Keyring
 	// Card, if set, answers the nodes that are looking for the cluster, at [CardPath]. It guards itself.
 	Card   http.HandlerFunc
 	Logger *slog.Logger
@@ -76,6 +78,11 @@ func New(config Config) *Site {
 			}
 			return 1
 		}))
+	if config.Identity != nil {
+		s.registry.MustRegister(prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "switchyard_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires."},
+			func() float64 { return float64(config.Identity.Expires().Unix()) }))
+	}
 	return s
 }
 

@@ -1,0 +1,69 @@
+package access_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
+)
+
+func TestAGrantCoversANameOrAPrefix(t *testing.T) {
+	for grant, want := range map[string][]string{
+		"read:orders":   {"orders"},
+		"read:orders.*": {"orders.eu"},
+		"read:orders*":  {"orders", "orders.eu", "orders-secret"},
+		"admin:*":       {"orders", "orders.eu", "orders-secret", "order"},
+		"append:*":      nil,
+		"metrics":       nil,
+	} {
+		var readable []string
+		for _, log := range []string{"orders", "orders.eu", "orders-secret", "order", ""} {
+			if (access.Grants{grant}).Meet(access.Read, log) {
+				readable = append(readable, log)
+			}
+		}
+		assert.Equal(t, want, readable, grant)
+		assert.NoError(t, access.Check("p", access.Grants{grant}))
+	}
+	for _, grant := range []string{"", "read", "read:", "read:*a", "read:a**", "write:a", "cluster:a", "read:a/b", "cluster\n"} {
+		assert.Error(t, access.Check("p", access.Grants{grant}), grant)
+	}
+	for _, principal := range []string{"", "node:n1", "a.b", strings.Repeat("p", 65)} {
+		assert.Error(t, access.Check(principal, access.Grants{"cluster"}), principal)
+	}
+}
+
+func TestAKeyringThatIsBehindNeverCallsAGoodTokenWrong(t *testing.T) {
+	secret, digest := access.NewSecret()
+	token := &api.AccessToken{Digest: digest, Principal: "p", Grants: []string{"cluster"}}
+	var ahead, behind, other access.Keyring
+	ahead.Update("ours", 7, []*api.AccessToken{token})
+	other.Update("theirs", 1, nil)
+	text := ahead.Text(7, secret)
+	code := func(k *access.Keyring, text string) api.Error_Code {
+		_, err := k.Authenticate(text)
+		return api.AsError(err).GetCode()
+	}
+
+	assert.Equal(t, api.Error_REFUSED, code(&behind, text), "before it has heard anything")
+	behind.Update("ours", 6, nil)
+	assert.Equal(t, api.Error_REFUSED, code(&behind, text))
+	behind.Update("ours", 7, []*api.AccessToken{token})
+	caller, err := behind.Authenticate("Bearer " + text)
+	require.NoError(t, err)
+	assert.Equal(t, "p", caller.Principal())
+
+	assert.Equal(t, api.Error_UNAUTHENTICATED, code(&other, text))
+	for _, wrong := range []string{text + "A", text[:len(text)-1], ahead.Text(7, digest), "sy___", "Bearer ", secret} {
+		assert.Equal(t, api.Error_UNAUTHENTICATED, code(&behind, wrong), wrong)
+	}
+
+	behind.Update("ours", 8, []*api.AccessToken{{Digest: digest, Revoked: true}})
+	behind.Update("ours", 7, []*api.AccessToken{token})
+	assert.Equal(t, api.Error_UNAUTHENTICATED, code(&behind, text), "old news does not undo a revocation")
+	assert.ErrorContains(t, caller.Require(access.Known, ""), "revoked")
+}
