@@ -47,7 +47,7 @@ func TestAccess(t *testing.T) {
 		team := c.as(t, token.option())
 		require.NoError(t, team.CreateLog(bounded(t), "team.a", nil))
 		assert.Regexp(t, "^team@", chain(t, team.Log("team.a"))[0].By)
-		for _, line := range []string{"GET /v1/logs", "GET /v1/status", "GET /v1/activity", "GET /v1/logs/team.a/activity"} {
+		for _, line := range []string{"GET /v1/logs", "GET /v1/status", "GET /v1/logs/team.a/activity"} {
 			code, body := c.fetch(t, n1, token, line, "")
 			assert.Equal(t, http.StatusOK, code, line)
 			assert.NotContains(t, body, "secret", line)
@@ -79,6 +79,22 @@ func TestAccess(t *testing.T) {
 		require.NoError(t, log.DeleteCursor(bounded(t), "bob"))
 		requireError(t, api.Error_FORBIDDEN, log.SetCursor(bounded(t), "bobby", 1))
 		requireError(t, api.Error_FORBIDDEN, log.DeleteCursor(bounded(t), "carol.1"))
+	})
+
+	t.Run("only a cluster admin chooses where the nodes write", func(t *testing.T) {
+		c.createLog(t, "archived", nil)
+		owner, root := c.issue(t, "p", "admin:archived").on(bounded(t)), c.issue(t, "root", "cluster").on(bounded(t))
+		admin, url := api.NewAdminClient(dialTLS(t, n1.Endpoint, c.trust)), "file://"+t.TempDir()
+		policy := &api.SetPolicyRequest{Log: "archived", Policy: &api.Policy{ArchiveTo: url}}
+		_, err := admin.SetPolicy(owner, policy)
+		requireError(t, api.Error_FORBIDDEN, err)
+		must(admin.SetPolicy(root, policy))(t)
+		policy.Policy.RetainBytes = 1 << 30
+		must(admin.SetPolicy(owner, policy))(t)
+		_, err = admin.MoveSegments(owner, &api.MoveSegmentsRequest{Log: "archived", Protocol: api.ArchiveProtocol, Location: url + "/.."})
+		requireError(t, api.Error_FORBIDDEN, err)
+		_, err = admin.GetProgress(owner, &api.GetProgressRequest{Of: &api.GetProgressRequest_Node{Node: "n1"}})
+		requireError(t, api.Error_FORBIDDEN, err)
 	})
 
 	t.Run("followers are cut off", func(t *testing.T) {

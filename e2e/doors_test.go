@@ -43,6 +43,7 @@ var admitted = map[string]string{
 	"Read": "read:a admin:a", "GetChain": "read:a admin:a", "Tail": "read:a append:a admin:a",
 	"SetCursor": "admin:a", "DeleteCursor": "admin:a", // of a cursor that is not the caller's
 	"Trim": "admin:a", "CreateLog": "admin:a", "DeleteLog": "admin:a", "Swap": "admin:a", "MirrorAccessTokens": "admin:a",
+	"MoveSegments": "admin:a", "SetPolicy": "admin:a", "GetProgress": "admin:a",
 	"ListLogs": anyGrant, "Status": anyGrant, "Check": anyGrant, "Watch": anyGrant, "ServerReflectionInfo": anyGrant,
 }
 

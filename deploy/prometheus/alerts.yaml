@@ -72,6 +72,12 @@ groups:
         annotations:
           summary: One append in a hundred waits {{ $value | humanizeDuration }} or more.
 
+      - alert: SwitchyardCertificateExpires
+        expr: switchyard_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it with switchyard certs.
+
       - alert: SwitchyardOverloaded
         expr: rate(switchyard_refusals_total[5m]) > 0
         for: 10m

@@ -4,18 +4,13 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
-	"log"
 	"net"
-	"net/http"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/net/http2"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 )
 
@@ -137,25 +132,3 @@ type replayed struct {
 }
 
 func (r replayed) Read(p []byte) (int, error) { return r.input.Read(p) }
-
-// demandTLS tells a caller that speaks gRPC or HTTP in the clear what is wrong, in its own protocol.
-func demandTLS(c net.Conn) {
-	const advice = "this port needs TLS: a client needs the cluster's ca.crt (--ca, or https://), and a node needs --certs"
-	start := make([]byte, len("PRI "))
-	if _, err := io.ReadFull(c, start); err != nil {
-		return
-	}
-	if string(start) != http2.ClientPreface[:len(start)] {
-		fmt.Fprintf(c, "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s\n", len(advice)+1, advice)
-		return
-	}
-	server := http2.Server{MaxConcurrentStreams: 1, MaxReadFrameSize: 16 << 10}
-	server.ServeConn(replayed{c, io.MultiReader(bytes.NewReader(start), c)}, &http2.ServeConnOpts{
-		BaseConfig: &http.Server{MaxHeaderBytes: 16 << 10, ErrorLog: log.New(io.Discard, "", 0)},
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Type", "application/grpc")
-			w.Header().Set("Grpc-Status", fmt.Sprint(int(codes.Unauthenticated)))
-			w.Header().Set("Grpc-Message", advice)
-		}),
-	})
-}

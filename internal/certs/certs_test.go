@@ -198,6 +198,7 @@ func TestAStrangerWhoNeverFinishesIsDroppedAndHoldsUpNobody(t *testing.T) {
 	authority := t.TempDir()
 	a, b := load(t, issue(t, authority, node("a"))), load(t, issue(t, authority, node("b")))
 	address := b.echo(t)
+	defer b.requireLogged(t, "it does not use TLS") // of the third
 	var strangers []net.Conn
 	for _, start := range []string{"", "\x16\x03\x01", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"} {
 		conn, err := net.Dial("tcp", address)

@@ -25,6 +25,9 @@ func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*a
 // MoveSegments implements [api.AdminServer].
 func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest) (*api.MoveSegmentsResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
+		if err := s.mayArchive(ctx, t, req.Log, req.Location); err != nil {
+			return nil, err
+		}
 		to := chain.Destination{Protocol: req.Protocol, Location: req.Location}
 		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), wish(ctx, 0, nil).By)
 		return &api.MoveSegmentsResponse{Before: uint64(before)}, err
@@ -58,6 +61,9 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		policy.ArchiveAfter = p.ArchiveAfter.AsDuration()
 	}
 	return call(ctx, s, func(t *loop.Task) (*api.SetPolicyResponse, error) {
+		if err := s.mayArchive(ctx, t, req.Log, p.GetArchiveTo()); err != nil {
+			return nil, err
+		}
 		return &api.SetPolicyResponse{}, s.Engine.SetPolicy(t, req.Log, policy)
 	})
 }

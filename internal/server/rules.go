@@ -11,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/access"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // Rules gives what each method needs. One that is not here needs [access.Cluster].
@@ -31,6 +32,10 @@ var Rules = map[string]access.Need{
 	api.Admin_ListLogs_FullMethodName: access.Known, // and see visibleLogs
 	api.Admin_Status_FullMethodName:   access.Known, // and see visibleStatus
 
+	api.Admin_MoveSegments_FullMethodName: access.Admin, // and see mayArchive
+	api.Admin_SetPolicy_FullMethodName:    access.Admin,
+	api.Admin_GetProgress_FullMethodName:  access.Admin, // of a log; a node's names none
+
 	api.Access_MirrorAccessTokens_FullMethodName: access.Admin,
 
 	grpc_health_v1.Health_Check_FullMethodName:                                   access.Known,
@@ -46,6 +51,19 @@ func ownCursor(ctx context.Context, log, cursor string) error {
 		return nil
 	}
 	return api.Errorf(api.Error_FORBIDDEN, "without admin on the log, %[1]s may change only the cursors named %[1]s or %[1]s.SOMETHING", caller.Principal())
+}
+
+// mayArchive keeps a log's admin from choosing a URL, which the nodes would write to
+// with their own rights. It may use the one that the log's policy has already.
+func (s *Server) mayArchive(ctx context.Context, t *loop.Task, name, location string) error {
+	if location == "" || access.From(ctx).May(access.Cluster, "") {
+		return nil
+	}
+	log, err := s.Engine.Logs.Latest(t, name)
+	if err == nil && log.Chain.Policy.Archive.Location != location {
+		err = api.Errorf(api.Error_FORBIDDEN, "to choose an archive's URL takes an access token that grants cluster")
+	}
+	return err
 }
 
 func visibleLogs(ctx context.Context, logs []*api.LogSummary) []*api.LogSummary {

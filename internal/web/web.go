@@ -9,6 +9,7 @@ import (
 	"embed"
 	"io/fs"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/pprof"
 	"sync/atomic"
@@ -78,11 +79,14 @@ func New(config Config) *Site {
 			}
 			return 1
 		}))
-	if config.Identity != nil {
-		s.registry.MustRegister(prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "switchyard_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires."},
-			func() float64 { return float64(config.Identity.Expires().Unix()) }))
-	}
+	s.registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "switchyard_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires, if it has one."},
+		func() float64 {
+			if config.Identity == nil {
+				return math.Inf(1)
+			}
+			return float64(config.Identity.Expires().Unix())
+		}))
 	return s
 }
 
