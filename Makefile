@@ -1,15 +1,27 @@
 TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+BUILD   := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 
-.PHONY: build demo test lint unit sim fuzz spec kestrel compare-etcd generate clean
+.PHONY: build release demo test python lint unit sim fuzz spec kestrel compare-etcd generate clean
 
 build: ## Build bin/switchyard.
-	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/switchyard ./cmd/switchyard
+	$(BUILD) -o bin/switchyard ./cmd/switchyard
+
+PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+
+release: ## Build an archive for each of PLATFORMS, and their checksums, in dist.
+	rm -rf dist
+	@for platform in $(PLATFORMS); do \
+		name=switchyard-$(VERSION)-$$platform && echo "dist/$$name.tar.gz" && \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(BUILD) -o dist/$$name/switchyard ./cmd/switchyard && \
+		cp LICENSE dist/$$name && tar -C dist -czf dist/$$name.tar.gz $$name && rm -r dist/$$name || exit 1; \
+	done
+	cd dist && $$(command -v sha256sum || echo shasum -a 256) *.tar.gz > SHA256SUMS
 
 demo: build ## Watch a log swap its protocol and lose its sequencer, under load.
 	@bin/switchyard demo
 
-test: lint unit sim spec ## Run every check.
+test: lint unit sim spec python ## Run every check.
 
 lint:
 	@unformatted=$$($(TOOL) gofumpt -l .) && test -z "$$unformatted" || { echo "run gofumpt on: $$unformatted"; exit 1; }
@@ -36,6 +48,9 @@ fuzz: ## Fuzz each decoder for FUZZTIME. The seeds, and whatever once failed, ru
 spec: ## Check the models of the handover with Spin, and that they catch planted mistakes.
 	spec/check.sh
 
+python: build ## Check the Python client, against real clusters.
+	python/check.sh
+
 kestrel: build ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
 	go run ./internal/kestrel story $(ARGS)
 
@@ -44,6 +59,7 @@ compare-etcd: build ## Measure the config database beside a three-member etcd.
 
 generate: ## Regenerate the code of the .proto files.
 	cd api && $(TOOL) buf generate
+	python/check.sh generate
 
 clean:
-	rm -rf bin
+	rm -rf bin dist python/.venv

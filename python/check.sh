@@ -1,0 +1,38 @@
+#!/usr/bin/env bash
+# Checks the Python client in a virtual environment of its own. With "generate", regenerates its stubs instead.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+install() {
+	cmp -s pyproject.toml .venv/pyproject.toml ||
+		{ python3 -m venv .venv && .venv/bin/pip install --quiet --editable '.[dev]' && cp pyproject.toml .venv/; }
+}
+
+generate() {
+	python -m grpc_tools.protoc -I ../api --python_out="$1" --grpc_python_out="$1" \
+		--mypy_out=quiet:"$1" --mypy_grpc_out=quiet:"$1" ../api/switchyard/v1/*.proto
+}
+
+if ! install; then
+	echo "python: SKIPPED, for it needs Python 3.11 or later, with venv and a way to install packages" >&2
+	[[ ${CI:-} != true ]]
+	exit
+fi
+PATH=$PWD/.venv/bin:$PATH
+
+if [[ ${1:-} == generate ]]; then
+	generate src
+	exit
+fi
+
+fresh=$(mktemp -d)
+trap 'rm -rf "$fresh"' EXIT
+generate "$fresh"
+if ! diff -rq -x __init__.py -x __pycache__ "$fresh/switchyard/v1" src/switchyard/v1; then
+	echo "python: the stubs do not match the .proto files: run make generate" >&2
+	exit 1
+fi
+ruff format --check --quiet
+ruff check --quiet
+mypy
+pytest --quiet

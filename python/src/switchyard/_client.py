@@ -1,0 +1,174 @@
+"""The handles on a cluster and on its logs."""
+
+import contextlib
+import random
+import secrets
+from collections.abc import AsyncGenerator, Callable, Sequence
+from types import TracebackType
+from typing import Self
+
+import grpc
+
+from switchyard import errors
+from switchyard._call import Request, Response, call
+from switchyard._credentials import Credentials, StrPath
+from switchyard._nodes import Connection, Nodes
+from switchyard._read import Entry, Reader
+from switchyard._writer import Writer
+from switchyard.v1 import admin_pb2, log_pb2
+
+BUFFER_BYTES = 64 << 20
+
+
+class Client:
+    """A handle on one cluster. Share it: its logs, writers and readers use one connection.
+
+    Args:
+        endpoints: The host:port of some nodes, in a list or separated by commas. No others are ever used.
+        timeout: The seconds after which a call that is still retrying raises `Unknown`; None for no limit.
+        ca: The cluster's ca.crt, to use TLS.
+        access_token: An access token. Without `ca` it uses TLS too, and trusts the usual authorities.
+        access_token_file: A file that holds one, and is read again as it changes.
+        in_order: Try the endpoints in the order given. By default each client draws its own, which spreads the load.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        *,
+        timeout: float | None = 30,
+        ca: StrPath | None = None,
+        access_token: str | None = None,
+        access_token_file: StrPath | None = None,
+        in_order: bool = False,
+    ) -> None:
+        endpoints = [e.strip() for e in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
+        if not endpoints or not all(":" in e and e.rpartition(":")[2].isdigit() for e in endpoints):
+            raise errors.Invalid(f"give the host:port of at least one node, not {endpoints}")
+        if not in_order:
+            random.SystemRandom().shuffle(endpoints)
+        self._nodes = Nodes(endpoints, Credentials(ca, access_token, access_token_file), timeout)
+        self._logs: dict[str, Log] = {}
+        self._open_writers: set[Writer] = set()
+
+    def log(self, name: str) -> "Log":
+        """The handle on a log, the same one each time. It does not check that the log exists."""
+        return self._logs.get(name) or self._logs.setdefault(name, Log(self._nodes, self._open_writers, name))
+
+    async def create_log(self, name: str, layout: admin_pb2.Layout | None = None) -> "Log":
+        """Creates a log, and returns it once it takes appends. Raises `LogExists` if another call made it."""
+        request = admin_pb2.CreateLogRequest(log=name, layout=layout, request_id=secrets.randbits(64) | 1)
+        await _call(self._nodes, lambda node: node.admin.CreateLog, request, changes=True)
+        return self.log(name)
+
+    async def delete_log(self, name: str) -> None:
+        """Deletes a log and all its entries, if it exists."""
+        request = admin_pb2.DeleteLogRequest(log=name)
+        with contextlib.suppress(errors.NoSuchLog):
+            await _call(self._nodes, lambda node: node.admin.DeleteLog, request, changes=True)
+
+    async def list_logs(self) -> list[admin_pb2.LogSummary]:
+        """The cluster's logs."""
+        return list((await _call(self._nodes, lambda node: node.admin.ListLogs, admin_pb2.ListLogsRequest())).logs)
+
+    async def status(self) -> admin_pb2.StatusResponse:
+        """The cluster's health, as one node sees it."""
+        return await _call(self._nodes, lambda node: node.admin.Status, admin_pb2.StatusRequest())
+
+    async def close(self) -> None:
+        """Closes the client's writers and its connections. Calls that are in progress fail."""
+        self._nodes.closed = True
+        for writer in list(self._open_writers):
+            await writer.close()
+        await self._nodes.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        await self.close()
+
+
+class Log:
+    """A handle on one log. Positions are dense from 0, and the tail is the first unwritten position."""
+
+    def __init__(self, nodes: Nodes, open_writers: set[Writer], name: str) -> None:
+        self._nodes, self._open_writers, self.name = nodes, open_writers, name
+        self._shared = self.writer()
+
+    def writer(self, name: str | None = None, sequence: int = 0, *, buffer_bytes: int = BUFFER_BYTES) -> Writer:
+        """A new writer, whose sends wait while it holds `buffer_bytes` unanswered.
+
+        With a name, its sends get the tokens (name, sequence), (name, sequence+1) and so on. A program that restarts
+        can then send the same batches again: those that landed get their old positions. A name starts at sequence 0,
+        and must have one writer at a time. Without one, the tokens last as long as the writer does.
+        """
+        return Writer(self._nodes, self._open_writers, self.name, name, sequence, buffer_bytes)
+
+    async def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0) -> int:
+        """`Writer.append` on a writer that all callers share, so that concurrent appends travel together."""
+        return await self._shared.append(*entries, expect_tail=expect_tail, fence=fence)
+
+    async def read(
+        self, start: int | None = None, stop: int | None = None, *, follow: bool = False
+    ) -> AsyncGenerator[Entry]:
+        """Yields entries in order, each once and without gaps, from `start` or the trim point to before `stop`.
+
+        It ends at the tail, having covered every append that was acknowledged before it began, unless told to `follow`.
+        The client's timeout bounds only the time for which the cluster does not answer.
+        """
+        async with contextlib.aclosing(self.read_chunks(start, stop, follow=follow)) as chunks:
+            async for chunk in chunks:
+                for entry in chunk:
+                    yield entry
+
+    def read_chunks(
+        self, start: int | None = None, stop: int | None = None, *, follow: bool = False
+    ) -> AsyncGenerator[list[Entry]]:
+        """`read`, in the chunks that arrive. Their bounds have nothing to do with those of batches."""
+        return Reader(self._nodes, self.name, start, stop, follow=follow).chunks()
+
+    async def tail(self) -> int:
+        """The first unwritten position. It covers every append that was acknowledged, to anyone, before the call."""
+        return (await self.bounds()).tail
+
+    async def bounds(self) -> log_pb2.TailResponse:
+        """The tail, with the trim point and the fence."""
+        return await _call(self._nodes, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.name))
+
+    async def trim(self, before: int) -> int:
+        """Discards the entries before a position, and returns the trim point, which a cursor may hold lower."""
+        request = log_pb2.TrimRequest(log=self.name, before=before)
+        return (await _call(self._nodes, lambda node: node.log.Trim, request, changes=True)).trim_point
+
+    async def set_cursor(self, name: str, position: int) -> None:
+        """Creates or moves a named cursor, which holds trimming back."""
+        request = log_pb2.SetCursorRequest(log=self.name, name=name, position=position)
+        await _call(self._nodes, lambda node: node.log.SetCursor, request, changes=True)
+
+    async def delete_cursor(self, name: str) -> None:
+        """Removes a cursor, if it exists."""
+        request = log_pb2.DeleteCursorRequest(log=self.name, name=name)
+        await _call(self._nodes, lambda node: node.log.DeleteCursor, request, changes=True)
+
+    async def swap(self, layout: admin_pb2.Layout) -> admin_pb2.Segment:
+        """Opens a segment with this layout, and returns it once it takes appends."""
+        request = admin_pb2.SwapRequest(log=self.name, layout=layout, request_id=secrets.randbits(64) | 1)
+        return (await _call(self._nodes, lambda node: node.admin.Swap, request, changes=True)).segment
+
+    async def chain(self) -> admin_pb2.GetChainResponse:
+        """The log's chain of segments, as the metadata store has it now."""
+        return await _call(self._nodes, lambda node: node.admin.GetChain, admin_pb2.GetChainRequest(log=self.name))
+
+
+async def _call(
+    nodes: Nodes,
+    method: "Callable[[Connection], grpc.aio.UnaryUnaryMultiCallable[Request, Response]]",
+    request: Request,
+    *,
+    changes: bool = False,
+) -> Response:
+    async with nodes.deadline():
+        return await call(nodes, method, request, changes=changes)

@@ -1,0 +1,44 @@
+"""Whom the client trusts, and who it says it is."""
+
+import os
+from pathlib import Path
+
+import grpc
+
+from switchyard import errors
+
+StrPath = str | os.PathLike[str]
+
+_CHANNEL_OPTIONS = (
+    ("grpc.enable_retries", 0),
+    ("grpc.max_receive_message_length", (4 << 20) + (256 << 10)),
+    # A new channel must dial afresh, not share a failed connection and its backoff.
+    ("grpc.use_local_subchannel_pool", 1),
+)
+
+
+class Credentials:
+    def __init__(self, ca: StrPath | None, access_token: str | None, access_token_file: StrPath | None) -> None:
+        if access_token and access_token_file:
+            raise errors.Invalid("give an access token or a file that holds one, not both")
+        self._file = Path(access_token_file) if access_token_file else None
+        self._text = (self._file.read_text() if self._file else access_token or "").strip()
+        if self._file and not self._text:
+            raise errors.Invalid(f"{self._file} holds no access token")
+        self._tls = None
+        if ca or self._text:  # An access token is never sent in the clear.
+            self._tls = grpc.ssl_channel_credentials(Path(ca).read_bytes() if ca else None)
+
+    def dial(self, endpoint: str) -> grpc.aio.Channel:
+        if self._tls is None:
+            return grpc.aio.insecure_channel(endpoint, _CHANNEL_OPTIONS)
+        return grpc.aio.secure_channel(endpoint, self._tls, _CHANNEL_OPTIONS)
+
+    def metadata(self) -> tuple[tuple[str, str], ...]:
+        if self._file:
+            try:
+                fresh = self._file.read_text().strip()
+            except OSError:
+                fresh = ""  # The file is just being replaced.
+            self._text = fresh or self._text
+        return (("authorization", f"Bearer {self._text}"),) if self._text else ()

@@ -1,0 +1,43 @@
+"""Turns what comes over the wire into errors."""
+
+import grpc
+from google.rpc.status_pb2 import Status
+
+from switchyard import errors
+from switchyard.v1 import log_pb2
+
+RETRYABLE = (errors.Refused, errors.Unknown)
+
+_BY_CODE = {kind.code: kind for kind in errors.Error.__subclasses__() if kind.code}
+
+# These come without details from gRPC itself, or from a proxy.
+_BY_STATUS: dict[grpc.StatusCode, type[errors.Error]] = {
+    grpc.StatusCode.UNAUTHENTICATED: errors.Unauthenticated,
+    grpc.StatusCode.PERMISSION_DENIED: errors.Forbidden,
+    grpc.StatusCode.UNIMPLEMENTED: errors.Invalid,
+}
+
+
+class Timeout(errors.Unknown):
+    """The client's own verdict: the node is silent, or is alive but makes no progress."""
+
+
+def from_message(error: log_pb2.Error) -> errors.Error:
+    return _BY_CODE.get(error.code, errors.Error)(error.message, error.value)
+
+
+def from_status(failure: grpc.aio.AioRpcError) -> errors.Error:
+    """A failure that carries no Error says nothing about what happened, and so is Unknown."""
+    status = failure.trailing_metadata().get("grpc-status-details-bin")
+    if isinstance(status, bytes):
+        for detail in Status.FromString(status).details:
+            if detail.Unpack(error := log_pb2.Error()):
+                return from_message(error)
+    return _BY_STATUS.get(failure.code(), errors.Unknown)(failure.details() or failure.code().name)
+
+
+def in_doubt(cause: errors.Error) -> errors.Unknown:
+    """The error of a request that was sent and cannot be followed up."""
+    error = errors.Unknown(f"the outcome is unknown: {cause}")
+    error.__cause__ = cause
+    return error

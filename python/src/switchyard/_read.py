@@ -1,0 +1,90 @@
+"""Reading in order and without gaps, from whichever node is up."""
+
+import contextlib
+import time
+from collections.abc import AsyncGenerator
+from typing import NamedTuple
+
+from switchyard import errors
+from switchyard._call import call
+from switchyard._failures import RETRYABLE, Timeout
+from switchyard._nodes import READ_SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
+from switchyard.v1 import log_pb2
+
+
+class Entry(NamedTuple):
+    """One entry of a log."""
+
+    position: int
+    data: bytes
+
+
+class Reader:
+    def __init__(self, nodes: Nodes, log: str, start: int | None, stop: int | None, *, follow: bool) -> None:
+        self._nodes, self._log, self._stop, self._follow = nodes, log, stop, follow
+        self._next = start  # None until an entry has shown where the trim point is
+        self._retry = Retrier(nodes)
+        self._tail = 0  # the highest that a check has shown
+        self._progress = time.monotonic()
+
+    async def chunks(self) -> AsyncGenerator[list[Entry]]:
+        nodes = self._nodes
+        while nodes.timeout is None or time.monotonic() - self._progress < nodes.timeout:
+            with nodes.use() as connection:
+                try:
+                    async with contextlib.aclosing(self._stream(connection)) as stream:
+                        async for chunk in stream:
+                            yield chunk
+                            self._made_progress()
+                    return
+                except RETRYABLE as error:
+                    await self._retry.failed(connection, error)
+        raise nodes.gave_up(self._progress)
+
+    async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
+        """Reads from one node, and ends only when the read is over."""
+        nodes = self._nodes
+        request = log_pb2.ReadRequest(log=self._log, to=self._stop, follow=self._follow)
+        if self._next is not None:
+            setattr(request, "from", self._next)  # a keyword in Python
+        stream = connection.log.Read(request, metadata=nodes.credentials.metadata())
+        responses = aiter(stream)
+        position, idle_since = self._next or 0, time.monotonic()
+        try:
+            while True:
+                with running(anext(responses, None)) as reading:
+                    await outwait(reading, nodes.patience(READ_SILENCE, self._retry.timeouts))
+                if (response := result(reading)) is None:
+                    if self._follow and not self._reached(position):
+                        raise errors.Unknown("the node ended the stream")
+                    return
+                if self._next not in (None, response.position):
+                    raise errors.Unknown(f"the node sent position {response.position} instead of {self._next}")
+                position = response.position + len(response.entries)
+                if response.entries:
+                    self._next = position
+                    yield [Entry(*entry) for entry in enumerate(response.entries, response.position)]
+                    if self._reached(position):
+                        return
+                    idle_since = time.monotonic()
+                elif time.monotonic() - idle_since > nodes.patience(STALL, self._retry.timeouts):
+                    await self._check_idle(position)
+                    idle_since = time.monotonic()
+        finally:
+            stream.cancel()
+
+    async def _check_idle(self, position: int) -> None:
+        """A node that is cut off looks just like an idle log. A tail check, which any node may answer, tells."""
+        if not self._follow or self._tail > position:
+            raise Timeout("the node is alive but makes no progress")
+        request = log_pb2.TailRequest(log=self._log)
+        async with self._nodes.deadline():
+            self._tail = (await call(self._nodes, lambda node: node.log.Tail, request)).tail
+        self._made_progress()
+
+    def _reached(self, position: int) -> bool:
+        return self._stop is not None and position >= self._stop
+
+    def _made_progress(self) -> None:
+        self._retry.reset()
+        self._progress = time.monotonic()

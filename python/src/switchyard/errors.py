@@ -1,0 +1,143 @@
+"""What a call can raise.
+
+An append that raises `Unknown`, `Expired` or `AlreadyLanded` may be in the log, once. After any other error it is not,
+and never will be.
+"""
+
+from typing import ClassVar
+
+from switchyard.v1 import log_pb2
+
+
+class Error(Exception):
+    """The base of every error here. `value` is the number that some of them come with."""
+
+    code: ClassVar[int] = log_pb2.Error.CODE_UNSPECIFIED
+
+    def __init__(self, message: str, value: int = 0) -> None:
+        super().__init__(message)
+        self.value = value
+
+
+class Closed(Error):
+    """The client or the writer is closed."""
+
+
+class Invalid(Error):
+    """The request is malformed."""
+
+    code = log_pb2.Error.INVALID
+
+
+class TooLarge(Error):
+    """A batch is over 1 MiB or 8,192 entries."""
+
+    code = log_pb2.Error.TOO_LARGE
+
+
+class NoSuchLog(Error):
+    """The log was never created, or has been deleted."""
+
+    code = log_pb2.Error.NO_SUCH_LOG
+
+
+class LogExists(Error):
+    """The name is taken."""
+
+    code = log_pb2.Error.LOG_EXISTS
+
+
+class NoSuchProtocol(Error):
+    """A layout names a protocol that the cluster lacks."""
+
+    code = log_pb2.Error.NO_SUCH_PROTOCOL
+
+
+class NoSuchNode(Error):
+    """A request names a node that the cluster lacks."""
+
+    code = log_pb2.Error.NO_SUCH_NODE
+
+
+class Trimmed(Error):
+    """The position is below the trim point, which is the value."""
+
+    code = log_pb2.Error.TRIMMED
+
+
+class PastTail(Error):
+    """The position is beyond the tail, which is the value."""
+
+    code = log_pb2.Error.PAST_TAIL
+
+
+class WrongTail(Error):
+    """The tail, which is the value, was not the one expected."""
+
+    code = log_pb2.Error.WRONG_TAIL
+
+
+class Fenced(Error):
+    """The log's fence, which is the value, is above the batch's."""
+
+    code = log_pb2.Error.FENCED
+
+
+class TokenReused(Error):
+    """A named writer used a token again for another batch."""
+
+    code = log_pb2.Error.TOKEN_REUSED
+
+
+class OutOfSequence(Error):
+    """A named writer skipped its next sequence number, which is the value."""
+
+    code = log_pb2.Error.OUT_OF_SEQUENCE
+
+
+class AlreadyLanded(Error):
+    """The token was used so long ago that its answer is forgotten."""
+
+    code = log_pb2.Error.ALREADY_LANDED
+
+
+class Expired(Error):
+    """The log forgot the writer while the append was in doubt."""
+
+    code = log_pb2.Error.EXPIRED
+
+
+class Refused(Error):
+    """There was no room for the batch in time. It is safe to send it again."""
+
+    code = log_pb2.Error.REFUSED
+
+
+class Unknown(Error):
+    """The call ended without an answer, and may yet take effect."""
+
+    code = log_pb2.Error.UNKNOWN
+
+
+class Unauthenticated(Error):
+    """The access token is missing, wrong, expired or revoked."""
+
+    code = log_pb2.Error.UNAUTHENTICATED
+
+
+class Forbidden(Error):
+    """The access token does not grant this."""
+
+    code = log_pb2.Error.FORBIDDEN
+
+
+class Lost(Error):
+    """An operator has accepted the loss of the position. The log goes on at the value."""
+
+    code = log_pb2.Error.LOST
+
+
+class Superseded(Error):
+    """A later swap took the place of this one."""
+
+    code = log_pb2.Error.SUPERSEDED

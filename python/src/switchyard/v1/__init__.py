@@ -1,0 +1,1 @@
+"""The gRPC API, generated from api/switchyard/v1 by `make generate`."""

@@ -1,0 +1,80 @@
+"""Clusters of real processes, started by `switchyard dev`."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import switchyard
+
+BINARY = Path(__file__).parents[2] / "bin" / "switchyard"
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self.manifest = json.loads((folder / "cluster.json").read_text())
+        self._nodes = {node["name"]: node for node in self.manifest["nodes"]}
+
+    def endpoints(self, first: str = "n1") -> list[str]:
+        return [self._nodes[name]["endpoint"] for name in sorted(self._nodes, key=lambda name: name != first)]
+
+    def signal(self, name: str, number: signal.Signals) -> None:
+        os.kill(self._nodes[name]["pid"], number)
+
+    @contextlib.contextmanager
+    def frozen(self, name: str) -> Iterator[None]:
+        self.signal(name, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.signal(name, signal.SIGCONT)
+
+    def command(self, *args: str) -> str:
+        """Runs the command line as a secured cluster's admin."""
+        flags = ["--endpoints", ",".join(self.endpoints()), "--ca", self.manifest["ca"]]
+        flags += ["--access-token-file", self.manifest["access_token_file"]]
+        return subprocess.run([BINARY, *args, *flags], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def reserve_ports() -> tuple[int, socket.socket]:
+    """Claims 200 ports as the Go tests do, by listening on the last."""
+    while True:
+        first = random.randrange(10_000, 32_400, 200)
+        with contextlib.suppress(OSError):
+            for port in range(first, first + 199):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first, socket.create_server(("127.0.0.1", first + 199))
+
+
+@contextlib.contextmanager
+def dev(folder: Path, *flags: str) -> Iterator[Cluster]:
+    port, claim = reserve_ports()
+    with claim, subprocess.Popen([BINARY, "dev", "--dir", folder, "--port", str(port), *flags]) as process:
+        try:
+            while not (folder / "cluster.json").exists():
+                assert process.poll() is None, "switchyard dev failed"
+                time.sleep(0.05)
+            yield Cluster(folder)
+        finally:
+            process.terminate()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Shared by the tests that leave it whole."""
+    with dev(tmp_path_factory.mktemp("cluster"), "--nodes", "3") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def log(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[switchyard.Log]:
+    with switchyard.Client(cluster.endpoints()) as client:
+        yield client.create_log(request.node.name)

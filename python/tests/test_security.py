@@ -1,0 +1,58 @@
+import json
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import Cluster, dev
+
+import switchyard
+from switchyard import errors
+
+
+@pytest.fixture(scope="module")
+def secured(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with dev(tmp_path_factory.mktemp("secured"), "--nodes", "3", "--secure") as cluster:
+        cluster.command("log", "create", "orders")
+        yield cluster
+
+
+def test_an_access_token_opens_only_what_it_grants(secured: Cluster) -> None:
+    text = secured.command("access", "create", "auditor", "--grant", "read:orders")
+    with switchyard.Client(secured.endpoints(), ca=secured.manifest["ca"], access_token=text) as client:
+        orders = client.log("orders")
+        assert len(list(orders.read())) == orders.tail()
+        with pytest.raises(errors.Forbidden):
+            orders.append(b"forged")
+        with pytest.raises(errors.Forbidden):
+            client.create_log("mine")
+
+
+@pytest.mark.parametrize("text", [None, "wrong"])
+def test_a_stranger_is_turned_away(secured: Cluster, text: str | None) -> None:
+    with switchyard.Client(secured.endpoints(), ca=secured.manifest["ca"], access_token=text) as client:
+        with pytest.raises(errors.Unauthenticated):
+            client.log("orders").tail()
+        with pytest.raises(errors.Unauthenticated):
+            client.log("orders").writer("stranger").append(b"forged")
+
+
+def test_an_access_token_is_not_shown_to_an_untrusted_node(secured: Cluster) -> None:
+    admin = secured.manifest["access_token_file"]
+    with (
+        switchyard.Client(secured.endpoints(), access_token_file=admin, timeout=2) as client,
+        pytest.raises(errors.Unknown, match="no answer in time"),
+    ):
+        client.status()
+
+
+def test_a_file_is_read_again_when_its_access_token_is_replaced(secured: Cluster, tmp_path: Path) -> None:
+    file = tmp_path / "billing.token"
+    file.write_text(secured.command("access", "create", "billing", "--grant", "append:orders"))
+    tokens = json.loads(secured.command("access", "list", "--json"))["access_tokens"]
+    (old,) = [token["id"] for token in tokens if token["principal"] == "billing"]
+    with switchyard.Client(secured.endpoints(), ca=secured.manifest["ca"], access_token_file=file) as client:
+        orders = client.log("orders")
+        first = orders.append(b"with the old")
+        file.write_text(secured.command("access", "create", "billing", "--grant", "append:orders"))
+        secured.command("access", "revoke", old)
+        assert orders.append(b"with the new") == first + 1
