@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/network"
 )
 
 // A faultKind is one way to hurt a cluster. To add one, list it in faultKinds.
@@ -79,14 +80,14 @@ var faultKinds = []faultKind{
 		} else if !oneIn(rng, 3) {
 			from, to = to, from
 		}
-		heal := n.network.cut(slices.DeleteFunc(links(from, to), func(l link) bool { return !l.metadata }))
+		heal := n.network.Cut(slices.DeleteFunc(network.Links(from, to), func(l network.Link) bool { return !l.Metadata }))
 		return names(from) + " to " + names(to), func() { heal(oneIn(rng, 3)) }
 	}},
 	{name: "flicker", weight: 2, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		// Loopback is too quick for most races. This delays, reorders and loses messages.
 		return "random links, for milliseconds each", repeat(rng, 3, func(ctx context.Context, rng *rand.Rand) {
 			nodes := shuffled(rng, n.cluster.Nodes())
-			heal := n.network.cut(links(nodes[:1], nodes[1:2+rng.IntN(len(nodes)-1)]))
+			heal := n.network.Cut(network.Links(nodes[:1], nodes[1:2+rng.IntN(len(nodes)-1)]))
 			sleep(ctx, between(rng, time.Millisecond, 100*time.Millisecond))
 			heal(oneIn(rng, 8))
 		})
@@ -129,21 +130,12 @@ func freeze(p *local.Process) (wake func()) {
 }
 
 func (n *nemesis) cut(rng *rand.Rand, from, to []*local.Process, bothWays bool) (string, func()) {
-	cut, arrow := links(from, to), " to "
+	cut, arrow := network.Links(from, to), " to "
 	if bothWays {
-		cut, arrow = slices.Concat(cut, links(to, from)), " to and from "
+		cut, arrow = slices.Concat(cut, network.Links(to, from)), " to and from "
 	}
-	heal, reset := n.network.cut(cut), oneIn(rng, 3)
+	heal, reset := n.network.Cut(cut), oneIn(rng, 3)
 	return names(from) + arrow + names(to), func() { heal(reset) }
-}
-
-func links(from, to []*local.Process) (all []link) {
-	for _, a := range from {
-		for _, b := range to {
-			all = append(all, link{a.Name, b.Name, false}, link{a.Name, b.Name, true})
-		}
-	}
-	return all
 }
 
 // repeat runs step over and over in some goroutines, until it is stopped.

@@ -160,7 +160,7 @@ func (n *nemesis) start(p *local.Process) {
 	if err := p.Start(); err != nil {
 		n.violate(history.ServiceResumes, "%v", err)
 	}
-	n.network.know(p.Name, p.PID())
+	n.network.Know(p.Name, p.PID())
 }
 
 func (n *nemesis) reviveCrashed() {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/network"
 )
 
 // Config describes a run. Every field must be set.
@@ -48,7 +49,7 @@ type run struct {
 	Config
 	history *history.History
 	cluster *local.Cluster
-	network *network
+	network *network.Network
 	began   time.Time
 }
 
@@ -75,10 +76,10 @@ func Run(ctx context.Context, config Config) (*history.History, error) {
 		return nil, err
 	}
 	r := &run{Config: config, history: new(history.History), began: time.Now()}
-	if r.network, err = newNetwork(); err != nil {
+	if r.network, err = network.New(); err != nil {
 		return nil, err
 	}
-	defer r.network.close()
+	defer r.network.Close()
 	if err := r.startCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -138,7 +139,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		// Copies are replaced while a fault still lasts, and scrubbed while they are being moved.
 		NodeArgs: []string{"--repair-after", "1s", "--scrub-every", "10s"},
 		Advertise: func(name string, port int) int {
-			front, err := r.network.front(name, port)
+			front, err := r.network.Front(name, port)
 			if err != nil {
 				proxyErr = err
 				cancel()
@@ -150,7 +151,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		return errors.Join(proxyErr, err)
 	}
 	for _, p := range r.cluster.Nodes() {
-		r.network.know(p.Name, p.PID())
+		r.network.Know(p.Name, p.PID())
 	}
 	return nil
 }

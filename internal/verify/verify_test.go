@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 )
 
 func TestAClusterKeepsItsPromisesThroughFaults(t *testing.T) {
-	requireLinux(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("cutting links needs /proc")
+	}
 	h, err := Run(t.Context(), Config{
 		Binary: localtest.Binary(t), Dir: t.TempDir(), Progress: t.Output(),
 		Seed: 1, Duration: 20 * time.Second, Patience: 2 * time.Minute,

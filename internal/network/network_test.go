@@ -1,4 +1,4 @@
-package verify
+package network
 
 import (
 	"fmt"
@@ -23,11 +23,11 @@ func requireLinux(t *testing.T) {
 type wire struct{ caller, callee net.Conn }
 
 // connect makes a wire, and if from is set, makes that node's process its owner.
-func connect(t *testing.T, n *network, from string) wire {
+func connect(t *testing.T, n *Network, from string) wire {
 	b, err := net.Listen("tcp4", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer b.Close()
-	front, err := n.front("b", b.Addr().(*net.TCPAddr).Port)
+	front, err := n.Front("b", b.Addr().(*net.TCPAddr).Port)
 	require.NoError(t, err)
 	caller, err := net.Dial("tcp4", fmt.Sprint("127.0.0.1:", front))
 	require.NoError(t, err)
@@ -45,7 +45,7 @@ func connect(t *testing.T, n *network, from string) wire {
 		owner.ExtraFiles = []*os.File{socket}
 		require.NoError(t, owner.Start())
 		t.Cleanup(func() { _ = owner.Wait() })
-		n.know(from, owner.Process.Pid)
+		n.Know(from, owner.Process.Pid)
 	}
 	return wire{caller, callee}
 }
@@ -75,18 +75,18 @@ func hearsTheEnd(t *testing.T, c net.Conn) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
-func startNetwork(t *testing.T) *network {
+func startNetwork(t *testing.T) *Network {
 	requireLinux(t)
-	n, err := newNetwork()
+	n, err := New()
 	require.NoError(t, err)
-	t.Cleanup(n.close)
+	t.Cleanup(n.Close)
 	return n
 }
 
 func TestACutSilencesOneDirectionOfOneLink(t *testing.T) {
 	n := startNetwork(t)
 	a, c, outside := connect(t, n, "a"), connect(t, n, "c"), connect(t, n, "")
-	heal := n.cut([]link{{from: "a", to: "b"}, {from: "c", to: "b", metadata: true}})
+	heal := n.Cut([]Link{{From: "a", To: "b"}, {From: "c", To: "b", Metadata: true}})
 
 	say(t, a.caller, "held")
 	say(t, a.callee, "back")
@@ -103,7 +103,7 @@ func TestACutSilencesOneDirectionOfOneLink(t *testing.T) {
 
 func TestACutHoldsNewConnectionsAndCanLoseWhatItHeld(t *testing.T) {
 	n := startNetwork(t)
-	heal := n.cut([]link{{from: "a", to: "b"}})
+	heal := n.Cut([]Link{{From: "a", To: "b"}})
 	a := connect(t, n, "a")
 	say(t, a.caller, "lost")
 	hearsNothing(t, a.callee)
@@ -115,7 +115,7 @@ func TestACutHoldsNewConnectionsAndCanLoseWhatItHeld(t *testing.T) {
 func TestACloseDoesNotCrossACut(t *testing.T) {
 	n := startNetwork(t)
 	a := connect(t, n, "a")
-	heal := n.cut([]link{{from: "a", to: "b"}})
+	heal := n.Cut([]Link{{From: "a", To: "b"}})
 	require.NoError(t, a.caller.(*net.TCPConn).CloseWrite())
 	hearsNothing(t, a.callee)
 

@@ -1,4 +1,6 @@
-package verify
+// Package network cuts the links between the processes of a local cluster. It needs
+// Linux's /proc, and not root.
+package network
 
 import (
 	"fmt"
@@ -17,18 +19,28 @@ const (
 	outsider = "client"
 )
 
-// A link is one direction between two nodes, for the metadata store's traffic or for the rest.
-type link struct {
-	from, to string
-	metadata bool
+// A Link is one direction between two nodes, for the metadata store's traffic or for the rest.
+type Link struct {
+	From, To string
+	Metadata bool
 }
 
-// A network is a TCP proxy in front of every port of every node.
+// Links lists every link from some nodes to others.
+func Links(from, to []*local.Process) (all []Link) {
+	for _, a := range from {
+		for _, b := range to {
+			all = append(all, Link{a.Name, b.Name, false}, Link{a.Name, b.Name, true})
+		}
+	}
+	return all
+}
+
+// A Network is a TCP proxy in front of every port of every node.
 //
 // A cut link is silent. What is sent on it, a close included, is held back until
 // the sender's buffers fill, and arrives late when the link heals: all that TCP
 // shows of lost packets. Unlike a real cut, it lets a new connection open.
-type network struct {
+type Network struct {
 	ports     *local.Ports
 	listeners []net.Listener
 	workers   sync.WaitGroup
@@ -36,7 +48,7 @@ type network struct {
 
 	mu      sync.Mutex
 	changed *sync.Cond
-	cuts    map[link]int // how many faults hold each link cut
+	cuts    map[Link]int // how many faults hold each link cut
 	pids    map[string]int
 	relays  map[*relay]bool
 	closed  bool
@@ -45,16 +57,17 @@ type network struct {
 // A relay is one proxied connection.
 type relay struct {
 	caller, callee net.Conn
-	link           link // from is empty until it has been traced
+	link           Link // from is empty until it has been traced
 }
 
 // mayUse errs towards yes for a relay that is still being traced.
-func (r *relay) mayUse(l link) bool {
-	calls := func(from, to string) bool { return r.link.to == to && (r.link.from == from || r.link.from == "") }
-	return r.link.metadata == l.metadata && (calls(l.from, l.to) || calls(l.to, l.from))
+func (r *relay) mayUse(l Link) bool {
+	calls := func(from, to string) bool { return r.link.To == to && (r.link.From == from || r.link.From == "") }
+	return r.link.Metadata == l.Metadata && (calls(l.From, l.To) || calls(l.To, l.From))
 }
 
-func newNetwork() (*network, error) {
+// New returns a network with no nodes.
+func New() (*Network, error) {
 	if _, err := listSockets(); err != nil {
 		return nil, fmt.Errorf("cutting links needs Linux's /proc: %w", err)
 	}
@@ -62,13 +75,13 @@ func newNetwork() (*network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &network{ports: ports, cuts: map[link]int{}, pids: map[string]int{}, relays: map[*relay]bool{}}
+	n := &Network{ports: ports, cuts: map[Link]int{}, pids: map[string]int{}, relays: map[*relay]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n, nil
 }
 
-// front starts to proxy the ports of a node, and returns the first of the proxy's.
-func (n *network) front(name string, port int) (int, error) {
+// Front starts to proxy the ports of a node, and returns the first of the proxy's.
+func (n *Network) Front(name string, port int) (int, error) {
 	first := n.ports.First + len(n.listeners)
 	for i := range portsPerNode {
 		listener, err := net.Listen("tcp4", fmt.Sprint("127.0.0.1:", first+i))
@@ -82,21 +95,21 @@ func (n *network) front(name string, port int) (int, error) {
 				if err != nil {
 					return
 				}
-				n.workers.Go(func() { n.relay(caller, link{to: name, metadata: i >= firstMetadataPort}, port+i) })
+				n.workers.Go(func() { n.relay(caller, Link{To: name, Metadata: i >= firstMetadataPort}, port+i) })
 			}
 		})
 	}
 	return first, nil
 }
 
-// know says which process is a node now.
-func (n *network) know(name string, pid int) {
+// Know says which process is a node now.
+func (n *Network) Know(name string, pid int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.pids[name] = pid
 }
 
-func (n *network) relay(caller net.Conn, l link, port int) {
+func (n *Network) relay(caller net.Conn, l Link, port int) {
 	callee, err := net.Dial("tcp4", fmt.Sprint("127.0.0.1:", port))
 	if err != nil {
 		caller.Close()
@@ -113,7 +126,7 @@ func (n *network) relay(caller net.Conn, l link, port int) {
 	n.pump(r, caller, callee)
 }
 
-func (n *network) pump(r *relay, from, to net.Conn) {
+func (n *Network) pump(r *relay, from, to net.Conn) {
 	buffer := make([]byte, 128<<10)
 	for {
 		size, err := from.Read(buffer)
@@ -132,17 +145,17 @@ func (n *network) pump(r *relay, from, to net.Conn) {
 }
 
 // pass waits until one direction of a relay is whole, and reports whether the relay still exists.
-func (n *network) pass(r *relay, fromCaller bool) bool {
+func (n *Network) pass(r *relay, fromCaller bool) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.cuts) > 0 && r.link.from == "" && n.relays[r] {
+	if len(n.cuts) > 0 && r.link.From == "" && n.relays[r] {
 		n.mu.Unlock()
 		n.trace()
 		n.mu.Lock()
 	}
 	l := r.link
 	if !fromCaller {
-		l.from, l.to = l.to, l.from
+		l.From, l.To = l.To, l.From
 	}
 	for n.cuts[l] > 0 && n.relays[r] {
 		n.changed.Wait()
@@ -150,7 +163,7 @@ func (n *network) pass(r *relay, fromCaller bool) bool {
 	return n.relays[r]
 }
 
-func (n *network) drop(r *relay) {
+func (n *Network) drop(r *relay) {
 	r.caller.Close()
 	r.callee.Close()
 	delete(n.relays, r)
@@ -160,11 +173,11 @@ func (n *network) drop(r *relay) {
 // trace finds the origin of every relay that lacks one. That is slow, so it is
 // left until a cut needs it. A relay whose origin is gone is dropped, so that
 // none gets around a cut.
-func (n *network) trace() {
+func (n *Network) trace() {
 	n.tracing.Lock()
 	defer n.tracing.Unlock()
 	n.mu.Lock()
-	untraced := slices.DeleteFunc(slices.Collect(maps.Keys(n.relays)), func(r *relay) bool { return r.link.from != "" })
+	untraced := slices.DeleteFunc(slices.Collect(maps.Keys(n.relays)), func(r *relay) bool { return r.link.From != "" })
 	pids := maps.Clone(n.pids)
 	n.mu.Unlock()
 	if len(untraced) == 0 {
@@ -175,16 +188,16 @@ func (n *network) trace() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, r := range untraced {
-		if r.link.from = origin[portsOf(r.caller)]; r.link.from == "" {
+		if r.link.From = origin[portsOf(r.caller)]; r.link.From == "" {
 			n.drop(r)
 		}
 	}
 }
 
-// cut cuts links until the function that it returns is called. If that is told
+// Cut cuts links until the function that it returns is called. If that is told
 // to reset, what was held back is lost with its connections, as when a cut
 // outlasts TCP's patience.
-func (n *network) cut(links []link) (heal func(reset bool)) {
+func (n *Network) Cut(links []Link) (heal func(reset bool)) {
 	n.trace()
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -208,7 +221,8 @@ func (n *network) cut(links []link) (heal func(reset bool)) {
 	}
 }
 
-func (n *network) close() {
+// Close ends every connection.
+func (n *Network) Close() {
 	for _, listener := range n.listeners {
 		listener.Close()
 	}
