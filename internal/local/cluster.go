@@ -66,13 +66,15 @@ type Config struct {
 
 // A Cluster is a set of child processes. It never restarts one by itself.
 type Cluster struct {
-	dir   string
-	lock  *flock.Flock
-	ports *Ports // nil if the range was not ours to choose
-	nodes []*Process
-	etcd  []*Process
-	// guest plans a node that is not one of nodes.
-	guest func(name string) *Process
+	config Config
+	shape  shape
+	dir    string
+	lock   *flock.Flock
+	ports  *Ports // nil if the range was not ours to choose
+	nodes  []*Process
+	etcd   []*Process
+	// nodeArgs end the command of every node that knows the founders.
+	nodeArgs []string
 	// asNode is n1's certificate, if the cluster is secure.
 	asNode *tls.Config
 }
@@ -97,6 +99,7 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	c.config, c.shape = config, shape
 	c.plan(config, shape)
 	if shape.Secure {
 		if err := c.secure(); err != nil {
@@ -175,24 +178,11 @@ func (c *Cluster) chooseShape(config Config) (shape, error) {
 
 // plan works out each process's command.
 func (c *Cluster) plan(config Config, s shape) {
-	newProcess := func(verb, name string, port, ports int) *Process {
-		p := &Process{
-			Name:     name,
-			Endpoint: loopback(port),
-			Dir:      filepath.Join(c.dir, name),
-			Log:      filepath.Join(c.dir, name+".log"),
-			port:     port,
-			ports:    ports,
-		}
-		p.Command = []string{config.Binary, verb, "--name", name, "--dir", p.Dir, "--listen", p.Endpoint}
-		return p
-	}
-
 	var shared []string
 	if !config.NoEtcdLoglet {
 		var members []string
 		for i := range etcdMembers {
-			p := newProcess("etcd", fmt.Sprint("e", i+1), s.Port+etcdOffset+i*portsPerEtcd, portsPerEtcd)
+			p := c.newProcess("etcd", fmt.Sprint("e", i+1), s.Port+etcdOffset+i*portsPerEtcd, portsPerEtcd)
 			p.probe = func(ctx context.Context) error { return probeEtcd(ctx, p.Endpoint, c.asNode) }
 			members = append(members, p.Name+"="+p.Endpoint)
 			c.etcd = append(c.etcd, p)
@@ -203,50 +193,74 @@ func (c *Cluster) plan(config Config, s shape) {
 		shared = append(shared, "--etcd-loglet", strings.Join(endpoints(c.etcd), ","))
 	}
 
-	newNode := func(name string, i int) *Process {
-		p := newProcess("node", name, s.Port+i*nodeSpacing, portsPerNode)
-		if p.HTTP = "http://" + loopback(p.port+1); s.Secure {
-			p.HTTP = "https://" + loopback(p.port+1)
-		}
-		p.probe = func(ctx context.Context) error { return probeHTTP(ctx, p.HTTP+"/readyz", c.asNode) }
-		return p
-	}
 	var members []string
-	for i := range s.Nodes {
-		p := newNode(fmt.Sprint("n", i+1), i)
-		advertised := p.Endpoint
-		if config.Advertise != nil {
-			advertised = loopback(config.Advertise(p.Name, p.port))
-			p.Command = append(p.Command, "--advertise", advertised)
-		}
+	for range s.Nodes {
+		p, advertised := c.addNode()
 		members = append(members, p.Name+"="+advertised)
-		c.nodes = append(c.nodes, p)
 	}
 	if len(config.Metadata) > 0 {
 		shared = append(shared, "--metadata", strings.Join(config.Metadata, ","))
 	} else {
 		shared = append(shared, "--founders", strings.Join(members[:founders], ","))
 	}
+	c.nodeArgs = slices.Concat(shared, config.NodeArgs)
 	for _, p := range c.nodes {
-		p.Command = slices.Concat(p.Command, shared, config.NodeArgs)
-	}
-	if s.Nodes < maxNodes && !s.Secure {
-		c.guest = func(name string) *Process {
-			p := newNode(name, s.Nodes)
-			p.Command = slices.Concat(p.Command, shared, config.NodeArgs)
-			return p
-		}
+		p.Command = slices.Concat(p.Command, c.nodeArgs)
 	}
 }
 
 // StartGuest starts one more node, without waiting for it, or returns nil if there
 // is no room for one. It is the caller's to end, before the next guest is started.
 func (c *Cluster) StartGuest(name string) (*Process, error) {
-	if c.guest == nil {
+	if len(c.nodes) >= maxNodes || c.shape.Secure {
 		return nil, nil
 	}
-	p := c.guest(name)
+	p := c.nextNode(name)
+	p.Command = slices.Concat(p.Command, c.nodeArgs)
 	return p, p.Start()
+}
+
+func (c *Cluster) newProcess(verb, name string, port, ports int) *Process {
+	p := &Process{
+		Name:     name,
+		Endpoint: loopback(port),
+		Dir:      filepath.Join(c.dir, name),
+		Log:      filepath.Join(c.dir, name+".log"),
+		port:     port,
+		ports:    ports,
+	}
+	p.Command = []string{c.config.Binary, verb, "--name", name, "--dir", p.Dir, "--listen", p.Endpoint}
+	return p
+}
+
+// nextNode plans a node at the first ports that none has.
+func (c *Cluster) nextNode(name string) *Process {
+	p := c.newProcess("node", name, c.shape.Port+len(c.nodes)*nodeSpacing, portsPerNode)
+	if p.HTTP = "http://" + loopback(p.port+1); c.shape.Secure {
+		p.HTTP = "https://" + loopback(p.port+1)
+	}
+	p.probe = func(ctx context.Context) error { return probeHTTP(ctx, p.HTTP+"/readyz", c.asNode) }
+	return p
+}
+
+func (c *Cluster) addNode() (p *Process, advertised string) {
+	p = c.nextNode(fmt.Sprint("n", len(c.nodes)+1))
+	advertised = p.Endpoint
+	if c.config.Advertise != nil {
+		advertised = loopback(c.config.Advertise(p.Name, p.port))
+		p.Command = append(p.Command, "--advertise", advertised)
+	}
+	c.nodes = append(c.nodes, p)
+	return p, advertised
+}
+
+// Join adds a node, without a certificate, that is told only of one other, and does
+// not start it. It must not be called beside any other method, and a later [Start]
+// does not know of the node.
+func (c *Cluster) Join(through *Process) *Process {
+	p, _ := c.addNode()
+	p.Command = slices.Concat(p.Command, []string{"--join", through.Endpoint}, c.config.NodeArgs)
+	return p
 }
 
 // Dir returns the absolute path of the cluster's folder.

@@ -13,14 +13,17 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
+// startPatience is the extra time that a learner gets to start. It takes etcd about
+// half a minute if another member is silent.
+const startPatience = time.Minute
+
 // lead makes at most one change to the seats, if this node's member is the leader.
 func (h *Host) lead(t *loop.Task) {
 	if h.member == nil || !h.member.Leads() {
-		h.short = ""
 		clear(h.missing)
 		return
 	}
-	if next, _ := plan(h.survey(t, h.State.Seats), h.State.Size); next == rest && len(h.mislabelled(h.State.Seats)) == 0 {
+	if next, _ := plan(h.survey(h.State.Seats), h.State.Size); next == rest && len(h.mislabelled(h.State.Seats)) == 0 {
 		return
 	}
 	seats, err := h.read(t)
@@ -36,7 +39,7 @@ func (h *Host) lead(t *loop.Task) {
 	if member == nil || !member.Leads() {
 		return
 	}
-	switch next, p := plan(h.survey(t, seats), h.State.Size); {
+	switch next, p := plan(h.survey(seats), h.State.Size); {
 	case next == add:
 		err = h.add(t, p.node)
 	case next == promote:
@@ -53,33 +56,26 @@ func (h *Host) lead(t *loop.Task) {
 	}
 }
 
-// survey lists the seats and then, in random order, the nodes without one. It
-// also notes what is amiss.
-func (h *Host) survey(t *loop.Task, seats []etcd.Seat) []place {
+// survey lists the seats and then, in random order, the nodes without one.
+func (h *Host) survey(seats []etcd.Seat) []place {
 	nodes := h.Store.Nodes()
-	t.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	var (
-		places  []place
-		amiss   []string
-		voters  int
-		missing = map[uint64]time.Time{}
-	)
+	h.loop.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	var places []place
+	missing := map[uint64]time.Time{}
 	for _, s := range seats {
-		p := place{node: s.Name}
+		p, patience := place{node: s.Name}, h.ReplaceAfter
 		if i := slices.IndexFunc(nodes, func(n metastore.Node) bool { return h.Peer(n.Address) == s.Peer }); i >= 0 {
 			p, nodes = h.place(nodes[i]), slices.Delete(nodes, i, i+1)
 		}
-		p.id, p.learner, p.up = s.ID, s.Learner, p.up && s.Name != ""
-		if !p.up {
-			missing[s.ID] = cmp.Or(h.missing[s.ID], t.Now())
-			if t.Since(missing[s.ID]) > h.ReplaceAfter {
+		if p.up && s.Name == "" {
+			p.up, patience = false, patience+startPatience
+		}
+		if p.id, p.learner = s.ID, s.Learner; !p.up {
+			missing[s.ID] = cmp.Or(h.missing[s.ID], h.loop.Now())
+			if h.loop.Since(missing[s.ID]) > patience {
 				p.unwanted = "it stays away"
 			}
 		}
-		if p.unwanted != "" {
-			amiss = append(amiss, fmt.Sprintf("%s needs replacing, as %s", p.node, p.unwanted))
-		}
-		voters += count(!s.Learner)
 		places = append(places, p)
 	}
 	for _, n := range nodes {
@@ -87,18 +83,30 @@ func (h *Host) survey(t *loop.Task, seats []etcd.Seat) []place {
 		p.up = p.up && !peer.Draining && peer.Sick == ""
 		places = append(places, p)
 	}
+	h.missing = missing
+	return places
+}
 
+// shortfall says what the leader still has to do, if anything.
+func (h *Host) shortfall() string {
+	var (
+		amiss            []string
+		voters, learners int
+	)
+	places := h.survey(h.member.Seats())
+	for _, p := range places {
+		if p.id != 0 && p.unwanted != "" {
+			amiss = append(amiss, fmt.Sprintf("%s needs replacing, as %s", p.node, p.unwanted))
+		}
+		voters, learners = voters+count(p.id != 0 && !p.learner), learners+count(p.learner)
+	}
 	if voters != h.State.Size {
 		amiss = append(amiss, fmt.Sprintf("%d vote, not %d", voters, h.State.Size))
 	}
-	h.missing, h.short = missing, ""
-	if len(amiss) > 0 {
-		h.short = "of the metadata store's members, " + strings.Join(amiss, "; ")
-		if next, _ := plan(places, h.State.Size); next == rest && voters == len(seats) {
-			h.short += ": no node is free to take a seat, so add one with --join"
-		}
+	if next, _ := plan(places, h.State.Size); len(amiss) > 0 && next == rest && learners == 0 {
+		amiss = append(amiss, "no node is free to take a seat, so add one with --join")
 	}
-	return places
+	return strings.Join(amiss, "; ")
 }
 
 func (h *Host) place(n metastore.Node) place {

@@ -66,6 +66,7 @@ type Config struct {
 // A Host is one node's part in the store. It must be used on the loop.
 type Host struct {
 	Config
+	loop *loop.Loop
 
 	lost    bool // the last attempt to read the seats failed
 	unsaved bool
@@ -82,13 +83,11 @@ type Host struct {
 
 	// missing is since when, as far as the leader can tell, each seat has been empty.
 	missing map[uint64]time.Time
-	// short says why the leader is not content.
-	short string
 }
 
 // Start starts a node's part.
 func Start(l *loop.Loop, config Config) *Host {
-	h := &Host{Config: config, missing: map[uint64]time.Time{}}
+	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}}
 	l.Go(h.follow)
 	l.Go(h.sit)
 	return h
@@ -128,8 +127,10 @@ func (h *Host) Problems() []string {
 	if h.held != "" {
 		problems = append(problems, fmt.Sprintf("the metadata member on %s is held back: %s", h.Witness.Name, h.held))
 	}
-	if h.short != "" {
-		problems = append(problems, h.short)
+	if h.member != nil && h.member.Leads() {
+		if shortfall := h.shortfall(); shortfall != "" {
+			problems = append(problems, "of the metadata store's members, "+shortfall)
+		}
 	}
 	return problems
 }

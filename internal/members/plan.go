@@ -26,10 +26,12 @@ const (
 	remove
 )
 
-// plan picks the next change towards size voters that are all wanted. A
-// replacement learns and then votes before the member that it replaces goes, and
-// a member with no replacement keeps its seat, since it may yet return. Of the
+// plan picks the next change towards size voters that are all wanted. Of the
 // nodes that are equally good for a seat, it takes the first.
+//
+// A member with no replacement keeps its seat, since it may yet return. One that
+// is up goes only once its replacement votes. One that is down goes first: it adds
+// nothing to a majority, and a learner waits long for its answer as it starts.
 func plan(places []place, size int) (action, place) {
 	var voters, learners, spares []place
 	wanted, up, zones := 0, 0, map[string]int{}
@@ -49,6 +51,7 @@ func plan(places []place, size int) (action, place) {
 		}
 	}
 
+	gone := slices.IndexFunc(voters, func(p place) bool { return !p.up && p.unwanted != "" })
 	switch {
 	case len(learners) > 0:
 		if p := learners[0]; p.unwanted != "" || wanted >= size {
@@ -60,9 +63,11 @@ func plan(places []place, size int) (action, place) {
 		p := slices.MinFunc(voters, func(a, b place) int {
 			return cmp.Or(count(a.unwanted == "")-count(b.unwanted == ""), count(a.up)-count(b.up), zones[b.zone]-zones[a.zone])
 		})
-		if 2*(up-count(p.up)) > len(voters)-1 {
+		if !p.up || up > size {
 			return remove, p
 		}
+	case gone >= 0 && len(spares) > size-len(voters):
+		return remove, voters[gone]
 	case wanted < size && len(spares) > 0:
 		return add, slices.MinFunc(spares, func(a, b place) int { return zones[a.zone] - zones[b.zone] })
 	}

@@ -1,0 +1,221 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/network"
+	"github.com/switchyard-log/switchyard/internal/vouch"
+)
+
+// undecided is how long nodes get to make a decision that they must not make.
+// Without vouching they make it in a fraction of that.
+const undecided = 4 * time.Second
+
+// A cuttable is a cluster whose links can be cut.
+type cuttable struct {
+	*cluster
+	network *network.Network
+}
+
+func startCuttable(t *testing.T, nodes int) *cuttable {
+	if runtime.GOOS != "linux" {
+		t.Skip("cutting links needs /proc")
+	}
+	n, err := network.New()
+	require.NoError(t, err)
+	t.Cleanup(n.Close)
+	c := start(t, local.Config{Nodes: nodes, NoEtcdLoglet: true, Advertise: func(name string, port int) int {
+		front, err := n.Front(name, port)
+		require.NoError(t, err)
+		return front
+	}})
+	for _, p := range c.Nodes() {
+		n.Know(p.Name, p.PID())
+	}
+	c.awaitHealthy(t)
+	return &cuttable{c, n}
+}
+
+// cutOff cuts some nodes off from the rest. What is sent meanwhile is lost.
+func (c *cuttable) cutOff(some ...*local.Process) (heal func()) {
+	rest := slices.DeleteFunc(c.Nodes(), func(p *local.Process) bool { return slices.Contains(some, p) })
+	undo := c.network.Cut(slices.Concat(network.Links(some, rest), network.Links(rest, some)))
+	return func() { undo(true) }
+}
+
+func (c *cuttable) revive(t *testing.T, p *local.Process) {
+	require.NoError(t, p.Start())
+	c.network.Know(p.Name, p.PID())
+}
+
+func at(t *testing.T, nodes ...*local.Process) *client.Client {
+	var endpoints []string
+	for _, p := range nodes {
+		endpoints = append(endpoints, p.Endpoint)
+	}
+	return dial(t, endpoints)
+}
+
+// awaitHealthy waits until no node knows of a problem.
+func (c *cluster) awaitHealthy(t *testing.T) {
+	t.Helper()
+	for _, p := range c.Nodes() {
+		client := at(t, p)
+		await(t, p.Name+" finds the cluster healthy", func() bool {
+			status, err := client.Status(bounded(t))
+			require.NoError(t, err)
+			return status.Healthy && len(status.Nodes) == len(c.Nodes())
+		})
+	}
+}
+
+func awaitProblem(t *testing.T, c *client.Client, text string) {
+	t.Helper()
+	await(t, "the status says "+text, func() bool {
+		status, err := c.Status(bounded(t))
+		require.NoError(t, err)
+		return strings.Contains(strings.Join(status.Problems, "\n"), text)
+	})
+}
+
+// disks are the ways in which a node may come back. Each is prepared while the node runs.
+var disks = map[string]func(*testing.T, *local.Process) (spoil func() error){
+	"empty": func(_ *testing.T, p *local.Process) func() error { return p.Wipe },
+	"older": func(t *testing.T, p *local.Process) func() error {
+		rollBack, err := p.Snapshot()
+		require.NoError(t, err)
+		return rollBack
+	},
+}
+
+// outliveTheWindow lets a node count on from a snapshot, since the last moments of a disk are not guarded.
+func outliveTheWindow() { time.Sleep(4 * vouch.Tick) }
+
+func TestAfterAPowerCutTwoOfThreeResume(t *testing.T) {
+	t.Parallel()
+	c := start(t, small) // so the same three hold the metadata and the open segment
+	log := c.createLog(t, "orders", nil)
+	load := startLoad(t, c.Endpoints(), "orders")
+	lost := c.Node(openSegment(t, log).Sequencer)
+
+	for range 2 {
+		c.Kill()
+		c.restart(t, slices.DeleteFunc(c.Nodes(), func(p *local.Process) bool { return p == lost })...)
+		load.advance()
+	}
+	c.requireAgreement(t, "orders", load.finish())
+}
+
+func TestAMetadataMemberDoesNotVoteFromALesserDisk(t *testing.T) {
+	t.Parallel()
+	for kind, prepare := range disks {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			cl := startCuttable(t, 3)
+			a, b, c := cl.Node("n1"), cl.Node("n2"), cl.Node("n3")
+
+			heal := cl.cutOff(c)
+			spoil := prepare(t, a)
+			require.NoError(t, at(t, a, b).CreateLog(bounded(t), "orders", nil))
+			requireAppend(t, at(t, a, b).Log("orders"), "acknowledged", 0)
+			outliveTheWindow()
+			a.Kill()
+			require.NoError(t, spoil())
+			healB := cl.cutOff(b)
+			heal()
+			cl.revive(t, a)
+
+			ctx, cancel := context.WithTimeout(t.Context(), undecided)
+			defer cancel()
+			requireError(t, api.Error_UNKNOWN, at(t, c, a).CreateLog(ctx, "orders", nil))
+			awaitProblem(t, at(t, a), "the metadata member on n1 is held back")
+
+			healB()
+			require.NoError(t, cl.WaitReady(bounded(t)))
+			cl.requireAgreement(t, "orders", []string{"acknowledged"})
+
+			// It gets a new seat, and its vote counts again.
+			cl.awaitMembers(t, "n1", "n2", "n3")
+			b.Kill()
+			require.NoError(t, at(t, a, c).CreateLog(bounded(t), "more", nil))
+		})
+	}
+}
+
+func TestAReplicaDoesNotDecideATailFromALesserDisk(t *testing.T) {
+	t.Parallel()
+	for kind, prepare := range disks {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			cl := startCuttable(t, 6)
+			a, b, c := cl.Node("n4"), cl.Node("n5"), cl.Node("n6")
+			log := cl.createLog(t, "orders", &api.Layout{Nodes: []string{"n5", "n4", "n6"}}, "first")
+			require.ElementsMatch(t, []string{"n4", "n5", "n6"}, openSegment(t, log).Nodes)
+
+			// The metadata store is with c, so the segment stays where it is.
+			heal := cl.cutOff(a, b)
+			spoil := prepare(t, a)
+			requireAppend(t, at(t, b).Log("orders"), "acknowledged", 1)
+			outliveTheWindow()
+			a.Kill()
+			require.NoError(t, spoil())
+			healB := cl.cutOff(b)
+			heal()
+			cl.revive(t, a)
+			require.NoError(t, a.WaitReady(bounded(t)))
+
+			ctx, cancel := context.WithTimeout(t.Context(), undecided)
+			defer cancel()
+			_, err := at(t, c, a).Log("orders").Tail(ctx)
+			requireError(t, api.Error_UNKNOWN, err)
+			awaitProblem(t, at(t, c), "the tail cannot be decided")
+
+			healB()
+			requireAppend(t, log, "last", 2)
+			cl.requireAgreement(t, "orders", []string{"first", "acknowledged", "last"})
+		})
+	}
+}
+
+func TestAnOperatorVouchesForANodeWhoseWitnessIsGone(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	log := c.createLog(t, "orders", nil, "first")
+	c.Node("n3").Kill()
+	c.Node("n2").Kill()
+	require.NoError(t, c.Node("n2").Start())
+
+	awaitProblem(t, at(t, c.Node("n1")), "waits for word from n3")
+	require.Contains(t, c.command(t).fails("node", "vouch", "n9"), `no node "n9"`)
+	c.command(t).ok("node", "vouch", "n2")
+	requireAppend(t, log, "second", 1)
+	require.NoError(t, c.WaitReady(bounded(t)))
+	c.requireAgreement(t, "orders", []string{"first", "second"})
+}
+
+func TestAFolderThatLostOnlyItsMetadataGetsANewSeat(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	log := c.createLog(t, "orders", nil, "first")
+	n1 := c.Node("n1")
+	n1.Kill()
+	require.NoError(t, os.RemoveAll(filepath.Join(n1.Dir, "metadata")))
+	c.restart(t, n1)
+
+	c.awaitMembers(t, "n1", "n2", "n3")
+	c.Node("n2").Kill()
+	swap(t, log, "quorum")
+	requireAppend(t, log, "second", 1)
+}
