@@ -44,7 +44,7 @@ func startCuttable(t *testing.T, nodes int) *cuttable {
 	for _, p := range c.Nodes() {
 		n.Know(p.Name, p.PID())
 	}
-	c.awaitHealthy(t)
+	c.awaitAllHealthy(t)
 	return &cuttable{c, n}
 }
 
@@ -68,8 +68,8 @@ func at(t *testing.T, nodes ...*local.Process) *client.Client {
 	return dial(t, endpoints)
 }
 
-// awaitHealthy waits until no node knows of a problem.
-func (c *cluster) awaitHealthy(t *testing.T) {
+// awaitAllHealthy waits until no node knows of a problem.
+func (c *cluster) awaitAllHealthy(t *testing.T) {
 	t.Helper()
 	for _, p := range c.Nodes() {
 		client := at(t, p)

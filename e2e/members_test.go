@@ -12,13 +12,13 @@ import (
 	"github.com/switchyard-log/switchyard/internal/local"
 )
 
-var hasty = local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: []string{"--replace-after", "2s"}}
+var hasty = local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: []string{"--repair-after", "2s"}}
 
 // awaitMembers waits until just those nodes are members of the metadata store, and all vote.
 func (c *cluster) awaitMembers(t *testing.T, want ...string) {
 	t.Helper()
 	client := at(t, c.Node(want[0]))
-	await(t, "the metadata members are "+strings.Join(want, ", "), func() bool {
+	seated := func() bool {
 		status, err := client.Status(bounded(t))
 		require.NoError(t, err)
 		var members []string
@@ -30,6 +30,11 @@ func (c *cluster) awaitMembers(t *testing.T, want ...string) {
 			}
 		}
 		return slices.Equal(members, want) && !strings.Contains(strings.Join(status.Problems, "\n"), "metadata")
+	}
+	// A status gathers its problems before it lists the nodes, so the second has no older ones than the first's list.
+	await(t, "the metadata members are "+strings.Join(want, ", "), func() bool {
+		listed := seated()
+		return listed && seated()
 	})
 }
 
@@ -120,7 +125,7 @@ func TestARollingRestartUnderLoad(t *testing.T) {
 func TestTheOpenSegmentServesWhileTheMetadataStoreIsDown(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 6, NoEtcdLoglet: true})
-	c.awaitHealthy(t)
+	c.awaitAllHealthy(t)
 	members, others := c.Nodes()[:3], c.Endpoints()[3:]
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n6"}})
 	load := startLoad(t, others, "orders")
@@ -130,4 +135,19 @@ func TestTheOpenSegmentServesWhileTheMetadataStoreIsDown(t *testing.T) {
 	awaitProblem(t, dial(t, others), "the metadata store does not answer")
 	load.advance()
 	c.requireAgreement(t, "orders", load.finish())
+}
+
+func TestAMemberRetiresAndItsNameIsRefused(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, NoEtcdLoglet: true})
+	log := c.createLog(t, "orders", nil, "first")
+	leader := c.Node(c.status(t).MetadataLeader)
+	require.Zero(t, c.command(t).start("node", "retire", leader.Name, "--wait").wait())
+	c.awaitMembers(t, slices.DeleteFunc([]string{"n1", "n2", "n3", "n4"}, func(name string) bool { return name == leader.Name })...)
+	leader.Kill()
+	requireAppend(t, log, "second", 1)
+
+	require.Contains(t, c.command(t).dies(leader.Command[1:]...), "has been retired")
+	require.NoError(t, leader.Wipe())
+	require.Contains(t, c.command(t).dies(leader.Command[1:]...), "has been retired")
 }

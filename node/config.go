@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/controller"
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -51,9 +52,6 @@ type Config struct {
 	// EtcdLoglet lists the endpoints of the etcd cluster that holds etcd segments.
 	EtcdLoglet []string
 
-	// ReplaceAfter is how long a member of the metadata store may stay away. Zero means the default.
-	ReplaceAfter time.Duration
-
 	// Certs is a folder with ca.crt, tls.crt and tls.key, from `switchyard certs`. It turns on
 	// TLS and access control. Without it a node listens only on loopback, unless it is Insecure.
 	Certs    string
@@ -62,7 +60,8 @@ type Config struct {
 	MetadataCerts, EtcdLogletCerts string
 
 	// RepairAfter is how long a node may be away before its segments are copied
-	// again, RepairRate how many bytes a second this node copies at most, and
+	// again and its seat in the metadata store goes to another,
+	// RepairRate how many bytes a second this node copies at most, and
 	// ScrubEvery how often it reads all that it holds. Zero means the default.
 	RepairAfter, ScrubEvery time.Duration
 	RepairRate              uint64
@@ -76,8 +75,8 @@ func (c *Config) settle() error {
 	if c.Advertise == "" {
 		c.Advertise = c.Listen
 	}
-	if c.ReplaceAfter == 0 {
-		c.ReplaceAfter = 20 * time.Second
+	if c.RepairAfter == 0 {
+		c.RepairAfter = keeper.Defaults.RepairAfter
 	}
 	if c.Logger == nil {
 		c.Logger = slog.Default()

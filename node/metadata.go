@@ -45,7 +45,7 @@ func (r *run) startMembers() error {
 				Identity: r.identity, ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
 				ListenClient: shift(c.Listen, metadataClientPort), AdvertiseClient: shift(c.Advertise, metadataClientPort),
 			},
-			Peer: peerOf, Endpoint: endpointOf, ReplaceAfter: c.ReplaceAfter,
+			Peer: peerOf, Endpoint: endpointOf, ReplaceAfter: c.RepairAfter,
 			State: self.Members,
 			Save:  func(state members.State) error { return r.folder.saveMembers(self.Disk, state) },
 

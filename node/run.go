@@ -180,7 +180,7 @@ func (r *run) startEngine() error {
 			},
 		})
 		r.followNodes(transport)
-		return r.startWitness(t)
+		return r.startWitness(t, store)
 	})
 	if err == nil {
 		transport.Serve()

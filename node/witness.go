@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/mesh"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/vouch"
@@ -15,11 +16,12 @@ import (
 )
 
 // startWitness has the others judge this node's folder, and this node theirs.
-func (r *run) startWitness(t *loop.Task) (err error) {
+func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	self := r.folder.get()
 	found, save := r.folder.counter()
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
 		Disk: self.Disk, Run: r.engine.Run, Found: found, Save: save,
+		Writes: func() uint64 { return store.Writes() + r.members.Writes() },
 		Refuted: func(why string) {
 			r.config.Logger.Warn("this folder is an older copy, and starts again under a new identity", "why", why)
 			r.loop.Offload(func(context.Context) { r.cancel(cmp.Or(r.folder.renew(), errRenewed)) }, func() {})

@@ -102,6 +102,7 @@ type Store struct {
 	// Each kind of blocking work has its own bound, so none waits for another.
 	writes, reads, yielding, loads, sidecars, scrubs, deletes gate
 
+	written  uint64    // see [Store.Writes]
 	wrote    time.Time // when the last write was asked for
 	failure  error     // the last write or sync that failed
 	failedAt time.Time

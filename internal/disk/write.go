@@ -42,6 +42,7 @@ func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit lo
 			return
 		}
 	}
+	s.written++
 	c := s.ensure(id, false)
 	w := write{from: from, batches: slices.Clone(batches), commit: commit, began: s.loop.Now(), done: done}
 	s.wrote = w.began
@@ -53,6 +54,14 @@ func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit lo
 		s.cache.add(&c.recent, from, w.batches, s.opts.CacheBytes)
 	}
 	c.flush()
+}
+
+// Writes returns a number that changes from when a write is asked for until it is answered.
+func (s *Store) Writes() uint64 {
+	if len(s.writing) > 0 {
+		s.written++
+	}
+	return s.written
 }
 
 // flush starts on the writes that wait, unless a group is in flight. That is

@@ -31,6 +31,9 @@ func (m *Member) ID() uint64 { return uint64(m.server.MemberID()) }
 // Leads reports whether the member takes itself for the leader.
 func (m *Member) Leads() bool { return m.server.Leader() == m.server.MemberID() }
 
+// Writes returns a number that changes with the member's log, and with each election.
+func (m *Member) Writes() uint64 { return m.server.CommittedIndex() + m.server.Term() }
+
 // Seats lists the seats as this member last heard of them, in order of ID.
 func (m *Member) Seats() []Seat {
 	var seats []Seat

@@ -107,6 +107,14 @@ func Endpoints(seats []etcd.Seat, endpoint func(peer string) string) []string {
 // Lost reports whether no majority of the seats that this node knows has answered lately.
 func (h *Host) Lost() bool { return h.lost }
 
+// Writes is [etcd.Member.Writes] of the member that runs here, or zero.
+func (h *Host) Writes() uint64 {
+	if h == nil || h.member == nil {
+		return 0
+	}
+	return h.member.Writes()
+}
+
 // HandOver has another member lead, if this node's does.
 func (h *Host) HandOver(t *loop.Task) {
 	if member := h.member; member != nil {

@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// patience is for how many ticks a node may be silent and still be in sight.
-const patience = 4
+const (
+	// restTicks is the most ticks between two questions to a node.
+	restTicks = 4
+	// patience is for how many ticks a node may be silent and still be in sight.
+	patience = 2 * restTicks
+)
 
 // A Record is what a ledger keeps on the disk.
 type Record struct {
@@ -132,7 +136,7 @@ func (l *Ledger) Saved(r Record) {
 func (l *Ledger) Ask(to string) *Word {
 	question := &Word{Marks: l.marks(l.name, to)}
 	for _, name := range l.nodes {
-		if p := l.peers[name]; name != to && (!p.answered || p.doubting || l.now-p.heard > 1) {
+		if p := l.peers[name]; name != to && (!p.answered || p.doubting || l.now-p.heard > restTicks) {
 			question.Wants = append(question.Wants, name)
 		}
 	}
@@ -171,9 +175,7 @@ func (l *Ledger) Hear(from string, answer *Word) {
 		if !slices.Contains(answer.Doubts, name) {
 			l.sight(pair{from, name})
 		}
-		if _, told := answer.Marks[name]; told {
-			l.sight(pair{name, from})
-		}
+		l.sight(pair{name, from})
 	}
 }
 

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// Tick is how often a node counts, and so the least rollback that it is sure to
-	// notice. Every node asks every other, so a large cluster ticks more slowly.
+	// Tick is how often a node counts while it writes, and so about the least rollback
+	// that is sure to be noticed. Every node asks every other, so a large cluster ticks more slowly.
 	Tick        = 250 * time.Millisecond
-	tickPerNode = 25 * time.Millisecond
+	tickPerNode = 10 * time.Millisecond
 
 	// format is the version of a saved record.
 	format = 1
@@ -33,6 +33,9 @@ type Config struct {
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
 	Save func([]byte) error
+	// Writes, if set, returns a number that changes whenever the node writes something
+	// that it must not forget. While it stands still the node counts less often.
+	Writes func() uint64
 	// Refuted is called once, on the loop, if the disk is refuted. The node must then
 	// give it a new identity and begin a new run.
 	Refuted func(why string)
@@ -100,7 +103,7 @@ func (w *Witness) Err() error { return w.err }
 
 // ByHand gives a node, which may be this one, an operator's word for its disk.
 func ByHand(t *loop.Task, e *rpc.Endpoint, node string) error {
-	_, err := handMethod.Call(t, e, node, &rpc.Nothing{}, patience*Tick)
+	_, err := handMethod.Call(t, e, node, &rpc.Nothing{}, restTicks*Tick)
 	return err
 }
 
@@ -117,10 +120,18 @@ func (w *Witness) tick() time.Duration {
 // count tells the others of each count as soon as it is saved. A disk that stalls
 // holds up the count, but not the questions.
 func (w *Witness) count(t *loop.Task) {
-	for {
+	var writes uint64
+	for counted := 0; ; {
 		began, tick := t.Now(), w.tick()
 		t.Sleep(tick)
 		w.ledger.Tick(max(1, int(t.Since(began)/tick)))
+		if w.config.Writes != nil {
+			before := writes
+			if writes = w.config.Writes(); writes == before && w.ledger.now-counted < restTicks {
+				continue
+			}
+		}
+		counted = w.ledger.now
 		w.save()
 		w.saved.WaitFor(t, tick)
 		for _, name := range w.ledger.nodes {
@@ -154,7 +165,7 @@ func (w *Witness) save() {
 }
 
 func (w *Witness) ask(name string) {
-	asked, timeout := w.Now(), patience*w.tick()
+	asked, timeout := w.Now(), restTicks*w.tick()
 	w.asking[name] = true
 	askMethod.Go(w.Endpoint, name, w.ledger.Ask(name), timeout, func(answer *Word, err error) {
 		delete(w.asking, name)
