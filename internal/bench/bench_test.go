@@ -60,6 +60,25 @@ func TestAgainstACluster(t *testing.T) {
 		require.Equal(t, r.Checked, load.Window(r.Started, time.Now()).Appends)
 	})
 
+	t.Run("a reader that stays behind reads only what is old", func(t *testing.T) {
+		const behind = 200 * time.Millisecond
+		load, err := bench.Start(t.Context(), bench.Config{
+			Endpoints: endpoints, Log: "replayed", Rate: 1000, Readers: 1, Behind: behind, Retain: 10 * time.Millisecond,
+		})
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			bounds, err := c.Log("replayed").Bounds(t.Context())
+			return err == nil && bounds.TrimPoint > 500
+		}, time.Minute, 10*time.Millisecond)
+		stopped := time.Now()
+		load.Stop()
+		r, err := load.Wait()
+		require.NoError(t, err)
+		require.Empty(t, r.Examples)
+		require.Equal(t, r.Checked, load.Window(r.Started, time.Now()).Appends)
+		require.GreaterOrEqual(t, load.Window(r.Started, stopped).ReaderLag.P99, float64(behind.Milliseconds()))
+	})
+
 	t.Run("a false position is caught", func(t *testing.T) {
 		var lied atomic.Bool
 		lie := func(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {

@@ -46,6 +46,9 @@ type Config struct {
 	// Readers follow each log, and each checks all that it reads. With none, the
 	// check comes after the load, or beside it if the log is being trimmed.
 	Readers int
+	// Behind, if set, keeps the readers from following. They replay instead, again
+	// and again, whatever is at least this old.
+	Behind time.Duration
 	// TailRate is tail checks a second.
 	TailRate float64
 	// Retain, if set, trims what every reader checked at least this long ago.
@@ -69,7 +72,7 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("name the log to load")
 	case c.Size < headerBytes || c.Size > api.MaxBatchBytes:
 		return c, fmt.Errorf("the size must be from %d to %d bytes", headerBytes, api.MaxBatchBytes)
-	case min(c.Rate, c.TailRate, c.Skew) < 0 || min(c.Logs, c.Readers) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Retain, c.Timeout) < 0:
+	case min(c.Rate, c.TailRate, c.Skew) < 0 || min(c.Logs, c.Readers) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
 		return c, errors.New("rates, counts and durations cannot be negative")
 	case c.Clients < c.Logs:
 		return c, fmt.Errorf("%d logs need at least as many clients", c.Logs)

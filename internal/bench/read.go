@@ -59,6 +59,25 @@ func (r *reader) read(ctx context.Context, m *meter, opts ...client.ReadOption) 
 	return nil
 }
 
+// follow reads until ctx ends, but no entry that is younger than behind.
+func (r *reader) follow(ctx context.Context, m *meter, behind time.Duration) error {
+	if behind == 0 {
+		return r.read(ctx, m, client.Follow())
+	}
+	for {
+		tail, err := r.log.Tail(ctx)
+		if err != nil {
+			return fmt.Errorf("check the tail of %s: %w", r.log.Name(), err)
+		}
+		if !sleep(ctx, behind) {
+			return ctx.Err()
+		}
+		if err := r.read(ctx, m, client.To(tail)); err != nil {
+			return err
+		}
+	}
+}
+
 // keepUp follows the log until following ends, and then reads what is left. By
 // then every append has its answer, so the tail covers all that must be there.
 func (l *Load) keepUp(ctx, following context.Context, r *reader, turns chan struct{}) error {
@@ -67,7 +86,7 @@ func (l *Load) keepUp(ctx, following context.Context, r *reader, turns chan stru
 		lag = l.meter
 	}
 	if l.config.Readers > 0 || l.config.Retain > 0 {
-		if err := r.read(following, lag, client.Follow()); following.Err() == nil {
+		if err := r.follow(following, lag, l.config.Behind); following.Err() == nil {
 			return err
 		}
 	}

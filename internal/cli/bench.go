@@ -53,6 +53,7 @@ check found a violation or could not finish.`,
 	f.Float64Var(&config.Skew, "skew", 0, "give the nth client a share of the rate in proportion to 1/n^skew")
 	f.StringSliceVar(&sources, "sources", nil, "local `addresses` that the clients connect from, in turn")
 	f.IntVar(&config.Readers, "readers", 0, "how many readers follow each log")
+	f.DurationVar(&config.Behind, "behind", 0, "have the readers replay what is at least this old, instead of following")
 	f.Float64Var(&config.TailRate, "tail-rate", 0, "tail checks a second")
 	f.DurationVar(&config.Retain, "retain", 0, "trim what was checked this long ago, and all before it; 0 keeps everything")
 	flags := addClientFlags(cmd)
