@@ -26,7 +26,7 @@ func gauge(name, help string, labels ...string) metric {
 }
 
 var (
-	appends       = counter("appends_total", "Appends that this node's gateway answered.", "outcome")
+	appends       = counter("appends_total", "Appends that this node's gateway answered. Each is a batch, into which a client may have joined many.", "outcome")
 	appendEntries = counter("append_entries_total", "Entries in acknowledged appends.")
 	appendBytes   = counter("append_bytes_total", "Bytes in acknowledged appends.")
 	appendWait    = prometheus.NewDesc("switchyard_append_wait_seconds", "How long the gateway held an append, handovers included.", nil, nil)
