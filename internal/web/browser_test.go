@@ -8,12 +8,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/local/localtest"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -27,7 +30,7 @@ type page struct {
 func open(t *testing.T, url string) page {
 	browser := need(t, "chromium", "chromium-browser", "google-chrome")
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
-	ctx, stop := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browser), chromedp.NoSandbox)...)
+	ctx, stop := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browser), chromedp.NoSandbox, chromedp.IgnoreCertErrors)...)
 	ctx, _ = chromedp.NewContext(ctx)
 	var listening sync.WaitGroup
 	t.Cleanup(func() {
@@ -115,16 +118,6 @@ func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
 	p.click("#track .segment")
 	p.shows("#entries .preview", `^<img`)
 
-	requests := chromedp.Events(p.ctx, network.RequestWillBeSent)
-	p.click("#open-token")
-	p.enter("#token input", "sesame")
-	for sent, err := range requests {
-		require.NoError(t, err)
-		if strings.Contains(fmt.Sprint(sent.Request.Headers), "Bearer sesame") {
-			break
-		}
-	}
-
 	cluster.Kill("n5")
 	p.shows("#health", "^Not healthy$")
 	p.shows("#problems", "node n5 has been down")
@@ -141,4 +134,40 @@ func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
 
 	cluster.Kill("n1")
 	p.shows("#health", "^No answer$")
+}
+
+func TestThePageShowsAndAllowsOnlyWhatItsAccessTokenGrants(t *testing.T) {
+	t.Parallel()
+	p := open(t, "about:blank")
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Secure: true, NoEtcdLoglet: true})
+	c, err := client.Dial(cluster.Endpoints(), cluster.ClientOptions()...)
+	require.NoError(t, err)
+	defer c.Close()
+	require.NoError(t, c.CreateLog(t.Context(), "orders", nil))
+	require.NoError(t, c.CreateLog(t.Context(), "payroll", nil))
+	use := func(principal, grant string) {
+		var token *api.CreateAccessTokenResponse
+		require.NoError(t, c.Do(t.Context(), func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+			token, err = api.NewAccessClient(conn).CreateAccessToken(ctx, &api.CreateAccessTokenRequest{Principal: principal, Grants: []string{grant}})
+			return err
+		}))
+		p.click("#open-token")
+		p.enter("#token input", token.Text)
+	}
+
+	p.do(chromedp.Navigate(cluster.Node("n1").HTTP))
+	p.shows("#health", "^No access$")
+	use("ann", "read:orders")
+	p.shows("#logs b", "^orders$")
+	p.shows("#redundancy", "^$")
+	p.click("#open-swap")
+	p.enter("#swap input", "striped")
+	p.shows("#swap output", "admin")
+	p.click("#swap .cancel")
+
+	use("bob", "admin:*")
+	p.shows("#logs b", `^orders\|payroll$`)
+	p.click("#open-swap")
+	p.enter("#swap input", "striped")
+	p.shows("#history tr", `stripedswapbob@127`)
 }

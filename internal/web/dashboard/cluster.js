@@ -15,7 +15,7 @@ export function drawHealth(status, error) {
   document.body.classList.toggle("stale", Boolean(error));
   show($("problems"), (error ? [error.message] : status.problems).map((problem) => html("li", {}, problem)));
   if (error) return;
-  const up = status.nodes.filter((node) => node.state !== "down").length;
+  const up = status.nodes.filter((node) => node.state === "up").length;
   $("summary").textContent = `${up} of ${plural(status.nodes.length, "node")} up · ${plural(status.logs.length, "log")}`;
 }
 

@@ -5,13 +5,14 @@ import { $, compact, count, duration, plural, show, size, svg } from "./dom.js";
 const left = 62, right = 26, top = 20, laneHeight = 38, thickness = 20;
 const minStretch = 14, switchWidth = 26, jointWidth = 3;
 
-// stretches joins like segments until the chain fits, and then leaves out the oldest.
+// stretches joins each protocol's run of segments if the chain does not fit, and then leaves out the oldest.
 function stretches(segments, tail, room) {
   const join = segments.length > room, all = [];
   for (const s of segments) {
     const last = all.at(-1), end = s.end ?? Math.max(tail, s.start);
-    if (join && s.end != null && last?.protocol === s.protocol && last.under_replicated === s.under_replicated) {
+    if (join && s.end != null && last?.protocol === s.protocol) {
       Object.assign(last, { end, last: s.number, bytes: last.bytes + s.bytes });
+      last.under_replicated ||= s.under_replicated;
     } else {
       all.push({ ...s, end, last: s.number, open: s.end == null });
     }
