@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"google.golang.org/grpc/mem"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -13,7 +15,11 @@ const (
 
 	// A request that is not full waits until fewer than this many are unanswered.
 	// What piles up meanwhile shares one request, so batching needs no timer.
-	fewRequests = 4
+	fewRequests = 2
+	// Answers come in bunches, so a count alone would send in bunches too. Up to
+	// manyRequests, another may go once requestGap has passed.
+	manyRequests = 16
+	requestGap   = 400 * time.Microsecond
 	// maxSentBytes is enough for a gigabyte a second at a wait of 30 ms.
 	maxSentBytes = 32 << 20
 
@@ -79,6 +85,7 @@ type queue struct {
 
 	// What the current stream has been sent: always a prefix.
 	sent, sentBytes, requests int
+	lastTaken                 time.Time
 	// The size of the newest batch, which may have been answered since.
 	lastBytes, lastSends int
 }
@@ -137,7 +144,8 @@ func (q *queue) ready() bool {
 	if waiting == 0 || q.sent >= api.MaxUnanswered || q.sentBytes >= maxSentBytes {
 		return false
 	}
-	return q.requests < fewRequests || waiting >= fullBatches || q.bytes-q.sentBytes >= fullBytes
+	return q.requests < fewRequests || q.requests < manyRequests && time.Since(q.lastTaken) >= requestGap ||
+		waiting >= fullBatches || q.bytes-q.sentBytes >= fullBytes
 }
 
 // take returns the batches of the next request, and the first one's number.
@@ -155,6 +163,7 @@ func (q *queue) take() ([]*batch, uint64) {
 	q.batches[q.sent-1].endsRequest = true
 	q.sentBytes += size
 	q.requests++
+	q.lastTaken = time.Now()
 	return q.batches[from:q.sent], q.sequence + uint64(from)
 }
 

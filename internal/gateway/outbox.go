@@ -15,7 +15,9 @@ import (
 
 // As in the sequencer, few small submissions are out at once, so that they grow with the load.
 const (
-	maxSmallFlights = 3
+	fewFlights      = 3
+	manyFlights     = 16
+	flightGap       = 300 * time.Microsecond
 	largeSubmission = 128 << 10
 	maxSubmission   = 1 << 20
 	windowBytes     = 16 << 20
@@ -41,6 +43,7 @@ type outbox struct {
 
 	segment  uint64         // the ID of the one that the stream goes to
 	step     sequencer.Step // the next
+	lastSent time.Time
 	sending  bool
 	endPause func() // set while waiting to retry
 
@@ -101,8 +104,11 @@ func (o *outbox) restart() {
 }
 
 func (o *outbox) maySend() bool {
-	return o.sent < len(o.queue) && o.endPause == nil &&
-		(len(o.flights) < maxSmallFlights || o.unsentBytes >= largeSubmission && o.flightBytes < windowBytes)
+	if o.sent == len(o.queue) || o.endPause != nil || o.flightBytes >= windowBytes {
+		return false
+	}
+	out := len(o.flights)
+	return out < fewFlights || o.unsentBytes >= largeSubmission || out < manyFlights && o.endpoint.Since(o.lastSent) >= flightGap
 }
 
 func (o *outbox) sendSoon() {
@@ -145,6 +151,7 @@ func (o *outbox) send() {
 		}
 	})
 	o.step.Index++
+	o.lastSent = o.endpoint.Now()
 }
 
 func (o *outbox) retry(err error) {
