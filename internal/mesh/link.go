@@ -2,10 +2,12 @@ package mesh
 
 import (
 	"context"
+	"net"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 )
 
@@ -135,5 +137,26 @@ func (l *link) connect() {
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	l.streamOver(ctx, conn)
+	l.mesh.workers.Go(func() {
+		// Nothing comes this way, so a read returns only when the peer has gone.
+		_, _ = conn.Read(make([]byte, 1))
+		hangUp()
+	})
+	if certs.Confirm(conn, l.peer.name) != nil || writeHello(conn, hello{config.Cluster, config.Name, l.peer.name, config.Address}) != nil {
+		return
+	}
+	var (
+		e   encoder
+		raw syscall.RawConn
+	)
+	if plain, ok := conn.(*net.TCPConn); ok {
+		raw, _ = plain.SyscallConn()
+	}
+	for ok := true; ok; ok = l.await(ctx) {
+		for l.take(&e, raw) {
+			if e.flush(conn) != nil {
+				return
+			}
+		}
+	}
 }

@@ -69,7 +69,16 @@ func New(config Config) *Mesh {
 // Serve starts to accept connections.
 func (m *Mesh) Serve() {
 	m.workers.Go(m.watch)
-	m.workers.Go(m.serveGRPC)
+	m.workers.Go(func() {
+		for m.ctx.Err() == nil {
+			if conn, err := m.config.Listener.Accept(); err == nil {
+				m.workers.Go(func() { m.receive(conn) })
+			} else if !errors.Is(err, net.ErrClosed) {
+				m.config.Logger.Warn("cannot accept a peer", "error", err)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+	})
 }
 
 // Close ends every connection.
