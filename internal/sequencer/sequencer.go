@@ -65,6 +65,9 @@ type Sequencer struct {
 	Started         time.Time
 	checkpointBytes uint64
 
+	unconfirmed bool
+	durable     []batch.Batch // held while unconfirmed
+
 	followers []*follower
 	checks    []func(*Tail, error) // waiting for the next round
 	checking  bool
@@ -185,7 +188,8 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 		if err != nil {
 			s.stop(err)
 		} else if s.Err == nil {
-			s.commit(b)
+			s.durable = append(s.durable, b)
+			s.release()
 		}
 	})
 }

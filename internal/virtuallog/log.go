@@ -28,7 +28,8 @@ type Log struct {
 	Opened  time.Time
 	Deleted bool
 
-	logs *Logs
+	logs     *Logs
+	proposed *chain.Segment
 	// mark is how much of the open segment is known to be committed.
 	mark     batch.Edge
 	advanced loop.Signal
