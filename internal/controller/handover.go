@@ -84,11 +84,6 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 
 	// 3. Extend the chain. Every node, this one too, takes its part from the chain that results.
 	next.Origin.Time, proposed = t.Now(), true
-	if change := s.log.Chain.Extend(old.ID, end, layout, next); change != nil {
-		if supposed, err := s.log.Chain.Apply(s.log.Name(), 0, change); err == nil {
-			s.sequencers.Rehearse(s.log, supposed)
-		}
-	}
 	return s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Extend(old.ID, end, layout, next), nil })
 }
 

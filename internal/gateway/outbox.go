@@ -85,7 +85,7 @@ func (o *outbox) add(records []batch.Record, done func([]writers.Answer, error))
 func (o *outbox) chainChanged() {
 	if o.log.Deleted {
 		o.failAll(metastore.NoSuchLog(o.log.Name()))
-	} else if open := o.log.Target().ID; open != o.segment {
+	} else if open := o.log.Chain.Open().ID; open != o.segment {
 		o.segment = open
 		o.restart()
 		o.sendSoon()
@@ -139,7 +139,7 @@ func (o *outbox) send() {
 	o.unsentBytes -= f.bytes
 
 	stream := o.step.Stream
-	o.peers.Watch(o.log.Target().Sequencer)
+	o.peers.Watch(o.log.Chain.Open().Sequencer)
 	sequencer.Submit(o.endpoint, o.log, o.step, records, func(answers []writers.Answer, err error) {
 		switch {
 		case stream != o.step.Stream:

@@ -64,13 +64,13 @@ type snapshotReply struct {
 
 // Submit has records decided and committed. After an error they are unknown.
 func Submit(e *rpc.Endpoint, log *virtuallog.Log, step Step, records []batch.Record, done func([]writers.Answer, error)) {
-	request := &submitRequest{To: address{log.Name(), log.Target().ID}, Step: step, Heads: make([]byte, 0, 40*len(records))}
+	request := &submitRequest{To: *addressOf(log), Step: step, Heads: make([]byte, 0, 40*len(records))}
 	request.Blobs = make([][]byte, len(records))
 	for i := range records {
 		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
 	}
 	count := len(records)
-	submitMethod.Go(e, log.Target().Sequencer, request, submitTimeout, func(reply *submitReply, err error) {
+	submitMethod.Go(e, log.Chain.Open().Sequencer, request, submitTimeout, func(reply *submitReply, err error) {
 		switch {
 		case err != nil:
 			done(nil, err)
@@ -124,12 +124,6 @@ func Probe(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) error {
 }
 
 func (h *Host) serve() {
-	proposeMethod.Handle(h.Endpoint, func(_ string, req *proposal, reply func(*rpc.Nothing, error)) {
-		if log := h.logs.Get(req.Log); log != nil && req.Segment != nil {
-			log.Propose(req.Segment)
-		}
-		reply(&rpc.Nothing{}, nil)
-	})
 	submitMethod.Handle(h.Endpoint, func(_ string, req *submitRequest, reply func(*submitReply, error)) {
 		with(h, &req.To, reply, func(s *Sequencer) {
 			records, err := req.records()
@@ -166,7 +160,7 @@ func (h *Host) serve() {
 	})
 	snapshotMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*snapshotReply, error)) {
 		with(h, req, reply, func(s *Sequencer) {
-			if s.ledger == nil || s.Err != nil {
+			if s.ledger == nil {
 				reply(nil, errNotHere)
 			} else {
 				reply(&snapshotReply{s.mark, rpc.Payload{Blobs: [][]byte{s.ledger.table.Checkpoint()}}}, nil)

@@ -29,8 +29,6 @@ type Host struct {
 type seat struct {
 	segment   uint64 // the ID of the open segment that it was last arranged for
 	sequencer *Sequencer
-	rehearsal *Sequencer
-	stage     *seat
 	ledger    *ledger
 	reading   *loop.Task // moves the ledger, whenever a sequencer does not
 	guests    int        // handovers that want the ledger kept warm
@@ -86,12 +84,12 @@ func (h *Host) arrange(log *virtuallog.Log) {
 			s.sequencer.stop(errSucceeded)
 			s.sequencer = nil
 		}
-		if !s.confirm(open) && !log.Deleted && open.Sequencer == h.Name && open.Run == h.run {
-			h.sequence(log, log, s, open)
+		if !log.Deleted && open.Sequencer == h.Name && open.Run == h.run {
+			h.sequence(log, s, open)
 		}
 	}
 	switch {
-	case s.sequencer != nil || s.rehearsal != nil:
+	case s.sequencer != nil:
 	case log.Deleted || open.Standby != h.Name && s.guests == 0:
 		s.reading.Cancel()
 		delete(h.seats, log)
@@ -110,7 +108,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 	}
 }
 
-func (h *Host) sequence(log, history *virtuallog.Log, s *seat, open *chain.Segment) {
+func (h *Host) sequence(log *virtuallog.Log, s *seat, open *chain.Segment) {
 	sequencer := &Sequencer{
 		Segment: open, host: h, log: log, streams: map[uint64]Step{}, mark: open.Beginning(), next: open.Beginning(),
 	}
@@ -118,7 +116,7 @@ func (h *Host) sequence(log, history *virtuallog.Log, s *seat, open *chain.Segme
 	s.reading = h.Go(func(t *loop.Task) {
 		protocol, err := h.logs.Protocols.Loglet(open.Placement.Protocol)
 		if err == nil {
-			err = s.ledger.catchUp(t, history, h.limits)
+			err = s.ledger.catchUp(t, log, h.limits)
 		}
 		if err != nil {
 			sequencer.stop(err)
@@ -176,9 +174,6 @@ var errNotHere = errors.New("this process does not sequence that segment")
 func (h *Host) find(a *address) (*Sequencer, error) {
 	if s := h.Sequencer(h.logs.Get(a.Log)); s != nil && s.Segment.ID == a.Segment {
 		return s, nil
-	}
-	if s := h.seats[h.logs.Get(a.Log)]; s != nil && s.rehearsal != nil && s.rehearsal.Segment.ID == a.Segment {
-		return s.rehearsal, nil
 	}
 	return nil, errNotHere
 }

@@ -65,9 +65,6 @@ type Sequencer struct {
 	Started         time.Time
 	checkpointBytes uint64
 
-	unconfirmed bool
-	durable     []batch.Batch // held while unconfirmed
-
 	followers []*follower
 	checks    []func(*Tail, error) // waiting for the next round
 	checking  bool
@@ -188,8 +185,7 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 		if err != nil {
 			s.stop(err)
 		} else if s.Err == nil {
-			s.durable = append(s.durable, b)
-			s.release()
+			s.commit(b)
 		}
 	})
 }

@@ -28,8 +28,7 @@ type Log struct {
 	Opened  time.Time
 	Deleted bool
 
-	logs     *Logs
-	proposed *chain.Segment
+	logs *Logs
 	// mark is how much of the open segment is known to be committed.
 	mark     batch.Edge
 	advanced loop.Signal
