@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -253,6 +254,8 @@ func TestAccessOutlastsTheMetadataStoreAndRestarts(t *testing.T) {
 			return nil
 		}))
 	}
+	n1 := c.Node("n1")
+	assert.Contains(t, c.command(t).dies(append(slices.Clone(n1.Command[1:]), "--certs=", "--insecure")...), "belongs to a secure cluster")
 	c.restart(t, c.Nodes()...)
 	check("n1", 2)
 }

@@ -55,6 +55,8 @@ type memory struct {
 	// the settings that it looked for one with.
 	Ticket   uint64 `json:"ticket"`
 	Founders string `json:"founders,omitempty"`
+	// Secure is set for good once the node has served with a certificate.
+	Secure bool `json:"secure,omitempty"`
 	charter
 	Members members.State `json:"members,omitzero"`
 }

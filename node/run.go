@@ -59,7 +59,7 @@ type run struct {
 
 // openRun does all that needs no other node.
 func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
-	security, err := loadSecurity(&config)
+	security, err := loadSecurity(&config, folder)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
 // join brings the node into its cluster. The nodes come to speak to each other
 // before the metadata store is up, since its members need their word to start.
 func (r *run) join() error {
-	for _, step := range []func() error{r.meet, r.startEngine, r.startMembers, r.serveGRPC, r.register, r.attachHTTP} {
+	for _, step := range []func() error{r.meet, r.startEngine, r.startMembers, r.serveGRPC, r.register, r.rememberSecurity, r.attachHTTP} {
 		if err := step(); err != nil {
 			return err
 		}

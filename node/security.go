@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 
@@ -22,7 +23,10 @@ type security struct {
 	metadata, etcdLoglet etcd.Dialer
 }
 
-func loadSecurity(c *Config) (s security, err error) {
+func loadSecurity(c *Config, folder *folder) (s security, err error) {
+	if c.Certs == "" && folder.get().Secure {
+		return s, fmt.Errorf("the folder %s belongs to a secure cluster: give --certs", c.Dir)
+	}
 	if c.Certs == "" && !c.Insecure {
 		if err := certs.RequireLoopback(c.Listen); err != nil {
 			return s, err
@@ -45,6 +49,11 @@ func loadSecurity(c *Config) (s security, err error) {
 		}
 	}
 	return s, nil
+}
+
+// rememberSecurity keeps a lost flag from ever opening a cluster's data to all.
+func (r *run) rememberSecurity() error {
+	return r.folder.update(func(m *memory) { m.Secure = r.identity != nil })
 }
 
 func (s security) guardGRPC() []grpc.ServerOption {

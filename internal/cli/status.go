@@ -56,7 +56,11 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 		case node.MetadataMember:
 			role = "member"
 		}
-		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes))
+		var used, free string // if they are known, and the caller may see them
+		if node.UsedBytes+node.FreeBytes > 0 {
+			used, free = humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes)
+		}
+		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, used, free)
 	}
 	if len(status.Logs) > 0 {
 		fmt.Fprintln(w)

@@ -76,9 +76,11 @@ func visibleStatus(ctx context.Context, status *api.StatusResponse) *api.StatusR
 	if status == nil || access.From(ctx).May(access.Metrics, "") {
 		return status
 	}
-	visible := &api.StatusResponse{Healthy: status.Healthy, Logs: visibleLogs(ctx, status.Logs)}
+	visible := &api.StatusResponse{Healthy: status.Healthy, MetadataLeader: status.MetadataLeader, Logs: visibleLogs(ctx, status.Logs)}
 	for _, n := range status.Nodes {
-		visible.Nodes = append(visible.Nodes, &api.NodeStatus{Name: n.Name, Endpoint: n.Endpoint, Zone: n.Zone, State: n.State})
+		visible.Nodes = append(visible.Nodes, &api.NodeStatus{
+			Name: n.Name, Endpoint: n.Endpoint, Zone: n.Zone, State: n.State, MetadataMember: n.MetadataMember,
+		})
 	}
 	if !status.Healthy {
 		visible.Problems = []string{"something is wrong: an access token that grants metrics shows what"}
