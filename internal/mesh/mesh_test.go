@@ -134,10 +134,8 @@ func TestSmallFramesSurviveAFullSocket(t *testing.T) {
 	a.SetAddress("b", b.address)
 	b.SetAddress("a", a.address)
 	frame := func(i int) rpc.Frame { return rpc.Frame{Head: bytes.Repeat([]byte{byte(i), byte(i >> 8), 0}, 1300)} }
-	talk := func() {
-		b.Send("a", rpc.Frame{Head: []byte("still here")})
-		next(t, a.frames)
-	}
+	// So that a does not hang up on b. While b takes no frames it hangs up on a, and may lose one of these.
+	talk := func() { reach(t, b, a, "a") }
 	for i := range frames {
 		a.Send("b", frame(i))
 		talk()
