@@ -191,6 +191,9 @@ func (e Entries) All() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for rest := e; len(rest) > 0; {
 			entry, size := protowire.ConsumeBytes(rest[1:])
+			if size < 0 {
+				panic(ErrMalformed)
+			}
 			if rest = rest[1+size:]; !yield(entry) {
 				return
 			}

@@ -182,7 +182,9 @@ func (req *submitRequest) records() ([]batch.Record, error) {
 	records, heads := make([]batch.Record, len(req.Blobs)), req.Heads
 	for i, entries := range req.Blobs {
 		size, rest, err := records[i].ParseHead(heads)
-		if err != nil || size != len(entries) {
+		// Entries that no reader could take apart must not be committed, since they would stay for good.
+		run, count, _ := batch.LeadingEntries(entries)
+		if err != nil || size != len(entries) || size != len(run) || count != records[i].Count {
 			return nil, batch.ErrMalformed
 		}
 		records[i].Entries, heads = entries, rest

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"io"
 	"maps"
 	"math"
@@ -79,7 +80,7 @@ func FuzzFrames(f *testing.F) {
 	for i, s := range all {
 		kind, _, _, body := s.frame.Parse()
 		blob := slices.Concat(s.frame.Blobs[:min(len(s.frame.Blobs), 1)]...)
-		for _, spoilt := range [][]byte{nil, blob[:len(blob)/2], make([]byte, len(blob))} {
+		for _, spoilt := range [][]byte{nil, blob[:len(blob)/2], make([]byte, len(blob)), bytes.Repeat([]byte{0x7f}, len(blob))} {
 			f.Add(uint8(i), kind, body, spoilt)
 		}
 		var decoded any
