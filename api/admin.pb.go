@@ -1151,6 +1151,95 @@ func (*VouchNodeResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
+type BackupMetadataRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Do without a majority of the metadata store, and fail if there is one.
+	StoreLost     bool `protobuf:"varint,1,opt,name=store_lost,json=storeLost,proto3" json:"store_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupMetadataRequest) Reset() {
+	*x = BackupMetadataRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupMetadataRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupMetadataRequest) ProtoMessage() {}
+
+func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupMetadataRequest.ProtoReflect.Descriptor instead.
+func (*BackupMetadataRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BackupMetadataRequest) GetStoreLost() bool {
+	if x != nil {
+		return x.StoreLost
+	}
+	return false
+}
+
+type BackupMetadataResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Part          []byte                 `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupMetadataResponse) Reset() {
+	*x = BackupMetadataResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupMetadataResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupMetadataResponse) ProtoMessage() {}
+
+func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupMetadataResponse.ProtoReflect.Descriptor instead.
+func (*BackupMetadataResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BackupMetadataResponse) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 type RetireNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1162,7 +1251,7 @@ type RetireNodeRequest struct {
 
 func (x *RetireNodeRequest) Reset() {
 	*x = RetireNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1263,7 @@ func (x *RetireNodeRequest) String() string {
 func (*RetireNodeRequest) ProtoMessage() {}
 
 func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1276,7 @@ func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetireNodeRequest) GetNode() string {
@@ -1212,7 +1301,7 @@ type RetireNodeResponse struct {
 
 func (x *RetireNodeResponse) Reset() {
 	*x = RetireNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1313,7 @@ func (x *RetireNodeResponse) String() string {
 func (*RetireNodeResponse) ProtoMessage() {}
 
 func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1326,7 @@ func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeResponse.ProtoReflect.Descriptor instead.
 func (*RetireNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type MoveSegmentsRequest struct {
@@ -1256,7 +1345,7 @@ type MoveSegmentsRequest struct {
 
 func (x *MoveSegmentsRequest) Reset() {
 	*x = MoveSegmentsRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1357,7 @@ func (x *MoveSegmentsRequest) String() string {
 func (*MoveSegmentsRequest) ProtoMessage() {}
 
 func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1370,7 @@ func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveSegmentsRequest) GetLog() string {
@@ -1322,7 +1411,7 @@ type MoveSegmentsResponse struct {
 
 func (x *MoveSegmentsResponse) Reset() {
 	*x = MoveSegmentsResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1423,7 @@ func (x *MoveSegmentsResponse) String() string {
 func (*MoveSegmentsResponse) ProtoMessage() {}
 
 func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1436,7 @@ func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveSegmentsResponse) GetBefore() uint64 {
@@ -1370,7 +1459,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1471,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1484,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetProgressRequest) GetOf() isGetProgressRequest_Of {
@@ -1452,7 +1541,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1553,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1566,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Progress) GetDone() bool {
@@ -1527,7 +1616,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1628,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1641,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Policy) GetRetainBytes() uint64 {
@@ -1607,7 +1696,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1708,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1721,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetPolicyRequest) GetLog() string {
@@ -1657,7 +1746,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1758,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1771,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type AcceptLossRequest struct {
@@ -1698,7 +1787,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1799,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1812,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -1758,7 +1847,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1859,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1872,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -1894,7 +1983,12 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x0fmetadata_member\x18\a \x01(\bR\x0emetadataMember\"&\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x13\n" +
-	"\x11VouchNodeResponse\"?\n" +
+	"\x11VouchNodeResponse\"6\n" +
+	"\x15BackupMetadataRequest\x12\x1d\n" +
+	"\n" +
+	"store_lost\x18\x01 \x01(\bR\tstoreLost\",\n" +
+	"\x16BackupMetadataResponse\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"?\n" +
 	"\x11RetireNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
@@ -1937,7 +2031,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"8\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to2\xb3\a\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to2\x94\b\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
@@ -1945,7 +2039,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x04Swap\x12\x1a.switchyard.v1.SwapRequest\x1a\x1b.switchyard.v1.SwapResponse\x12K\n" +
 	"\bGetChain\x12\x1e.switchyard.v1.GetChainRequest\x1a\x1f.switchyard.v1.GetChainResponse\x12E\n" +
 	"\x06Status\x12\x1c.switchyard.v1.StatusRequest\x1a\x1d.switchyard.v1.StatusResponse\x12N\n" +
-	"\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponse\x12Q\n" +
+	"\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponse\x12_\n" +
+	"\x0eBackupMetadata\x12$.switchyard.v1.BackupMetadataRequest\x1a%.switchyard.v1.BackupMetadataResponse0\x01\x12Q\n" +
 	"\n" +
 	"RetireNode\x12 .switchyard.v1.RetireNodeRequest\x1a!.switchyard.v1.RetireNodeResponse\x12W\n" +
 	"\fMoveSegments\x12\".switchyard.v1.MoveSegmentsRequest\x1a#.switchyard.v1.MoveSegmentsResponse\x12I\n" +
@@ -1966,40 +2061,42 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_switchyard_v1_admin_proto_goTypes = []any{
-	(*Layout)(nil),                // 0: switchyard.v1.Layout
-	(*CreateLogRequest)(nil),      // 1: switchyard.v1.CreateLogRequest
-	(*CreateLogResponse)(nil),     // 2: switchyard.v1.CreateLogResponse
-	(*DeleteLogRequest)(nil),      // 3: switchyard.v1.DeleteLogRequest
-	(*DeleteLogResponse)(nil),     // 4: switchyard.v1.DeleteLogResponse
-	(*ListLogsRequest)(nil),       // 5: switchyard.v1.ListLogsRequest
-	(*ListLogsResponse)(nil),      // 6: switchyard.v1.ListLogsResponse
-	(*LogSummary)(nil),            // 7: switchyard.v1.LogSummary
-	(*SwapRequest)(nil),           // 8: switchyard.v1.SwapRequest
-	(*SwapResponse)(nil),          // 9: switchyard.v1.SwapResponse
-	(*GetChainRequest)(nil),       // 10: switchyard.v1.GetChainRequest
-	(*GetChainResponse)(nil),      // 11: switchyard.v1.GetChainResponse
-	(*Segment)(nil),               // 12: switchyard.v1.Segment
-	(*StatusRequest)(nil),         // 13: switchyard.v1.StatusRequest
-	(*StatusResponse)(nil),        // 14: switchyard.v1.StatusResponse
-	(*NodeStatus)(nil),            // 15: switchyard.v1.NodeStatus
-	(*VouchNodeRequest)(nil),      // 16: switchyard.v1.VouchNodeRequest
-	(*VouchNodeResponse)(nil),     // 17: switchyard.v1.VouchNodeResponse
-	(*RetireNodeRequest)(nil),     // 18: switchyard.v1.RetireNodeRequest
-	(*RetireNodeResponse)(nil),    // 19: switchyard.v1.RetireNodeResponse
-	(*MoveSegmentsRequest)(nil),   // 20: switchyard.v1.MoveSegmentsRequest
-	(*MoveSegmentsResponse)(nil),  // 21: switchyard.v1.MoveSegmentsResponse
-	(*GetProgressRequest)(nil),    // 22: switchyard.v1.GetProgressRequest
-	(*Progress)(nil),              // 23: switchyard.v1.Progress
-	(*Policy)(nil),                // 24: switchyard.v1.Policy
-	(*SetPolicyRequest)(nil),      // 25: switchyard.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),     // 26: switchyard.v1.SetPolicyResponse
-	(*AcceptLossRequest)(nil),     // 27: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),    // 28: switchyard.v1.AcceptLossResponse
-	nil,                           // 29: switchyard.v1.GetChainResponse.CursorsEntry
-	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*Layout)(nil),                 // 0: switchyard.v1.Layout
+	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
+	(*CreateLogResponse)(nil),      // 2: switchyard.v1.CreateLogResponse
+	(*DeleteLogRequest)(nil),       // 3: switchyard.v1.DeleteLogRequest
+	(*DeleteLogResponse)(nil),      // 4: switchyard.v1.DeleteLogResponse
+	(*ListLogsRequest)(nil),        // 5: switchyard.v1.ListLogsRequest
+	(*ListLogsResponse)(nil),       // 6: switchyard.v1.ListLogsResponse
+	(*LogSummary)(nil),             // 7: switchyard.v1.LogSummary
+	(*SwapRequest)(nil),            // 8: switchyard.v1.SwapRequest
+	(*SwapResponse)(nil),           // 9: switchyard.v1.SwapResponse
+	(*GetChainRequest)(nil),        // 10: switchyard.v1.GetChainRequest
+	(*GetChainResponse)(nil),       // 11: switchyard.v1.GetChainResponse
+	(*Segment)(nil),                // 12: switchyard.v1.Segment
+	(*StatusRequest)(nil),          // 13: switchyard.v1.StatusRequest
+	(*StatusResponse)(nil),         // 14: switchyard.v1.StatusResponse
+	(*NodeStatus)(nil),             // 15: switchyard.v1.NodeStatus
+	(*VouchNodeRequest)(nil),       // 16: switchyard.v1.VouchNodeRequest
+	(*VouchNodeResponse)(nil),      // 17: switchyard.v1.VouchNodeResponse
+	(*BackupMetadataRequest)(nil),  // 18: switchyard.v1.BackupMetadataRequest
+	(*BackupMetadataResponse)(nil), // 19: switchyard.v1.BackupMetadataResponse
+	(*RetireNodeRequest)(nil),      // 20: switchyard.v1.RetireNodeRequest
+	(*RetireNodeResponse)(nil),     // 21: switchyard.v1.RetireNodeResponse
+	(*MoveSegmentsRequest)(nil),    // 22: switchyard.v1.MoveSegmentsRequest
+	(*MoveSegmentsResponse)(nil),   // 23: switchyard.v1.MoveSegmentsResponse
+	(*GetProgressRequest)(nil),     // 24: switchyard.v1.GetProgressRequest
+	(*Progress)(nil),               // 25: switchyard.v1.Progress
+	(*Policy)(nil),                 // 26: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 27: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),      // 28: switchyard.v1.SetPolicyResponse
+	(*AcceptLossRequest)(nil),      // 29: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 30: switchyard.v1.AcceptLossResponse
+	nil,                            // 31: switchyard.v1.GetChainResponse.CursorsEntry
+	(*timestamppb.Timestamp)(nil),  // 32: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 33: google.protobuf.Duration
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
@@ -2007,16 +2104,16 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 2: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
 	12, // 3: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	12, // 4: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	29, // 5: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	24, // 6: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	30, // 7: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	31, // 8: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	31, // 5: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	26, // 6: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	32, // 7: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	33, // 8: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	15, // 9: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 10: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	31, // 11: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	31, // 12: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	31, // 13: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	24, // 14: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	33, // 11: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	33, // 12: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	33, // 13: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	26, // 14: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
 	1,  // 15: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
 	3,  // 16: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
 	5,  // 17: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
@@ -2024,25 +2121,27 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	10, // 19: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
 	13, // 20: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
 	16, // 21: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	18, // 22: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	20, // 23: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	22, // 24: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	25, // 25: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	27, // 26: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	2,  // 27: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 28: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 29: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	9,  // 30: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	11, // 31: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	14, // 32: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	17, // 33: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	19, // 34: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	21, // 35: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	23, // 36: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	26, // 37: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	28, // 38: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
+	18, // 22: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	20, // 23: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	22, // 24: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	24, // 25: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	27, // 26: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	29, // 27: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	2,  // 28: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 29: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 30: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	9,  // 31: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	11, // 32: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	14, // 33: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	17, // 34: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	19, // 35: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	21, // 36: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	23, // 37: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	25, // 38: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	28, // 39: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	30, // 40: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	28, // [28:41] is the sub-list for method output_type
+	15, // [15:28] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2054,8 +2153,8 @@ func file_switchyard_v1_admin_proto_init() {
 		return
 	}
 	file_switchyard_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[22].OneofWrappers = []any{
+	file_switchyard_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[24].OneofWrappers = []any{
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
@@ -2065,7 +2164,7 @@ func file_switchyard_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,18 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_CreateLog_FullMethodName    = "/switchyard.v1.Admin/CreateLog"
-	Admin_DeleteLog_FullMethodName    = "/switchyard.v1.Admin/DeleteLog"
-	Admin_ListLogs_FullMethodName     = "/switchyard.v1.Admin/ListLogs"
-	Admin_Swap_FullMethodName         = "/switchyard.v1.Admin/Swap"
-	Admin_GetChain_FullMethodName     = "/switchyard.v1.Admin/GetChain"
-	Admin_Status_FullMethodName       = "/switchyard.v1.Admin/Status"
-	Admin_VouchNode_FullMethodName    = "/switchyard.v1.Admin/VouchNode"
-	Admin_RetireNode_FullMethodName   = "/switchyard.v1.Admin/RetireNode"
-	Admin_MoveSegments_FullMethodName = "/switchyard.v1.Admin/MoveSegments"
-	Admin_GetProgress_FullMethodName  = "/switchyard.v1.Admin/GetProgress"
-	Admin_SetPolicy_FullMethodName    = "/switchyard.v1.Admin/SetPolicy"
-	Admin_AcceptLoss_FullMethodName   = "/switchyard.v1.Admin/AcceptLoss"
+	Admin_CreateLog_FullMethodName      = "/switchyard.v1.Admin/CreateLog"
+	Admin_DeleteLog_FullMethodName      = "/switchyard.v1.Admin/DeleteLog"
+	Admin_ListLogs_FullMethodName       = "/switchyard.v1.Admin/ListLogs"
+	Admin_Swap_FullMethodName           = "/switchyard.v1.Admin/Swap"
+	Admin_GetChain_FullMethodName       = "/switchyard.v1.Admin/GetChain"
+	Admin_Status_FullMethodName         = "/switchyard.v1.Admin/Status"
+	Admin_VouchNode_FullMethodName      = "/switchyard.v1.Admin/VouchNode"
+	Admin_BackupMetadata_FullMethodName = "/switchyard.v1.Admin/BackupMetadata"
+	Admin_RetireNode_FullMethodName     = "/switchyard.v1.Admin/RetireNode"
+	Admin_MoveSegments_FullMethodName   = "/switchyard.v1.Admin/MoveSegments"
+	Admin_GetProgress_FullMethodName    = "/switchyard.v1.Admin/GetProgress"
+	Admin_SetPolicy_FullMethodName      = "/switchyard.v1.Admin/SetPolicy"
+	Admin_AcceptLoss_FullMethodName     = "/switchyard.v1.Admin/AcceptLoss"
 )
 
 // AdminClient is the client API for Admin service.
@@ -57,6 +58,8 @@ type AdminClient interface {
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
 	VouchNode(ctx context.Context, in *VouchNodeRequest, opts ...grpc.CallOption) (*VouchNodeResponse, error)
+	// BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts.
+	BackupMetadata(ctx context.Context, in *BackupMetadataRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupMetadataResponse], error)
 	// RetireNode has everything moved off a node, live or dead, and the node then
 	// removed. It answers once the cluster has taken that on.
 	RetireNode(ctx context.Context, in *RetireNodeRequest, opts ...grpc.CallOption) (*RetireNodeResponse, error)
@@ -151,6 +154,25 @@ func (c *adminClient) VouchNode(ctx context.Context, in *VouchNodeRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) BackupMetadata(ctx context.Context, in *BackupMetadataRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupMetadataResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_BackupMetadata_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BackupMetadataRequest, BackupMetadataResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_BackupMetadataClient = grpc.ServerStreamingClient[BackupMetadataResponse]
+
 func (c *adminClient) RetireNode(ctx context.Context, in *RetireNodeRequest, opts ...grpc.CallOption) (*RetireNodeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RetireNodeResponse)
@@ -225,6 +247,8 @@ type AdminServer interface {
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
 	VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error)
+	// BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts.
+	BackupMetadata(*BackupMetadataRequest, grpc.ServerStreamingServer[BackupMetadataResponse]) error
 	// RetireNode has everything moved off a node, live or dead, and the node then
 	// removed. It answers once the cluster has taken that on.
 	RetireNode(context.Context, *RetireNodeRequest) (*RetireNodeResponse, error)
@@ -269,6 +293,9 @@ func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*Status
 }
 func (UnimplementedAdminServer) VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VouchNode not implemented")
+}
+func (UnimplementedAdminServer) BackupMetadata(*BackupMetadataRequest, grpc.ServerStreamingServer[BackupMetadataResponse]) error {
+	return status.Error(codes.Unimplemented, "method BackupMetadata not implemented")
 }
 func (UnimplementedAdminServer) RetireNode(context.Context, *RetireNodeRequest) (*RetireNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireNode not implemented")
@@ -432,6 +459,17 @@ func _Admin_VouchNode_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_BackupMetadata_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BackupMetadataRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).BackupMetadata(m, &grpc.GenericServerStream[BackupMetadataRequest, BackupMetadataResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_BackupMetadataServer = grpc.ServerStreamingServer[BackupMetadataResponse]
+
 func _Admin_RetireNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RetireNodeRequest)
 	if err := dec(in); err != nil {
@@ -578,6 +616,12 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_AcceptLoss_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "BackupMetadata",
+			Handler:       _Admin_BackupMetadata_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "switchyard/v1/admin.proto",
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"io"
 
 	"github.com/switchyard-log/switchyard/api"
 )
@@ -13,4 +14,21 @@ func (c *Client) VouchNode(ctx context.Context, name string) error {
 		return api.NewAdminClient(to).VouchNode(ctx, &api.VouchNodeRequest{Node: name})
 	})
 	return err
+}
+
+// BackupMetadata returns a file for 'switchyard metadata restore'. With storeLost it
+// does without a majority of the metadata store, and fails if there is one.
+func (c *Client) BackupMetadata(ctx context.Context, storeLost bool) ([]byte, error) {
+	return change(ctx, c, func(ctx context.Context, to *conn) (file []byte, err error) {
+		stream, err := api.NewAdminClient(to).BackupMetadata(ctx, &api.BackupMetadataRequest{StoreLost: storeLost})
+		for err == nil {
+			var part *api.BackupMetadataResponse
+			part, err = stream.Recv()
+			file = append(file, part.GetPart()...)
+		}
+		if err == io.EOF {
+			return file, nil
+		}
+		return nil, err
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/vouch"
 )
@@ -59,11 +60,16 @@ type memory struct {
 	Secure bool `json:"secure,omitempty"`
 	charter
 	Members members.State `json:"members,omitzero"`
+	// LostTo is the furthest that any log has gone on after a gap. It outlives a restore.
+	LostTo batch.Position `json:"lost_to,omitempty"`
 }
 
 // A charter is what a node needs to know of its cluster to take part in it.
 type charter struct {
 	Cluster string `json:"cluster,omitempty"`
+	// Backup is the ID of the one that its store began as, if any. A folder that has
+	// been restored has this before it has a cluster.
+	Backup string `json:"backup,omitempty"`
 	// Tickets are those of the folders that founded it.
 	Tickets map[string]uint64 `json:"tickets,omitempty"`
 	// Nodes has the address of each node, by name.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -51,9 +52,13 @@ func (r *run) serveGRPC() error {
 
 // admit keeps out, until the node is ready, all calls but those that help to make it so.
 func (r *run) admit(ctx context.Context, method string) error {
-	switch {
-	case r.isReady() || method == api.Admin_VouchNode_FullMethodName:
-	case method == api.Admin_Status_FullMethodName:
+	if r.isReady() {
+		return nil
+	}
+	switch method {
+	case api.Admin_VouchNode_FullMethodName, api.Admin_BackupMetadata_FullMethodName:
+	case grpc_health_v1.Health_Check_FullMethodName: // Clients make sure that a node is alive before they send those.
+	case api.Admin_Status_FullMethodName:
 		select {
 		case <-r.ready:
 		case <-ctx.Done():

@@ -116,11 +116,11 @@ func (r *run) meet() error {
 // disk, and nor can a majority of them: one may have lost its disk and the other
 // have never been started. So it takes every founder to found a cluster.
 func (r *run) findCluster() error {
-	c, seeds := &r.config, r.config.seeds()
+	c, seeds, backup := &r.config, r.config.seeds(), r.folder.get().Backup
 	complained, pause := time.Now(), meetPause
 	for {
 		cards, errs := r.gatherCards(seeds)
-		if i := slices.IndexFunc(cards, func(c card) bool { return c.Cluster != "" }); i >= 0 {
+		if i := slices.IndexFunc(cards, r.suits); i >= 0 {
 			return r.adopt(cards[i])
 		}
 		var silent []string
@@ -128,12 +128,14 @@ func (r *run) findCluster() error {
 		for i, card := range cards {
 			if errs[i] != nil {
 				silent = append(silent, seeds[i])
+			} else if card.Backup != backup {
+				errs[i] = fmt.Errorf("%s and this node were not restored from the same backup", card.Node)
 			} else if c.Founders[card.Node] == seeds[i] {
 				tickets[card.Node] = card.Ticket
 			}
 		}
 		if _, founder := c.Founders[c.Name]; founder && len(tickets) == len(c.Founders) {
-			return r.adopt(found(c.Founders, tickets))
+			return r.adopt(found(c.Founders, tickets, backup))
 		}
 		if time.Since(complained) > complainEvery {
 			complained, pause = time.Now(), 10*meetPause
@@ -148,7 +150,14 @@ func (r *run) findCluster() error {
 	}
 }
 
-// gatherCards asks all the addresses at once, and stops at the first card with a cluster.
+// suits reports whether a card has a cluster that this node may join. One that has
+// been restored must not fall back into the cluster that it has left.
+func (r *run) suits(c card) bool {
+	backup := r.folder.get().Backup
+	return c.Cluster != "" && (backup == "" || backup == c.Backup)
+}
+
+// gatherCards asks all the addresses at once, and stops at the first card that suits.
 func (r *run) gatherCards(addresses []string) ([]card, []error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
@@ -158,7 +167,7 @@ func (r *run) gatherCards(addresses []string) ([]card, []error) {
 		asking.Go(func() {
 			if card, err := r.fetchCard(ctx, address); err != nil {
 				errs[i] = err
-			} else if cards[i] = card; card.Cluster != "" {
+			} else if cards[i] = card; r.suits(card) {
 				cancel()
 			}
 		})
@@ -169,8 +178,8 @@ func (r *run) gatherCards(addresses []string) ([]card, []error) {
 
 // found describes the cluster of the founders that hold those tickets. Each of
 // them works out the same.
-func found(founders map[string]string, tickets map[string]uint64) card {
-	c := card{charter: charter{Tickets: tickets, Nodes: founders}, Size: len(founders)}
+func found(founders map[string]string, tickets map[string]uint64, backup string) card {
+	c := card{charter: charter{Backup: backup, Tickets: tickets, Nodes: founders}, Size: len(founders)}
 	sum := sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(founders)) {
 		fmt.Fprintln(sum, name, founders[name], tickets[name])
@@ -196,8 +205,8 @@ func (r *run) readCharter() error {
 		nodes   []metastore.Node
 	)
 	err := r.loop.Do(r.ctx, func(t *loop.Task) (err error) {
-		if cluster, err = metastore.ClusterID(t, r.kv); err == nil {
-			nodes, err = metastore.ReadNodes(t, r.kv)
+		if cluster, err = metastore.ClusterID(t, r.kv.KV); err == nil {
+			nodes, err = metastore.ReadNodes(t, r.kv.KV)
 		}
 		return err
 	})

@@ -22,7 +22,8 @@ func endpointOf(peer string) string { return shift(peer, metadataClientPort-meta
 func (r *run) dialMetadata() (err error) {
 	self := r.folder.get()
 	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Seats, endpointOf))
-	if r.kv, err = etcd.NewKV(nil, endpoints, "switchyard/", r.metadata); err == nil {
+	r.kv.shut = self.Backup != ""
+	if r.kv.KV, err = etcd.NewKV(nil, endpoints, "switchyard/", r.metadata); err == nil {
 		r.onClose(r.kv.Close)
 	}
 	return err

@@ -11,7 +11,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/engine"
-	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/mesh"
@@ -43,7 +42,7 @@ type run struct {
 	security
 
 	loop    *loop.Live
-	kv      *etcd.KV
+	kv      gatedKV
 	engine  *engine.Engine
 	witness *vouch.Witness
 	members *members.Host // nil if the metadata store is an operator's own
@@ -77,7 +76,10 @@ func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
 // join brings the node into its cluster. The nodes come to speak to each other
 // before the metadata store is up, since its members need their word to start.
 func (r *run) join() error {
-	for _, step := range []func() error{r.meet, r.startEngine, r.startMembers, r.serveGRPC, r.register, r.rememberSecurity, r.attachHTTP} {
+	for _, step := range []func() error{
+		r.meet, r.startEngine, r.startMembers, r.serveGRPC,
+		r.finishRestore, r.register, r.rememberGaps, r.rememberSecurity, r.attachHTTP,
+	} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -164,7 +166,7 @@ func (r *run) startEngine() error {
 		r.engine = engine.New(engine.Config{
 			Self:     metastore.Node{Name: c.Name, Address: c.Advertise, Zone: c.Zone, Disk: self.Disk, Metadata: self.Members.Founding},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
-			KV:       r.kv, Disk: store, Limits: writers.DefaultLimits, Logger: c.Logger,
+			KV:       &r.kv, Disk: store, Limits: writers.DefaultLimits, Logger: c.Logger,
 			Upkeep: keeper.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
 				replica := &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/mesh"
@@ -73,13 +72,8 @@ func (r *run) followNodes(transport *mesh.Mesh) {
 				changed.Wait(t)
 			}
 			latest, registered := maps.Clone(nodes), r.isReady()
-			_, err := loop.Block(t, time.Minute, func(context.Context) (any, error) {
-				return nil, r.folder.update(func(m *memory) { m.Nodes = latest })
-			})
-			if err != nil {
-				r.config.Logger.Warn("cannot remember the other nodes", "error", err)
-				t.Sleep(10 * time.Second)
-			} else if address := latest[r.config.Name]; registered && address != "" && address != r.config.Advertise {
+			r.remember(t, func(m *memory) { m.Nodes = latest })
+			if address := latest[r.config.Name]; registered && address != "" && address != r.config.Advertise {
 				r.cancel(fmt.Errorf("the name %s has been taken by a process at %s", r.config.Name, address))
 			}
 		}

@@ -91,6 +91,8 @@ type Segment struct {
 
 	// Forfeit is where an operator lets the open segment end, if no seal can say.
 	Forfeit *batch.Edge `json:"forfeit,omitempty"`
+	// Restored is how far the segment is known to go, if it was open in a backup. See restore.go.
+	Restored *batch.Edge `json:"restored,omitempty"`
 
 	// Sequencer is the only process that may append, and only in this Run.
 	Sequencer string `json:"sequencer"`

@@ -33,7 +33,7 @@ func (c *Chain) Forfeit(open uint64, end batch.Edge) *Change {
 
 // Resumption is where the log goes on after its open segment is forfeited at end.
 func (c *Chain) Resumption(end batch.Edge) batch.Position {
-	return (max(end.Position, c.Trim)/forfeitGap + 2) * forfeitGap
+	return (max(end.Position, c.Trim, c.LostTo)/forfeitGap + 2) * forfeitGap
 }
 
 // Gap is the error for a position in a gap that ends at next.

@@ -32,6 +32,7 @@ func commands() []*cobra.Command {
 		newDevCommand(),
 		newNodeCommand(),
 		newDemoCommand(),
+		newMetadataCommand(),
 		newEtcdCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),

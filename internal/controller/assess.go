@@ -38,6 +38,9 @@ type cause struct {
 
 // assess says whether this node should replace the open segment now.
 func (s *steward) assess() *cause {
+	if open := s.log.Chain.Open(); open.Restored != nil && open.Forfeit == nil {
+		return nil // Only an operator can end it.
+	}
 	if own := s.sequencers.Sequencer(s.log); own != nil {
 		return s.assessOwn(own)
 	}

@@ -91,6 +91,11 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 // otherwise the first of that and the sequencer's own mark. An operator's
 // forfeit counts only when there is neither.
 func (c *Controller) seal(t *loop.Task, log *virtuallog.Log, old *chain.Segment) (batch.Edge, error) {
+	if old.Restored != nil && old.Forfeit != nil {
+		return *old.Forfeit, nil
+	} else if old.Restored != nil {
+		return batch.Edge{}, errors.New("the log has been restored, and its loss has not been accepted")
+	}
 	sealing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return log.Seal(t, old) })
 	if sealing.DoneWithin(t, sealPatience) {
 		if end, err := sealing.Wait(t); err == nil {

@@ -170,7 +170,7 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log) error {
 	for !log.Deleted {
 		open := log.Chain.Open()
-		if _, err := c.seal(t, log, open); err != nil {
+		if _, err := c.seal(t, log, open); err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
 		}
 		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID); err != nil {

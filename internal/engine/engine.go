@@ -79,6 +79,7 @@ func New(config Config) *Engine {
 		}
 		e.Peers.SetNodes(names)
 	})
+	marksMethod.Handle(endpoint, e.serveMarks)
 	problemsMethod.Handle(endpoint, func(_ string, _ *rpc.Nothing, reply func(*[]string, error)) {
 		problems := slices.Concat(e.Controller.Problems(), e.Gateway.Problems(), e.Keeper.Problems())
 		for _, more := range e.problems {

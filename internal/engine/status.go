@@ -37,7 +37,10 @@ func (e *Engine) Problems(t *loop.Task) []string {
 		}
 	}
 	for _, c := range e.Store.Chains() {
-		if open := c.Open(); e.Peers.Lost(open.Sequencer, open.Run, e.Logs.Get(c.Name).Opened) {
+		if open := c.Open(); open.Restored != nil && open.Forfeit == nil {
+			say("log %q was restored from a backup, and may have gone on after position %d: to give up what followed, see 'switchyard log accept-loss %[1]s --from %[3]d'",
+				c.Name, open.Restored.Position, open.Start)
+		} else if e.Peers.Lost(open.Sequencer, open.Run, e.Logs.Get(c.Name).Opened) {
 			say("log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet", c.Name, open.Sequencer)
 		} else if c.Wish != nil {
 			say("log %q has not finished its swap to %s", c.Name, c.Wish.Layout.Protocol)

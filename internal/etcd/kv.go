@@ -81,6 +81,18 @@ func (kv *KV) Range(t *loop.Task, prefix string, since metastore.Revision) ([]me
 	return pairs, metastore.Revision(all.Header.Revision), nil
 }
 
+// RangeAny implements [metastore.Remnant].
+func (kv *KV) RangeAny(t *loop.Task, prefix string) (pairs []metastore.Pair, _ error) {
+	prefix = kv.prefix + prefix
+	all, err := loop.Block(t, unbounded, func(ctx context.Context) (*pb.RangeResponse, error) {
+		return kv.client.Read(ctx, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: PrefixEnd(prefix), Serializable: true}, 100*time.Millisecond)
+	})
+	for _, found := range all.GetKvs() {
+		pairs = append(pairs, kv.pair(found))
+	}
+	return pairs, err
+}
+
 // readAll reads one page and then, knowing how long to wait for it, the rest at
 // the same revision. The first page is not filtered by since, because etcd would
 // load the whole range to do that.

@@ -55,6 +55,8 @@ func (k *Keeper) salvage(t *loop.Task, s *chain.Segment) batch.Edge {
 	read, end, limit := s.Beginning(), s.Beginning(), batch.Edge{Offset: math.MaxInt64}
 	if s.End != nil {
 		limit = *s.End
+	} else if s.Restored != nil {
+		limit = *s.Restored
 	}
 	for failures := 0; read.Offset < limit.Offset && failures < salvageAttempts; {
 		batches, err := k.logs.ReadSegment(t, s, read.Offset, limit.Offset, chunkBytes)

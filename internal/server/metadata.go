@@ -1,10 +1,12 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -18,4 +20,22 @@ func (s *Server) VouchNode(ctx context.Context, req *api.VouchNodeRequest) (*api
 		}
 		return &api.VouchNodeResponse{}, vouch.ByHand(t, s.Engine.Endpoint, req.Node)
 	})
+}
+
+// BackupMetadata implements [api.AdminServer].
+func (s *Server) BackupMetadata(req *api.BackupMetadataRequest, stream api.Admin_BackupMetadataServer) error {
+	backup, err := call(stream.Context(), s, func(t *loop.Task) (*metastore.Backup, error) { return s.Engine.Backup(t, req.StoreLost) })
+	if err != nil {
+		return err
+	}
+	var file bytes.Buffer
+	if err := backup.Write(&file); err != nil {
+		return public(err)
+	}
+	for part := range slices.Chunk(file.Bytes(), api.MaxBatchBytes) {
+		if err := stream.Send(&api.BackupMetadataResponse{Part: part}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

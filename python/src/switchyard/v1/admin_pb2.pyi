@@ -543,6 +543,45 @@ class VouchNodeResponse(_message.Message):
 Global___VouchNodeResponse: _TypeAlias = VouchNodeResponse  # noqa: Y015
 
 @_typing.final
+class BackupMetadataRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    STORE_LOST_FIELD_NUMBER: _builtins.int
+    store_lost: _builtins.bool
+    """Do without a majority of the metadata store, and fail if there is one."""
+    def __init__(
+        self,
+        *,
+        store_lost: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["store_lost", b"store_lost"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___BackupMetadataRequest: _TypeAlias = BackupMetadataRequest  # noqa: Y015
+
+@_typing.final
+class BackupMetadataResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    PART_FIELD_NUMBER: _builtins.int
+    part: _builtins.bytes
+    def __init__(
+        self,
+        *,
+        part: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["part", b"part"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___BackupMetadataResponse: _TypeAlias = BackupMetadataResponse  # noqa: Y015
+
+@_typing.final
 class RetireNodeRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 

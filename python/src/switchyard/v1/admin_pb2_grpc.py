@@ -70,6 +70,11 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.VouchNodeRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.VouchNodeResponse.FromString,
                 _registered_method=True)
+        self.BackupMetadata = channel.unary_stream(
+                '/switchyard.v1.Admin/BackupMetadata',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.BackupMetadataRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.BackupMetadataResponse.FromString,
+                _registered_method=True)
         self.RetireNode = channel.unary_unary(
                 '/switchyard.v1.Admin/RetireNode',
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.RetireNodeRequest.SerializeToString,
@@ -154,6 +159,13 @@ class AdminServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def BackupMetadata(self, request, context):
+        """BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def RetireNode(self, request, context):
         """RetireNode has everything moved off a node, live or dead, and the node then
         removed. It answers once the cluster has taken that on.
@@ -230,6 +242,11 @@ def add_AdminServicer_to_server(servicer, server):
                     servicer.VouchNode,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.VouchNodeRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.VouchNodeResponse.SerializeToString,
+            ),
+            'BackupMetadata': grpc.unary_stream_rpc_method_handler(
+                    servicer.BackupMetadata,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.BackupMetadataRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.BackupMetadataResponse.SerializeToString,
             ),
             'RetireNode': grpc.unary_unary_rpc_method_handler(
                     servicer.RetireNode,
@@ -447,6 +464,33 @@ class Admin:
             '/switchyard.v1.Admin/VouchNode',
             switchyard_dot_v1_dot_admin__pb2.VouchNodeRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.VouchNodeResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def BackupMetadata(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_stream(
+            request,
+            target,
+            '/switchyard.v1.Admin/BackupMetadata',
+            switchyard_dot_v1_dot_admin__pb2.BackupMetadataRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.BackupMetadataResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -53,6 +53,8 @@ class AdminStub:
     and not an older copy. If that is untrue, acknowledged entries may be lost.
     It needs no metadata store.
     """
+    BackupMetadata: _grpc.UnaryStreamMultiCallable[_admin_pb2.BackupMetadataRequest, _admin_pb2.BackupMetadataResponse]
+    """BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts."""
     RetireNode: _grpc.UnaryUnaryMultiCallable[_admin_pb2.RetireNodeRequest, _admin_pb2.RetireNodeResponse]
     """RetireNode has everything moved off a node, live or dead, and the node then
     removed. It answers once the cluster has taken that on.
@@ -96,6 +98,8 @@ class AdminAsyncStub(AdminStub):
     and not an older copy. If that is untrue, acknowledged entries may be lost.
     It needs no metadata store.
     """
+    BackupMetadata: _aio.UnaryStreamMultiCallable[_admin_pb2.BackupMetadataRequest, _admin_pb2.BackupMetadataResponse]  # type: ignore[assignment]
+    """BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts."""
     RetireNode: _aio.UnaryUnaryMultiCallable[_admin_pb2.RetireNodeRequest, _admin_pb2.RetireNodeResponse]  # type: ignore[assignment]
     """RetireNode has everything moved off a node, live or dead, and the node then
     removed. It answers once the cluster has taken that on.
@@ -178,6 +182,14 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         and not an older copy. If that is untrue, acknowledged entries may be lost.
         It needs no metadata store.
         """
+
+    @_abc_1.abstractmethod
+    def BackupMetadata(
+        self,
+        request: _admin_pb2.BackupMetadataRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_abc.Iterator[_admin_pb2.BackupMetadataResponse], _abc.AsyncIterator[_admin_pb2.BackupMetadataResponse]]:
+        """BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts."""
 
     @_abc_1.abstractmethod
     def RetireNode(

@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// marksMethod returns the marks that a node knows, by the ID of their segments.
+var marksMethod = rpc.Method[rpc.Nothing, map[uint64]batch.Edge]{Name: "engine.marks"}
+
+func (e *Engine) serveMarks(_ string, _ *rpc.Nothing, reply func(*map[uint64]batch.Edge, error)) {
+	marks := map[uint64]batch.Edge{}
+	for _, c := range e.Store.Chains() {
+		marks[c.Open().ID] = e.Logs.Get(c.Name).Mark()
+	}
+	reply(&marks, nil)
+}
+
+// Backup copies the metadata. It covers every append that was acknowledged before
+// it began, by a sequencer that answers.
+//
+// With storeLost it needs no majority, and also finds out which chains are whole:
+// a tail check succeeds only if the open segment has no successor.
+func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error) {
+	marks := e.gatherMarks(t)
+	switch err := e.Store.Sync(t); {
+	case err != nil && !storeLost:
+		return nil, api.Errorf(api.Error_UNKNOWN, "%v; if a majority of its members is gone for good, see --store-lost", metastore.ErrUnreachable)
+	case err == nil && storeLost:
+		return nil, api.Errorf(api.Error_INVALID, "the metadata store is not lost: a majority of its members answers")
+	case storeLost:
+		if err := e.Store.Salvage(t); err != nil {
+			return nil, err
+		}
+	}
+	backup := e.Store.Backup()
+	return backup, loop.Each(t, backup.Logs, func(t *loop.Task, i int, backedUp metastore.BackedUpLog) error {
+		c := backedUp.Chain
+		if mark := marks[c.Open().ID]; mark.Offset > 0 {
+			backup.Logs[i].Mark = mark
+		}
+		if log := e.Logs.Get(c.Name); storeLost && log != nil {
+			_, err := loop.Within(t, lossPatience, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
+			backup.Logs[i].Last = err == nil && log.Chain.Open().ID == c.Open().ID
+		}
+		return nil
+	})
+}
+
+func (e *Engine) gatherMarks(t *loop.Task) map[uint64]batch.Edge {
+	highest := map[uint64]batch.Edge{}
+	_ = loop.Each(t, slices.Clone(e.Peers.All()), func(t *loop.Task, _ int, p *peers.Peer) error {
+		marks, err := marksMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, lossPatience)
+		if err != nil {
+			return err // A lower mark is as true.
+		}
+		for id, mark := range *marks {
+			if mark.Offset > highest[id].Offset {
+				highest[id] = mark
+			}
+		}
+		return nil
+	})
+	return highest
+}
