@@ -105,6 +105,8 @@ var faultKinds = []faultKind{
 	{name: "migrate", weight: 2, inject: (*nemesis).migrate},
 	{name: "archive", weight: 2, inject: (*nemesis).archive},
 	{name: "retire", weight: 2, inject: (*nemesis).retire},
+	{name: "wipe", weight: 2, survivable: true, inject: (*nemesis).wipe},
+	{name: "roll-back", weight: 2, survivable: true, inject: (*nemesis).rollBack},
 	{name: "swap-storm", weight: 12, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		swappers := 1 + rng.IntN(3)
 		return fmt.Sprint(swappers, " at a time"), repeat(rng, swappers, func(ctx context.Context, rng *rand.Rand) {

@@ -23,6 +23,9 @@ type nemesis struct {
 	// guest is the node that has joined in this round, to be retired, and guests counts them.
 	guest  *local.Process
 	guests int
+	// inForce counts the faults that are yet to be undone, and spoilt is set if this round has cost a disk.
+	inForce int
+	spoilt  bool
 }
 
 // torment returns with every fault undone, when the time is up or the cluster is stuck.
@@ -43,7 +46,7 @@ func (n *nemesis) torment(ctx context.Context) {
 			n.pileUp(ctx, kind, rng)
 		}
 		n.reviveCrashed()
-		if !n.dismissGuest(fork(rng)) {
+		if !n.dismissGuest(fork(rng)) || !n.mend() {
 			return
 		}
 		// Some rounds hit a cluster that is still recovering, but if all did it
@@ -105,7 +108,9 @@ func (n *nemesis) inject(kind faultKind, rng *rand.Rand) (undo func()) {
 		note()
 		return func() {}
 	}
+	n.inForce++
 	return func() {
+		n.inForce--
 		undoFault()
 		note()
 		n.sayf("  undone %s: %s", kind.name, what)
