@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"strings"
 	"syscall"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
@@ -25,6 +26,8 @@ type machine struct {
 	// A machine that is powered refuses connections while no node runs. Any other is silent.
 	powered bool
 	node    *node
+	// lossy is set once its disk has lost something that it had synced.
+	lossy bool
 }
 
 // A node is one run of the engine.
@@ -149,4 +152,31 @@ func (m *machine) failDisk(failing memfs.Op) (mend func()) {
 		return syscall.EIO
 	})
 	return func() { fs.Intercept(nil) }
+}
+
+// wipe gives a machine that is down an empty disk.
+func (m *machine) wipe() {
+	m.w.tracef(Story, m.name, "gets an empty disk")
+	m.fs, m.disk, m.lossy = memfs.New(), m.w.Uint64()|1, true
+}
+
+// restore gives a machine that is down its disk as it once was.
+func (m *machine) restore(earlier *memfs.FS) {
+	m.w.tracef(Story, m.name, "gets an older disk")
+	m.fs, m.lossy = earlier, true
+}
+
+// corrupt flips a bit near the start of a share of the blocks of the disk's copies.
+func (m *machine) corrupt(share float64) {
+	const block = 4096
+	m.w.tracef(Story, m.name, "has bits flipped")
+	m.lossy = true
+	files, _ := m.fs.List()
+	for _, f := range files {
+		for at := int64(0); at < f.Size && strings.HasSuffix(f.Name, ".copy"); at += block {
+			if m.w.chance(share) {
+				m.fs.FlipBit(f.Name, 8*at+m.w.Int64N(8*128))
+			}
+		}
+	}
 }

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// pulsar#7490, and restate#2680 for the trim.
+func TestAReaderNeverSeesAGhost(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		mend := s.drop(across("n1"))
+		ghosts := []sending{s.send(s.n1), s.send(s.n1)} // They are on n1's disk, at positions 1 and 2.
+		s.write(s.n2)
+		mend()
+		s.awaitAnswer(ghosts[1])
+		s.expect(s.result.Reached[Ghosts] > 0, "the chain left nothing out")
+
+		// n1 reads its own copy first. The history has what each position holds.
+		var next batch.Position
+		s.succeed(s.read(s.task, s.n1, gateway.Range{}, time.Second, &next))
+		s.succeed(s.trim(s.task, s.n1, 2, time.Second))
+		s.succeed(s.read(s.task, s.n1, gateway.Range{}, time.Second, &next))
+		s.expect(next == 4, "the log has %d entries", next)
+	})
+}
+
+// etcd#741.
+func TestADeposedSequencerAnswersNoTailCheck(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.hold(across("n1"))
+		s.write(s.n2)
+		_, err := s.checkTail(s.task, s.n1, forever)
+		s.expect(err != nil, "n1 answered from memory")
+	})
+}
+
+// etcd#20418.
+func TestALateConfirmationDoesNotServeALaterTailCheck(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		confirm := s.hold(messages("quorum.check.reply", "", "n1"))
+		early := s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n1, time.Second); return err })
+		s.wait(20 * time.Millisecond)
+		s.drop(func(m *message) bool { return across("n1")(m) && m.method != "quorum.check.reply" })
+		s.write(s.n2)
+
+		s.task.After(20*time.Millisecond, confirm)
+		_, err := s.checkTail(s.task, s.n1, time.Second)
+		s.expect(err != nil && !early.Running(), "the later check was answered")
+	})
+}
+
+// etcd#20418, at the gateway.
+func TestALateAnswerDoesNotServeALaterTailCheck(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		answer := s.hold(messages("sequencer.tail.reply", "n1", "n3"))
+		s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n3, forever); return err })
+		s.wait(20 * time.Millisecond)
+		s.write(s.n2)
+
+		s.task.After(20*time.Millisecond, answer)
+		tail, err := s.checkTail(s.task, s.n3, time.Second)
+		s.expect(err == nil && tail == 2, "the later check found the tail %d: %v", tail, err)
+	})
+}
+
+// restate#5049.
+func TestAParkedReaderIsToldOfATrim(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		var (
+			next batch.Position
+			err  error
+		)
+		reader := s.task.Go(func(t *loop.Task) { err = s.read(t, s.n4, gateway.Range{Follow: true}, forever, &next) })
+		s.soon(time.Second, "the reader is at the tail", func() bool { return next == 1 })
+		wake := s.pause(s.n4)
+		s.write(s.n2)
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.trimAll(s.n1)
+		s.wait(time.Second)
+
+		wake()
+		s.soon(time.Second, "the reader has been told", func() bool { return !reader.Running() })
+		s.expect(errors.Is(err, &api.Error{Code: api.Error_TRIMMED}) && next == 2, "the reader got to %d: %v", next, err)
+	})
+}
+
+func TestAParkedReaderAtTheTrimPointGoesOn(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		var next batch.Position
+		reader := s.inBackground(func(t *loop.Task) error { return s.read(t, s.n4, gateway.Range{Follow: true}, forever, &next) })
+		s.soon(time.Second, "the reader is at the tail", func() bool { return next == 1 })
+		mend := s.drop(across("n4"))
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.trimAll(s.n1) // The reader's place is the end of a segment that is gone.
+		s.write(s.n2)
+
+		mend()
+		s.soon(time.Second, "the reader has the next entry", func() bool { return next == 2 })
+		reader.Cancel()
+	})
+}
+
+// restate#4463.
+func TestAParkedReaderStopsAskingADeadMachine(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		follower := s.follow(s.n4)
+		s.wait(3 * time.Second)
+		s.n1.cutPower()
+		s.write(s.n2)
+		s.soon(100*time.Millisecond, "the follower has the next entry", func() bool { return follower.next == 2 })
+		follower.task.Cancel()
+	})
+}

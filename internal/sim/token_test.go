@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// pulsar#5218.
+func TestARetryIsNoDuplicateOfAWriteThatNeverCommits(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("quorum.append", "n1", ""))
+		a := s.send(s.n2)
+		retry := s.task.Go(func(t *loop.Task) { a.writer.send(t, s.n3, forever, a.appending) })
+		s.wait(100 * time.Millisecond)
+		s.expect(!a.answered(), "the retry was answered before anything had committed")
+
+		s.n1.cutPower()
+		s.soon(time.Second, "both attempts have their answers", func() bool { return !retry.Running() && !a.task.Running() })
+		s.expect(a.position() == 1 && s.write(s.n2).position() == 2, "the append did not land once")
+	})
+}
+
+// redpanda#3039.
+func TestARetryThroughAnotherNodeAfterAHandoverLandsOnce(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("sequencer.submit.reply", "n1", "n3"))
+		a := s.send(s.n3)
+		a.task.Cancel()
+		s.n1.kill()
+		s.n3.kill()
+		s.n3.start()
+		s.n1.start()
+		s.awaitSegment(1)
+		s.expect(s.retry(a, s.n2).Value == 1 && s.write(s.n2).position() == 2, "the append did not land once")
+	})
+}
+
+// redpanda#5026.
+func TestATokenIsRefusedForOtherBytes(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		a := s.write(s.n2)
+		s.swapTo(centralName, "n3")
+		err := a.writer.reuse(s.task, s.n1, forever, a.appending)
+		s.expect(errors.Is(err, &api.Error{Code: api.Error_TOKEN_REUSED}), "other bytes were answered: %v", err)
+	})
+}
+
+// redpanda#5356.
+func TestATokenOutlivesItsEntry(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		a := s.write(s.n2)
+		s.swapTo("quorum")
+		s.trimAll(s.n1)
+		for _, m := range s.machines {
+			m.cutPower()
+			m.start()
+		}
+		s.awaitSegment(2)
+		s.wait(100 * time.Millisecond)
+		s.expect(s.retry(a, s.n3) == writers.Answer{Value: 1}, "the retry did not get its first position")
+	})
+}
+
+func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
+	limits := writers.DefaultLimits
+	limits.Born = 1
+	tell(t, setting{limits: limits}, func(s *story) {
+		a := s.write(s.n2)
+		s.write(s.n2)
+		s.swapTo("quorum", "n3")
+		s.expect(s.retry(a, s.n2).Code == api.Error_EXPIRED, "a forgotten writer was taken for a new one")
+	})
+}
+
+// crowd has so many writers append that a checkpoint takes two batches.
+func (s *story) crowd() {
+	const n = 45_000
+	ids, records := make([]history.AppendID, n), make([]batch.Record, n)
+	for i := range records {
+		a := s.newWriter(true).add(history.Batch{Entries: 1}, 0)
+		ids[i], records[i] = a.id, a.record
+	}
+	s.submit(s.task, s.n1, forever, records, func(i int, answer writers.Answer, err error) {
+		s.record.EndAppend(ids[i], s.now, answer.Value, err)
+	})
+	s.swapTo("quorum", "n1", "n2")
+	s.expect(len(s.open().batches) == 2, "the checkpoint has %d batches", len(s.open().batches))
+}
+
+// pulsar#23003.
+func TestASlowRebuildOfTheWritersTableIsLeftToFinish(t *testing.T) {
+	tell(t, setting{nodes: 5, replicas: 5, large: true}, func(s *story) {
+		s.crowd()
+		s.n2.kill() // The standby goes too, so that the table must come from the disks.
+		s.n1.kill()
+		s.awaitSegment(2)
+		var resumes []func()
+		for _, m := range s.machines[2:] {
+			resumes = append(resumes, s.stallDisk(m))
+		}
+		a, b := s.send(s.n4), s.send(s.n5)
+		s.wait(2500 * time.Millisecond)
+		s.expect(len(s.open().batches) == 0, "the rebuild was not slow")
+
+		for _, resume := range resumes {
+			resume()
+		}
+		s.awaitAnswer(a)
+		s.awaitAnswer(b)
+		s.expect(s.chain().Open().Number == 2, "the rebuild was started again elsewhere")
+	})
+}
+
+func TestASegmentThatEndsInsideItsCheckpointIsEmpty(t *testing.T) {
+	tell(t, setting{large: true}, func(s *story) {
+		first := s.write(s.n2)
+		s.crowd()
+		s.drop(func(m *message) bool {
+			return messages("quorum.append", "n1", "")(m) && batch.Batch(m.frame.Blobs[0]).Kind() == batch.CheckpointEnd
+		})
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{}, forever) })
+		s.awaitSegment(2)
+		s.soon(time.Second, "half of the checkpoint has committed", func() bool { return s.open().committed == 1 })
+		s.n1.cutPower()
+
+		s.awaitSegment(3)
+		s.expect(s.chain().Segment(2).Empty(), "the segment kept half of a checkpoint")
+		s.expect(s.retry(first, s.n3).Value == 1, "the retry did not get its first position")
+	})
+}
