@@ -97,6 +97,7 @@ var faults = []fault{
 			return x.to == m.name && (x.method == "metastore.hint" || strings.HasPrefix(x.method, "store."))
 		})
 	}},
+	{"rivals", rivals},
 
 	{"disk-stall", func(w *world, m *machine) func() { return m.node.stalled.close(&w.clock) }},
 	{"disk-error", func(w *world, m *machine) func() {
@@ -107,6 +108,51 @@ var faults = []fault{
 		m.node.diskFailed = true
 		return func() { m.fs.SetCapacity(1 << 40) }
 	}},
+	{"empty-disk", onFrail(func(_ *world, m *machine) func() {
+		m.cutPower()
+		m.wipe()
+		return m.start
+	})},
+	{"older-disk", onFrail(func(w *world, m *machine) func() {
+		earlier, id := m.fs.Crash(w.Rand), m.disk
+		return func() {
+			m.cutPower()
+			m.restore(earlier, id)
+			m.start()
+		}
+	})},
+	{"bit-flips", onFrail(func(w *world, m *machine) func() {
+		m.corrupt(pick(w.dice, 0.05, 0.3, 1))
+		return func() {}
+	})},
+}
+
+// onFrail turns a fault on one of the first machines, which are a minority of any
+// segment's. Only those may lose what they have synced.
+func onFrail(do func(*world, *machine) func()) func(*world, *machine) func() {
+	return func(w *world, _ *machine) func() { return do(w, w.machines[w.IntN(w.plan.minority())]) }
+}
+
+// rivals sets the stage for sealers to disagree: a sequencer that goes on writing,
+// with batches on only some replicas, and others that take it for dead, each
+// reach a different majority, and are slow to be heard by the store.
+func rivals(w *world, m *machine) (undo func()) {
+	slow := map[route]bool{}
+	release := w.net.hold(func(x *message) bool {
+		switch x.method {
+		case "quorum.append", "quorum.seal", "quorum.repair", "store.commit":
+			r := route{from: x.from, to: x.to + x.method}
+			if _, drawn := slow[r]; !drawn {
+				slow[r] = w.chance(0.5)
+			}
+			return slow[r]
+		}
+		return x.from == m.name && x.method == "peers.ping.reply"
+	})
+	for _, other := range w.machines {
+		w.net.reset(m.name, other.name)
+	}
+	return release
 }
 
 // parties names all that send and receive messages.

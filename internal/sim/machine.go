@@ -161,9 +161,9 @@ func (m *machine) wipe() {
 }
 
 // restore gives a machine that is down its disk as it once was.
-func (m *machine) restore(earlier *memfs.FS) {
+func (m *machine) restore(earlier *memfs.FS, id uint64) {
 	m.w.tracef(Story, m.name, "gets an older disk")
-	m.fs, m.lossy = earlier, true
+	m.fs, m.disk, m.lossy = earlier, id, true
 }
 
 // corrupt flips a bit near the start of a share of the blocks of the disk's copies.

@@ -90,7 +90,7 @@ func (w *world) healMajority() (core []*machine) {
 		m.start()
 	}
 	var away []string
-	for _, i := range w.Perm(len(w.machines))[:slices.Min(w.plan.Replicas)/2] {
+	for _, i := range w.Perm(len(w.machines))[:w.plan.minority()] {
 		if with := append(away, w.machines[i].name); w.chance(0.8) && w.canDoWithout(with) {
 			away = with
 		}
@@ -113,6 +113,9 @@ func (w *world) healMajority() (core []*machine) {
 // canDoWithout reports whether the rest could seal each segment that is open or may yet open.
 // It counts only replicas that have not restarted, whose word needs no witness.
 func (w *world) canDoWithout(away []string) bool {
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.lossy && !slices.Contains(away, m.name) }) {
+		return false
+	}
 	oldest := len(w.audit.proposals)
 	for _, c := range w.audit.truth.Chains() {
 		oldest = min(oldest, slices.Index(w.audit.proposals, w.audit.dossiers[c.Open().Placement.ID]))

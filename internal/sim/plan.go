@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/writers"
@@ -75,3 +76,6 @@ func drawPlan(random *rand.Rand) plan {
 	}
 	return p
 }
+
+// minority is how many machines every segment can do without.
+func (p plan) minority() int { return slices.Min(p.Replicas) / 2 }

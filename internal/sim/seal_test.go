@@ -55,7 +55,7 @@ func TestAReplicaThatRestartsStaysSealed(t *testing.T) {
 func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
 	for name, harm := range map[string]func(m *machine, earlier *memfs.FS){
 		"an empty disk":  func(m *machine, _ *memfs.FS) { m.wipe() },
-		"an older disk":  (*machine).restore,
+		"an older disk":  func(m *machine, earlier *memfs.FS) { m.restore(earlier, m.disk) },
 		"a damaged disk": func(m *machine, _ *memfs.FS) { m.corrupt(1) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,129 @@
+package main
+
+const (
+	replica   = "loglet/quorum/replica.go"
+	seal      = "loglet/quorum/seal.go"
+	tally     = "loglet/quorum/tally.go"
+	sequencer = "internal/sequencer/sequencer.go"
+	mark      = "internal/sequencer/mark.go"
+)
+
+var bugs = []bug{
+	// The disk and the replica.
+	{"no-sync", "BUG_ACK_BEFORE_SYNC", []edit{
+		{"internal/disk/write.go", "return writeAndSync(file, buf[:size], g.start)", "_, err := file.WriteAt(buf[:size], g.start); return err"},
+	}},
+	{"ack-before-sync", "BUG_ACK_BEFORE_SYNC", []edit{
+		{replica, "c.next += loglet.Offset(len(req.Blobs))", "c.next += loglet.Offset(len(req.Blobs)); reply(&openReply{}, nil)"},
+	}},
+	{"ack-after-failed-write", "BUG_ACK_AFTER_FAILED_WRITE", []edit{
+		{replica, "cmp.Or(c.failed, err)", "cmp.Or(err)"},
+	}},
+	{"seal-checked-on-receipt", "BUG_SEAL_CHECKED_ON_RECEIPT", []edit{
+		{replica, "reply(&openReply{Sealed: c.sealed}, c.failed)", "reply(&openReply{}, c.failed)"},
+	}},
+	{"restart-forgets-seal", "BUG_STRANGER_IS_OPEN", []edit{
+		{replica, "sealed: m.Run != r.Run", "sealed: m.Run == 0"},
+	}},
+	{"repair-acknowledges", "BUG_REPAIR_ACKED", []edit{
+		{replica, "	case c.sealed:\n", "	case c.sealed && req.From < c.next:\nreply(&openReply{}, nil)\ncase c.sealed:\n"},
+		{replica, "		reply(nil, errDeleted)\n	default:", "reply(nil, errDeleted)\ndefault:\nc.next = req.From + loglet.Offset(len(req.Blobs))"},
+	}},
+	{"minority-commits", "", []edit{
+		{"loglet/quorum/append.go", "need := majority(a.placement); synced >= need", "need := majority(a.placement); synced >= need || synced > 0 && synced+possible < need"},
+	}},
+
+	// The seal.
+	{"no-repair", "BUG_NO_REPAIR", []edit{
+		{seal, "if need <= 0 || floor == tail {", "if true {"},
+	}},
+	{"repair-commits-tail", "BUG_REPAIR_COMMITS_TAIL", []edit{
+		{seal, "Commit: floor}", "Commit: tail}"},
+	}},
+	{"lowest-tail", "BUG_LOWEST_TAIL", []edit{
+		{tally, "max(tail, r.Tail)", "max(floor, r.Commit, min(r.Tail, map[bool]loglet.Offset{true: r.Tail, false: tail}[answered == 1]))"},
+	}},
+	{"minority-decides", "BUG_MINORITY_DECIDES", []edit{
+		{tally, "sure >= need ||", "sure >= need-1 ||"},
+	}},
+	{"old-disk-counts", "BUG_UNSURE_COUNTS", []edit{
+		{tally, "if r.Standing == Sure {", "if r.Standing != Damaged {"},
+	}},
+	{"empty-disk-counts", "BUG_DAMAGED_DECIDE", []edit{
+		{tally, "if r.Standing == Sure {", "if r.Standing != Unsure {"},
+	}},
+	{"stripes-end-at-last-batch", "", []edit{
+		{"loglet/striped/striped.go", "slices.Min(gaps)", "max(slices.Min(gaps), slices.Max(gaps)+1-min(slices.Max(gaps)+1, loglet.Offset(len(gaps))))"},
+	}},
+	{"half-a-checkpoint-kept", "BUG_KEEP_HALF_CHECKPOINT", []edit{
+		{"internal/virtuallog/log.go", "if last[0].Kind() == batch.CheckpointPart {", "if false {"},
+	}},
+	{"close-does-not-stop", "BUG_RESUME_AFTER_CLOSE", []edit{
+		{"internal/sequencer/calls.go", "s.stop(ErrClosed)", ""},
+	}},
+
+	// Tail checks and reads.
+	{"tail-from-memory", "BUG_TAIL_FROM_MEMORY", []edit{
+		{mark, "err := s.protocol.CheckOpen(t, s.Segment.Placement)", "var err error"},
+	}},
+	{"tail-from-earlier-round", "BUG_EARLIER_ROUND", []edit{
+		{mark, "s.answer(round, ", "round, s.checks = append(round, s.checks...), nil; s.answer(round, "},
+	}},
+	{"tail-after-close", "BUG_TAIL_AFTER_CLOSE", []edit{
+		{mark, "errors.Join(err, s.Err)", "err"},
+		{mark, "	if s.Err != nil {\n		s.answer(s.checks", "if s.Err != nil && s.Err != ErrClosed {\ns.answer(s.checks"},
+	}},
+	{"gateway-shares-earlier-tail", "", []edit{
+		{"internal/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(max(sharing, len(c.waiting)), tail, nil)"},
+	}},
+	{"read-uncommitted", "BUG_READ_UNCOMMITTED", []edit{
+		{sequencer, "	s.appender.Append(b, ", "s.log.Publish(s.Segment.ID, b.End()); s.appender.Append(b, "},
+	}},
+	{"read-past-the-end", "BUG_READ_PAST_END", []edit{
+		{
+			"internal/virtuallog/read.go", "store.Read(t, s.Placement, from, to, limit)",
+			"func() ([][]byte, error) { if s.End != nil && to == s.End.Offset { to++ }; return store.Read(t, s.Placement, from, to, limit) }()",
+		},
+	}},
+	{"trim-stops-a-reader-at-its-point", "", []edit{
+		{"internal/gateway/read.go", "|| from < log.Chain.Trim {\n			return err", "|| from <= log.Chain.Trim {\nreturn err"},
+	}},
+
+	// Tokens.
+	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
+		{
+			"internal/sequencer/ledger.go", "	l.at = virtuallog.Cursor{Segment: open.Number}",
+			"fence := l.table.Fence; l.table = writers.NewTable(limits); l.table.Tail, l.table.Fence = open.Start, fence; l.at = virtuallog.Cursor{Segment: open.Number}",
+		},
+	}},
+	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
+		{
+			sequencer, "	s.send(batch.Encode(",
+			"if len(s.records) == 0 { for _, sub := range s.queue[:whole] { sub.reply(sub.answers, nil) }; s.queue = slices.Delete(s.queue, 0, whole); return }\ns.send(batch.Encode(",
+		},
+	}},
+	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
+		{"internal/writers/draft.go", "if r.Sequence > next {", "if false {"},
+		{sequencer, "case step != next:", "case step.Stream < next.Stream:"},
+	}},
+	{"forgotten-writer-is-new", "", []edit{
+		{"internal/writers/table.go", "t.horizon = max(t.horizon, w.birth+1)", "t.horizon = max(t.horizon, w.birth)"},
+	}},
+
+	// The chain.
+	{"swap-ignores-the-version", "", []edit{
+		{"internal/metastore/chains.go", "If: []Pair{{Key: headKey(name), Revision: version}}, ", ""},
+	}},
+	{"hint-skips-a-version", "", []edit{
+		{"internal/metastore/chains.go", "if s.versions[h.Log] >= h.Since {", "if true {"},
+	}},
+	{"restart-resumes-segment", "BUG_RESTART_RESUMES", []edit{
+		{"internal/sequencer/host.go", " && open.Run == h.run", ""},
+	}},
+	{"proposal-deleted-before-it-loses", "", []edit{
+		{"internal/controller/handover.go", "s.log.Chain.Lost(old.Number+1, next.ID)", "s.log.Chain.Open().ID != next.ID"},
+	}},
+	{"trim-drops-the-last-checkpoint", "", []edit{
+		{"internal/keeper/keeper.go", "own.Started.IsZero() || ", ""},
+	}},
+}
