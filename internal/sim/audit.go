@@ -109,7 +109,7 @@ func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
 	for _, b := range d.batches[:end] {
 		log.table.Apply(b)
 	}
-	if end > d.committed || w.chance(0.1) {
+	if end > d.committed || w.chance(5*w.plan.Scrutiny) {
 		a.checkDurable(s, end)
 	}
 
@@ -139,6 +139,12 @@ func (a *auditor) watchMirror(n *node) {
 	})
 }
 
+// condemned reports whether a placement that a chain has had is one that it no longer needs.
+func (a *auditor) condemned(d *dossier) bool {
+	c := a.truth.Chain(d.log)
+	return c == nil || !slices.ContainsFunc(c.Segments, func(s *chain.Segment) bool { return s.Placement.ID == d.placement.ID && !s.Empty() })
+}
+
 func (a *auditor) checkSeals(d *dossier) {
 	if len(d.tails) > 0 && slices.Min(d.tails) < d.committed {
 		a.w.violate("%d batches of a segment of log %s have committed, and seals found the tails %v", d.committed, d.log, d.tails)
@@ -147,7 +153,7 @@ func (a *auditor) checkSeals(d *dossier) {
 
 func (a *auditor) checkCommit(d *dossier) {
 	a.checkSeals(d)
-	if c := a.truth.Chain(d.log); c != nil && c.Open().Placement.ID == d.placement.ID && a.w.chance(0.02) {
+	if c := a.truth.Chain(d.log); c != nil && c.Open().Placement.ID == d.placement.ID && a.w.chance(a.w.plan.Scrutiny) {
 		a.checkDurable(c.Open(), d.committed)
 	}
 }

@@ -68,7 +68,7 @@ func (c centralLoglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
 func (c centralLoglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	return call(t, c.p, centralName, "central.seal", centralTimeout, func() (loglet.Offset, error) {
 		s := c.segment(p)
-		s.sealed = true
+		s.sealed = true // If it has been deleted its tail is 0, as the contract allows.
 		return loglet.Offset(len(s.batches)), nil
 	})
 }

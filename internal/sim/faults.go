@@ -106,7 +106,7 @@ var faults = []fault{
 	{"disk-full", func(_ *world, m *machine) func() {
 		m.fs.SetCapacity(0)
 		m.node.diskFailed = true
-		return func() { m.fs.SetCapacity(1 << 40) }
+		return func() { m.fs.SetCapacity(terabyte) }
 	}},
 	{"empty-disk", onFrail(func(_ *world, m *machine) func() {
 		m.cutPower()
@@ -114,10 +114,14 @@ var faults = []fault{
 		return m.start
 	})},
 	{"older-disk", onFrail(func(w *world, m *machine) func() {
-		earlier, id := m.fs.Crash(w.Rand), m.disk
+		// Witnesses may miss a step back that is short, or that comes amid other faults.
+		earlier := m.backup
+		if !w.plan.Vouching {
+			earlier = m.backUp()
+		}
 		return func() {
 			m.cutPower()
-			m.restore(earlier, id)
+			m.restore(earlier)
 			m.start()
 		}
 	})},

@@ -3,8 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"strings"
-	"syscall"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
@@ -12,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/loglet/quorum"
 	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
@@ -21,19 +20,31 @@ import (
 type machine struct {
 	w    *world
 	name string
-	fs   *memfs.FS
-	disk uint64
+	folder
 	// A machine that is powered refuses connections while no node runs. Any other is silent.
 	powered bool
 	node    *node
 	// lossy is set once its disk has lost something that it had synced.
 	lossy bool
+	// backup is its folder at a time since which every witness has heard from it.
+	backup folder
 }
+
+// A folder is all that a machine keeps.
+type folder struct {
+	fs   *memfs.FS
+	disk uint64
+	// counter is its witness's record.
+	counter []byte
+}
+
+func (w *world) newFolder() folder { return folder{fs: memfs.New(), disk: w.Uint64() | 1} }
 
 // A node is one run of the engine.
 type node struct {
 	*process
-	engine *engine.Engine
+	engine  *engine.Engine
+	witness *vouch.Witness
 	// ready is set once it serves clients.
 	ready bool
 	// diskFailed is set if a write or a sync has, after which the node needs a restart.
@@ -43,9 +54,8 @@ type node struct {
 }
 
 func (w *world) addMachine() *machine {
-	m := &machine{w: w, name: fmt.Sprint("n", len(w.machines)+1), fs: memfs.New(), disk: w.Uint64() | 1}
+	m := &machine{w: w, name: fmt.Sprint("n", len(w.machines)+1), folder: w.newFolder()}
 	w.machines = append(w.machines, m)
-	m.start()
 	return m
 }
 
@@ -79,7 +89,7 @@ func (m *machine) start() {
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Logger: w.logger(m.name),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store}
+			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched}
 			replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			return virtuallog.Protocols{
@@ -91,11 +101,49 @@ func (m *machine) start() {
 	})
 	w.audit.watchMirror(n)
 	n.loop.Go(func(t *loop.Task) {
+		if w.plan.Vouching {
+			m.startWitness(t, n)
+		}
 		if err := n.engine.Join(t); err != nil {
 			w.violate("%s cannot join: %v", m.name, err)
 		}
 		n.ready = true
 	})
+}
+
+func (m *machine) startWitness(t *loop.Task, n *node) {
+	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
+		Disk: m.disk, Run: n.engine.Run, Found: m.counter,
+		Save: func(counter []byte) error {
+			m.counter = counter
+			return nil
+		},
+		Refuted: func(why string) {
+			m.w.reach(Refuted)
+			m.w.tracef(Story, m.name, "is refuted: %s", why)
+			if !m.lossy {
+				m.w.violate("the disk of %s is intact, and %s", m.name, why)
+			}
+			n.After(m.w.around(m.w.plan.DiskLatency), func() {
+				m.kill()
+				m.disk = m.w.Uint64() | 1
+				m.start()
+			})
+		},
+	})
+	if err != nil {
+		panic(err)
+	}
+	var names []string
+	for _, other := range m.w.machines {
+		names = append(names, other.name)
+	}
+	n.witness = witness
+	witness.SetNodes(names)
+}
+
+func (n *node) vouched(run uint64, nodes []string, majority int) bool {
+	return n.witness != nil && n.witness.Vouched(run, nodes, majority)
 }
 
 // kill ends the node as SIGKILL does: what it wrote and did not sync stays visible, for now.
@@ -138,45 +186,4 @@ func (m *machine) stop(remains func(*memfs.FS) *memfs.FS) {
 		left = remains(m.fs)
 	}
 	m.fs = left
-}
-
-// failDisk makes operations of one kind fail, until the node stops or mend is called.
-func (m *machine) failDisk(failing memfs.Op) (mend func()) {
-	fs, n := m.fs, m.node
-	fs.Intercept(func(op memfs.Op, _ string) error {
-		if op != failing {
-			return nil
-		}
-		n.diskFailed = true
-		m.w.reach(DiskFailed)
-		return syscall.EIO
-	})
-	return func() { fs.Intercept(nil) }
-}
-
-// wipe gives a machine that is down an empty disk.
-func (m *machine) wipe() {
-	m.w.tracef(Story, m.name, "gets an empty disk")
-	m.fs, m.disk, m.lossy = memfs.New(), m.w.Uint64()|1, true
-}
-
-// restore gives a machine that is down its disk as it once was.
-func (m *machine) restore(earlier *memfs.FS, id uint64) {
-	m.w.tracef(Story, m.name, "gets an older disk")
-	m.fs, m.disk, m.lossy = earlier, id, true
-}
-
-// corrupt flips a bit near the start of a share of the blocks of the disk's copies.
-func (m *machine) corrupt(share float64) {
-	const block = 4096
-	m.w.tracef(Story, m.name, "has bits flipped")
-	m.lossy = true
-	files, _ := m.fs.List()
-	for _, f := range files {
-		for at := int64(0); at < f.Size && strings.HasSuffix(f.Name, ".copy"); at += block {
-			if m.w.chance(share) {
-				m.fs.FlipBit(f.Name, 8*at+m.w.Int64N(8*128))
-			}
-		}
-	}
 }

@@ -36,6 +36,7 @@ var (
 
 	DiedWriting = mark("a node died in the middle of a write")
 	DiskFailed  = mark("a write or a sync failed")
+	Refuted     = mark("an older disk was refuted")
 
 	RetryAnswered = mark("a retry got the answer of an earlier attempt")
 	Forgotten     = mark("a retry came after its answer was forgotten")
@@ -46,7 +47,8 @@ var (
 	Overtaken     = mark("a reader was refused what had been trimmed")
 	GaveUp        = mark("a gateway gave up")
 
-	MinorityAway = mark("a minority stayed away in the liveness phase")
+	MinorityAway  = mark("a minority stayed away in the liveness phase")
+	VouchedResume = mark("all lost power, and a minority never came back")
 )
 
 func (w *world) reach(m Mark) { w.result.Reached[m]++ }

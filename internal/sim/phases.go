@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -33,6 +34,13 @@ func (w *world) direct(t *loop.Task) {
 	for _, l := range loads {
 		l.start()
 	}
+	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-disk") {
+		t.Sleep(w.between(time.Millisecond, 100*time.Millisecond))
+		for _, m := range w.machines {
+			m.backup = m.backUp()
+		}
+		t.Sleep(2 * vouch.Tick)
+	}
 	n := w.startNemesis()
 	t.Sleep(w.plan.Length)
 	if w.chance(0.03) { // Whatever is broken stays so, until every patience has run out.
@@ -57,16 +65,34 @@ func (w *world) direct(t *loop.Task) {
 	w.result.Recovery = w.now - healed
 
 	if w.chance(0.15) {
-		w.tracef(Story, "phase", "a last power cut")
-		w.net.rules = nil
-		for _, m := range w.machines {
-			m.cutPower()
-			m.start()
-		}
+		survivors := w.blackOut(t)
 		for _, l := range loads {
-			l.finish(t, w.machines, nil)
+			l.finish(t, survivors, nil)
 		}
 	}
+}
+
+// blackOut has a calm cluster lose power, and returns the machines that come back.
+// If disks are vouched for, a minority does not.
+func (w *world) blackOut(t *loop.Task) []*machine {
+	w.net.rules = nil
+	for _, m := range w.machines {
+		m.start()
+	}
+	survivors := w.machines
+	if w.plan.Vouching {
+		t.Sleep(6 * vouch.Tick)
+		survivors = w.machines[w.plan.minority():] // Any that has lost data is among the first.
+		w.reach(VouchedResume)
+	}
+	w.tracef(Story, "phase", "a last power cut")
+	for _, m := range w.machines {
+		m.cutPower()
+	}
+	for _, m := range survivors {
+		m.start()
+	}
+	return survivors
 }
 
 // within fails the run if f takes too long.

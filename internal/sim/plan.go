@@ -31,6 +31,10 @@ type plan struct {
 	Faults                                         []string
 	// Aim is the share of faults that wait for a step of a handover.
 	Aim float64
+	// Vouching is unset in a run in which no disk is ever vouched for.
+	Vouching bool
+	// Scrutiny is the share of commits that are checked against the disks.
+	Scrutiny float64
 }
 
 func drawPlan(random *rand.Rand) plan {
@@ -60,6 +64,8 @@ func drawPlan(random *rand.Rand) plan {
 		EntryBytes:  pick(d, 12, 12, 100, 600),
 		Conditions:  d.chance(0.3),
 		Aim:         pick(d, 0.2, 0.5, 0.9),
+		Vouching:    d.chance(0.6),
+		Scrutiny:    0.02,
 	}
 	if p.Nodes >= 5 {
 		p.Replicas = pick(d, []int{3}, []int{5}, []int{3, 5})

@@ -42,16 +42,17 @@ func TestADeposedSequencerAnswersNoTailCheck(t *testing.T) {
 
 // etcd#20418.
 func TestALateConfirmationDoesNotServeALaterTailCheck(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *story) {
 		confirm := s.hold(messages("quorum.check.reply", "", "n1"))
-		early := s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n1, time.Second); return err })
+		s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n1, time.Second); return err })
 		s.wait(20 * time.Millisecond)
-		s.drop(func(m *message) bool { return across("n1")(m) && m.method != "quorum.check.reply" })
+		s.drop(func(m *message) bool { return across("n1", "n4")(m) && m.method != "quorum.check.reply" })
 		s.write(s.n2)
 
 		s.task.After(20*time.Millisecond, confirm)
-		_, err := s.checkTail(s.task, s.n1, time.Second)
-		s.expect(err != nil && !early.Running(), "the later check was answered")
+		_, err := s.checkTail(s.task, s.n4, time.Second)
+		s.expect(s.record.Tails[0].Tail == 1, "the confirmation came too late even for the first check")
+		s.expect(err != nil, "the later check was answered")
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/disk/memfs"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -49,34 +48,6 @@ func TestAReplicaThatRestartsStaysSealed(t *testing.T) {
 		_, err := s.checkTail(s.task, s.n1, time.Second)
 		s.expect(err != nil && !late.answered() && !next.answered(), "n1 and the restarted n3 made a majority")
 	})
-}
-
-// bookkeeper#2908, and Kafka's KIP-966.
-func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
-	for name, harm := range map[string]func(m *machine, earlier *memfs.FS){
-		"an empty disk":  func(m *machine, _ *memfs.FS) { m.wipe() },
-		"an older disk":  func(m *machine, earlier *memfs.FS) { m.restore(earlier, m.disk) },
-		"a damaged disk": func(m *machine, _ *memfs.FS) { m.corrupt(1) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			tell(t, setting{}, func(s *story) {
-				earlier := s.n2.fs.Clone()
-				mend := s.drop(across("n3"))
-				s.write(s.n1) // It is on n1 and n2.
-				s.wait(time.Second)
-				s.n1.cutPower()
-				s.n2.cutPower()
-				harm(s.n2, earlier)
-				s.n2.start()
-				mend()
-
-				s.wait(5 * time.Second)
-				s.expect(s.chain().Open().Number == 0, "n2 and n3 decided the tail without n1")
-				s.n1.start()
-				s.awaitSegment(1)
-			})
-		})
-	}
 }
 
 // bookkeeper#1067.
@@ -139,6 +110,53 @@ func TestWhatASealTakesInSurvivesItsOnlyHolder(t *testing.T) {
 		follower := s.follow(s.n1)
 		s.soon(3*time.Second, "the append can be read", func() bool { return follower.next == 2 })
 		follower.task.Cancel()
+	})
+}
+
+func TestAHalfDoneRepairIsNotTakenForACommit(t *testing.T) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+		s.drop(messages("quorum.append", "n1", ""))
+		a := s.send(s.n1)
+		s.drop(messages("quorum.seal", "n2", "n4"))
+		s.drop(messages("quorum.seal", "n2", "n5"))
+		s.drop(messages("quorum.repair", "n2", ""))
+		s.inBackground(func(t *loop.Task) error { _, err := s.trySeal(t, s.n2); return err })
+		s.wait(20 * time.Millisecond) // The batch is on n1 and n2, two of five.
+
+		s.drop(messages("quorum.seal", "n3", "n4"))
+		s.drop(messages("quorum.seal", "n3", "n5"))
+		end := s.seal(s.n3)
+		s.expect(end.Position == 2, "the seal left the batch out")
+		s.audit.checkDurable(s.chain().Open(), end.Offset)
+		s.heal()
+		s.awaitAnswer(a)
+	})
+}
+
+func TestASealerThatWakesAfterItsSegmentIsDeletedDoesNoHarm(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		s.succeed(s.trim(s.task, s.n4, 1, forever))
+		var wake func()
+		s.at(messages("quorum.prepare", "n4", ""), func() bool {
+			wake = s.pause(s.n4) // It is about to seal.
+			s.hold(func(m *message) bool { return m.to == "n4" && (m.from == storeName || m.method == "metastore.hint") })
+			return false
+		})
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{Nodes: []string{"n4"}}, forever) })
+		s.awaitSegment(1)
+		s.trimAll(s.n2)
+		s.wait(time.Second)
+		for _, m := range s.machines[:3] {
+			m.kill() // They forget that they deleted it, and will say that it is empty.
+			m.start()
+		}
+		s.wait(time.Second)
+
+		sealed := false
+		s.at(messages("quorum.seal.reply", "", "n4"), func() bool { sealed = true; return false })
+		wake()
+		s.soon(3*time.Second, "n4 has sealed", func() bool { return sealed })
+		s.wait(time.Second)
 	})
 }
 

@@ -70,6 +70,9 @@ func newWorld(p plan, random *rand.Rand, trace tracer) *world {
 	for range p.Nodes {
 		w.addMachine()
 	}
+	for _, m := range w.machines {
+		m.start()
+	}
 	return w
 }
 
@@ -99,10 +102,15 @@ func (w *world) play(script func()) (result Result) {
 // ended is the panic that cuts a run short once it has failed.
 type ended struct{}
 
+// maxEvents is several times what the busiest sound run needs.
+const maxEvents = 3_000_000
+
 // runUntil takes one event after another until done reports true.
 func (w *world) runUntil(done func() bool) {
 	for !done() {
-		w.step()
+		if w.step(); w.scheduled > maxEvents {
+			w.violate("the run does not settle: it has had %d events", w.scheduled)
+		}
 		if len(w.result.Violations) > 0 {
 			panic(ended{})
 		}

@@ -64,7 +64,7 @@ func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	tail, err := s.Loglet.Seal(t, p)
 	w.tracef(Calls, s.p.name, "seal: tail %d, error %v", tail, err)
 	w.reachIf(SealFailed, err != nil)
-	if err == nil {
+	if err == nil && !w.audit.condemned(d) {
 		w.reachIf(TailsDiffer, len(d.tails) > 0 && !slices.Contains(d.tails, tail))
 		d.tails = append(d.tails, tail)
 		w.audit.checkSeals(d)

@@ -11,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -41,7 +42,10 @@ func tell(t *testing.T, in setting, script func(*story)) {
 	if in.limits == (writers.Limits{}) {
 		in.limits = writers.DefaultLimits
 	}
-	p := plan{Nodes: max(3, in.nodes), Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond}
+	p := plan{
+		Nodes: max(3, in.nodes), Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
+		Vouching: true, Scrutiny: 1,
+	}
 	for seed := range uint64(3) {
 		var trace bytes.Buffer
 		w := newWorld(p, rand.New(rand.NewPCG(seed, 0)), tracer{&trace, Detail(*detailFlag)})
@@ -73,7 +77,7 @@ func begin(w *world, task *loop.Task, replicas int) *story {
 	}
 	s.succeed(s.create(task, s.n1, wish))
 	s.write(s.n2)
-	s.wait(50 * time.Millisecond)
+	s.wait(3 * vouch.Tick)
 	return s
 }
 
@@ -166,11 +170,15 @@ func (s *story) trimAll(m *machine) {
 
 // seal has a node seal the open segment, and go no further.
 func (s *story) seal(m *machine) batch.Edge {
-	end, err := askLog(s.task, s.client, m, forever, func(t *loop.Task, _ *node, log *virtuallog.Log) (batch.Edge, error) {
-		return log.Seal(t, log.Chain.Open())
-	})
+	end, err := s.trySeal(s.task, m)
 	s.succeed(err)
 	return end
+}
+
+func (s *story) trySeal(t *loop.Task, m *machine) (batch.Edge, error) {
+	return askLog(t, s.client, m, forever, func(t *loop.Task, _ *node, log *virtuallog.Log) (batch.Edge, error) {
+		return log.Seal(t, log.Chain.Open())
+	})
 }
 
 // messages matches those of a method between two parties. A blank matches all.

@@ -35,7 +35,7 @@ func (w *world) tracef(detail Detail, who, format string, args ...any) {
 }
 
 func (w *world) traceMessage(m *message, fate string) {
-	if w.detail < Messages || w.detail < Everything && strings.HasPrefix(m.method, "peers.") {
+	if w.detail < Messages || w.detail < Everything && (strings.HasPrefix(m.method, "peers.") || strings.HasPrefix(m.method, "vouch.")) {
 		return
 	}
 	_, _, _, body := m.frame.Parse()

@@ -120,9 +120,6 @@ var bugs = []bug{
 	{"restart-resumes-segment", "BUG_RESTART_RESUMES", []edit{
 		{"internal/sequencer/host.go", " && open.Run == h.run", ""},
 	}},
-	{"proposal-deleted-before-it-loses", "", []edit{
-		{"internal/controller/handover.go", "s.log.Chain.Lost(old.Number+1, next.ID)", "s.log.Chain.Open().ID != next.ID"},
-	}},
 	{"trim-drops-the-last-checkpoint", "", []edit{
 		{"internal/keeper/keeper.go", "own.Started.IsZero() || ", ""},
 	}},

@@ -142,7 +142,7 @@ func (b bug) checkModel() (string, error) {
 }
 
 var (
-	failedSeed  = regexp.MustCompile(`seed (\d+): (?:at \S+ )?([a-z ]+:|\S)`)
+	failedSeed  = regexp.MustCompile(`seed (\d+): (?:at \d\S+ )?([a-z ]+:|\S)`)
 	failedStory = regexp.MustCompile(`(?m)^--- FAIL`)
 )
 

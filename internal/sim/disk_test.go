@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/vouch"
+)
+
+// bookkeeper#2908, and Kafka's KIP-966.
+func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
+	for name, harm := range map[string]func(m *machine, earlier folder){
+		"an empty disk":  func(m *machine, _ folder) { m.wipe() },
+		"an older disk":  (*machine).restore,
+		"a damaged disk": func(m *machine, _ folder) { m.corrupt(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{}, func(s *story) {
+				mend := s.drop(across("n3"))
+				earlier := s.n2.backUp()
+				s.write(s.n1) // It is on n1 and n2.
+				s.wait(2 * time.Second)
+				s.n1.cutPower()
+				s.n2.cutPower()
+				harm(s.n2, earlier)
+				s.n2.start()
+				s.n3.kill() // A restart must not make it forget that it lost sight of them.
+				s.n3.start()
+				mend()
+
+				s.wait(5 * time.Second)
+				s.expect(s.chain().Open().Number == 0, "n2 and n3 decided the tail without n1")
+				s.n1.start()
+				s.awaitSegment(1)
+			})
+		})
+	}
+}
+
+func TestAnOlderDiskIsRefutedByAWitnessThatLacksTheEntry(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("quorum.append", "n1", "n3"))
+		earlier := s.n2.backUp()
+		s.write(s.n1)
+		s.wait(2 * vouch.Tick)
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		s.n2.restore(earlier)
+		s.n2.start()
+		s.n3.start()
+
+		s.wait(5 * time.Second)
+		s.expect(s.result.Reached[Refuted] == 1 && s.chain().Open().Number == 0, "n2 and n3 decided the tail without n1")
+	})
+}
+
+// Jepsen on NATS 2.12.1, and Kafka's KIP-101: no hint on any disk says that the last entry is committed.
+func TestAllLosePowerAndOneNeverReturns(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("quorum.append", "n1", "n3"))
+		last := s.write(s.n1)
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		s.n2.start()
+		s.n3.start()
+		s.awaitSegment(1)
+		s.expect(s.chain().Open().Start == 2 && s.retry(last, s.n3).Value == 1, "the last entry was lost")
+	})
+}
+
+func TestAWriteAfterOneThatFailedAcknowledgesNeither(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("quorum.append", "n1", "n3"))
+		s.n2.fs.SetCapacity(0)
+		s.wait(time.Second)
+		mend := s.drop(messages("quorum.append.reply", "n2", "n1"))
+		first := s.send(s.n1) // n2 has no room for it, and n1 never hears so.
+		s.n2.fs.SetCapacity(terabyte)
+		s.wait(700 * time.Millisecond)
+
+		s.hold(messages("reset", "", ""))
+		mend()
+		second := s.send(s.n1)
+		s.expect(s.chain().Open().Number > 0 || !first.answered(), "an append that only n1 has was acknowledged")
+		s.heal()
+		s.awaitAnswer(second)
+	})
+}
