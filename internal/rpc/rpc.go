@@ -222,8 +222,11 @@ func (m Method[Req, Resp]) Call(t *loop.Task, e *Endpoint, to string, req *Req, 
 	return loop.Await(t, func(done func(*Resp, error)) { m.Go(e, to, req, timeout, done) })
 }
 
+// encoding sorts maps, so that a message always has the same bytes.
+var encoding, _ = cbor.EncOptions{Sort: cbor.SortLengthFirst}.EncMode()
+
 func (m Method[Req, Resp]) frame(head []byte, message any) Frame {
-	body, err := cbor.Marshal(message)
+	body, err := encoding.Marshal(message)
 	if err != nil {
 		panic(fmt.Sprintf("rpc: %T cannot be encoded: %v", message, err))
 	}
