@@ -121,10 +121,12 @@ func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error))
 	})
 }
 
+// vouched can do without a member that was born sealed, but takes it as a witness if that helps.
 func (r *Replica) vouched(m loglet.Member, members []loglet.Member) bool {
 	p := loglet.Placement{Members: members}
 	writers := p.Filter(func(m loglet.Member) bool { return m.Run != 0 }).Nodes()
-	return r.Vouched != nil && len(members) > 0 && r.Vouched(m.Run, writers, majority(p))
+	return r.Vouched != nil && len(members) > 0 &&
+		(r.Vouched(m.Run, writers, majority(p)) || r.Vouched(m.Run, p.Nodes(), majority(p)))
 }
 
 // repair seals first, so that what it writes can never count towards an append.
