@@ -78,7 +78,8 @@ type Loglet interface {
 	// below it is as durable as a committed batch.
 	//
 	// Any node may seal, many times and at the same time. Two calls may return
-	// different tails, because writes in flight may still land.
+	// different tails, because writes in flight may still land. After a Delete it
+	// may fail or return any tail: the chain has moved on, and takes no notice.
 	Seal(t *loop.Task, p Placement) (Offset, error)
 }
 

@@ -84,7 +84,13 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 
 	// 3. Extend the chain. Every node, this one too, takes its part from the chain that results.
 	next.Origin.Time, proposed = t.Now(), true
-	return s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Extend(old.ID, end, layout, next), nil })
+	return s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+		if c.Open().ID == old.ID && end.Position < c.Trim {
+			// This chain is stale, and the segment has been deleted since.
+			return nil, fmt.Errorf("the seal found the tail %d, below the trim point %d", end.Position, c.Trim)
+		}
+		return c.Extend(old.ID, end, layout, next), nil
+	})
 }
 
 // seal returns an end for the segment: the loglet's if that comes in time, and
