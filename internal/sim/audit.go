@@ -70,18 +70,42 @@ func (a *auditor) chainChanged(name string) {
 	if c.Trim < old.Trim || c.Segments[0].Start > c.Trim {
 		w.violate("log %s went from trim point %d to %d, and its first segment starts at %d", name, old.Trim, c.Trim, c.Segments[0].Start)
 	}
+	for cursor, p := range c.Cursors {
+		if p < c.Trim {
+			w.violate("log %s is trimmed to %d, past %s at %d", name, c.Trim, cursor, p)
+		}
+	}
 	for _, was := range old.Segments[:len(old.Segments)-1] {
-		if s := c.Segment(was.Number); s != nil && s != was {
-			if !sameSpan(s, was) {
-				w.violate("sealed segment %d of log %s has changed its span", s.Number, name)
-			}
-			a.checkDurable(s, s.End.Offset)
+		if s := c.Segment(was.Number); s == nil {
+			w.reachIf(MoveTrimmed, was.Moving != nil)
+		} else if s != was {
+			a.revised(name, was, s)
 		}
 	}
 	if c.Open().ID != old.Open().ID {
 		a.sealed(log, c.Segment(old.Open().Number))
 		a.opened(log)
 	}
+}
+
+// revised checks a change to where a sealed segment lives.
+func (a *auditor) revised(log string, was, s *chain.Segment) {
+	w := a.w
+	if !sameSpan(s, was) {
+		w.violate("sealed segment %d of log %s has changed its span", s.Number, log)
+	}
+	moved := s.Placement.ID != was.Placement.ID
+	replaced := !moved && !slices.Equal(s.Placement.AllMembers(), was.Placement.AllMembers())
+	if moved || replaced {
+		w.tracef(Story, log, "moves segment %d to %s on %v", s.Number, s.Placement.Protocol, s.Placement.Nodes())
+	}
+	if moved || replaced || s.Whole && !was.Whole && w.chance(5*w.plan.Scrutiny) {
+		a.checkDurable(s, s.End.Offset)
+	}
+	w.reachIf(Whole, s.Whole && !was.Whole)
+	w.reachIf(Moved, moved)
+	w.reachIf(Replaced, replaced)
+	w.reachIf(MoveGivenUp, was.Moving != nil && !moved && !replaced && (s.Moving == nil || s.Moving.ID != was.Moving.ID))
 }
 
 func sameSpan(a, b *chain.Segment) bool {
@@ -159,9 +183,13 @@ func (a *auditor) checkCommit(d *dossier) {
 }
 
 // checkDurable is promise 1 against the disks: if every machine lost power now, a
-// majority would still have each batch below end. It is too slow to do every time.
+// majority would still have each batch below end, and all members if the chain
+// calls the segment whole. It is too slow to do every time.
 func (a *auditor) checkDurable(s *chain.Segment, end loglet.Offset) {
 	all := stripes(s.Placement)
+	if held := len(a.w.central.segment(s.Placement).batches); len(all) == 0 && held < int(end) {
+		a.w.violate("segment %d has %d batches, and %s holds %d", s.Number, end, s.Placement.Protocol, held)
+	}
 	for i, p := range all {
 		copies := make([]int, (int(end)+len(all)-1-i)/len(all))
 		for _, member := range p.Members {
@@ -171,7 +199,7 @@ func (a *auditor) checkDurable(s *chain.Segment, end loglet.Offset) {
 				}
 			}
 		}
-		if j := slices.IndexFunc(copies, func(n int) bool { return n <= len(p.Members)/2 }); j >= 0 {
+		if j := slices.IndexFunc(copies, func(n int) bool { return n <= len(p.Members)/2 || s.Whole && n < len(p.Members) }); j >= 0 {
 			a.w.violate("batch %d of segment %d counts as committed, and is synced on %d of %v", j*len(all)+i, s.Number, copies[j], p.Nodes())
 		}
 	}

@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	centralName    = "central"
+	centralName = "central"
+	// The same service stands in for an archive, which takes no appends.
+	archiveName    = "archive"
 	centralTimeout = 400 * time.Millisecond
 )
 

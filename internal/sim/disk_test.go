@@ -70,6 +70,24 @@ func TestAllLosePowerAndOneNeverReturns(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatWasBornSealedIsAWitness(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.n3.kill()
+		s.wait(20 * time.Millisecond)
+		s.swapTo("quorum")
+		s.write(s.n1)
+		s.n3.start()
+		s.wait(4 * vouch.Tick)
+		s.expect(s.result.Reached[BornSealed] == 1 && s.chain().Open().Number == 1, "n3 is not a sealed member of the open segment")
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		s.n2.start()
+		s.n3.start()
+		s.awaitSegment(2)
+	})
+}
+
 func TestAWriteAfterOneThatFailedAcknowledgesNeither(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
 		s.drop(messages("quorum.append", "n1", "n3"))

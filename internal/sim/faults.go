@@ -129,6 +129,37 @@ var faults = []fault{
 		m.corrupt(pick(w.dice, 0.05, 0.3, 1))
 		return func() {}
 	})},
+
+	{"retire", func(w *world, m *machine) func() {
+		w.replace(m)
+		return func() {}
+	}},
+	{"lose-for-good", onFrail(func(w *world, m *machine) func() {
+		m.cutPower()
+		m.wipe()
+		w.replace(m)
+		return func() {}
+	})},
+}
+
+// replace adds a machine, and once that has joined has the old one retired.
+func (w *world) replace(old *machine) {
+	const maxAdded = 2
+	if old.leaving || len(w.machines) >= w.plan.Nodes+maxAdded {
+		return
+	}
+	old.leaving = true
+	added := w.addMachine()
+	added.start()
+	w.outside.loop.Go(func(t *loop.Task) {
+		w.until(t, added.ready)
+		w.retry(t, func() error {
+			_, err := ask(t, pick(w.dice, w.machines...), time.Second, func(t *loop.Task, n *node) (any, error) {
+				return nil, n.engine.Keeper.Retire(t, old.name)
+			})
+			return err
+		})
+	})
 }
 
 // onFrail turns a fault on one of the first machines, which are a minority of any

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
@@ -11,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/vouch"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loglet/quorum"
 	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
@@ -26,6 +28,8 @@ type machine struct {
 	node    *node
 	// lossy is set once its disk has lost something that it had synced.
 	lossy bool
+	// leaving is set once an operator means to retire it.
+	leaving bool
 	// backup is its folder at a time since which every witness has heard from it.
 	backup folder
 }
@@ -69,6 +73,11 @@ func (w *world) machine(name string) *machine {
 	return nil
 }
 
+// staying lists the machines that are not to be retired.
+func (w *world) staying() []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.leaving })
+}
+
 func (m *machine) ready() bool { return m.node != nil && m.node.ready }
 
 // start wires a node together as package node does, unless one is running.
@@ -87,7 +96,7 @@ func (m *machine) start() {
 	n.engine = engine.New(engine.Config{
 		Self:     metastore.Node{Name: m.name, Address: m.name, Disk: m.disk},
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
-		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Logger: w.logger(m.name),
+		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched}
 			replica.Serve(e.Endpoint)
@@ -96,6 +105,7 @@ func (m *machine) start() {
 				"quorum":    spy{fast, n.process},
 				"striped":   spy{striped.New(n.loop, "quorum", fast), n.process},
 				centralName: spy{centralLoglet{w.central, n.process}, n.process},
+				archiveName: struct{ loglet.Store }{centralLoglet{w.central, n.process}},
 			}
 		},
 	})
@@ -104,10 +114,12 @@ func (m *machine) start() {
 		if w.plan.Vouching {
 			m.startWitness(t, n)
 		}
-		if err := n.engine.Join(t); err != nil {
+		err := n.engine.Join(t)
+		if n.ready = err == nil; err != nil && !m.leaving {
 			w.violate("%s cannot join: %v", m.name, err)
+		} else if err != nil && m.node == n {
+			m.kill()
 		}
-		n.ready = true
 	})
 }
 
@@ -134,12 +146,18 @@ func (m *machine) startWitness(t *loop.Task, n *node) {
 	if err != nil {
 		panic(err)
 	}
-	var names []string
-	for _, other := range m.w.machines {
-		names = append(names, other.name)
-	}
 	n.witness = witness
-	witness.SetNodes(names)
+	meet := func() {
+		var names []string
+		for _, other := range m.w.machines {
+			if record, _ := n.engine.Store.Node(other.name); record.State != metastore.Retired {
+				names = append(names, other.name)
+			}
+		}
+		witness.SetNodes(names)
+	}
+	meet()
+	n.engine.Store.OnNodes(meet)
 }
 
 func (n *node) vouched(run uint64, nodes []string, majority int) bool {

@@ -28,6 +28,13 @@ var (
 	SealFailed   = mark("a seal could not decide")
 	HalfDone     = mark("a handover that was left half done was finished")
 	Dropped      = mark("a trimmed segment was dropped")
+	Whole        = mark("a segment was found or made whole")
+	Replaced     = mark("a member of a sealed segment was replaced")
+	Moved        = mark("a sealed segment moved to another protocol")
+	MoveGivenUp  = mark("a move was given up")
+	MoveTrimmed  = mark("a segment was dropped while it moved")
+	Retired      = mark("a retired machine was destroyed")
+	StaleLog     = mark("an append was sent to a log that had been deleted")
 
 	SwapLost    = mark("a compare-and-swap lost")
 	SwapWonLate = mark("a compare-and-swap won after its caller gave up")

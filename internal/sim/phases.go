@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -16,6 +18,9 @@ import (
 // livenessLimit is how long a healed cluster may take over anything. It outlasts
 // the longest timer that one lost message can leave running.
 const livenessLimit = 20 * time.Second
+
+// upkeepLimit is the same for the keepers, who back off for longer.
+const upkeepLimit = 90 * time.Second
 
 // direct takes a run through its phases.
 func (w *world) direct(t *loop.Task) {
@@ -34,6 +39,7 @@ func (w *world) direct(t *loop.Task) {
 	for _, l := range loads {
 		l.start()
 	}
+	loads[0].churn()
 	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-disk") {
 		t.Sleep(w.between(time.Millisecond, 100*time.Millisecond))
 		for _, m := range w.machines {
@@ -65,6 +71,7 @@ func (w *world) direct(t *loop.Task) {
 	w.result.Recovery = w.now - healed
 
 	if w.chance(0.15) {
+		w.settle(t)
 		survivors := w.blackOut(t)
 		for _, l := range loads {
 			l.finish(t, survivors, nil)
@@ -72,17 +79,51 @@ func (w *world) direct(t *loop.Task) {
 	}
 }
 
-// blackOut has a calm cluster lose power, and returns the machines that come back.
-// If disks are vouched for, a minority does not.
-func (w *world) blackOut(t *loop.Task) []*machine {
+// settle heals everything, and requires the keepers to finish. Then it destroys
+// the machines that have retired, which nothing may need any more.
+func (w *world) settle(t *loop.Task) {
+	w.tracef(Story, "phase", "upkeep")
 	w.net.rules = nil
 	for _, m := range w.machines {
 		m.start()
 	}
-	survivors := w.machines
+	await := func(what string, left func(*loop.Task, *engine.Engine) (keeper.Progress, error)) {
+		var last keeper.Progress
+		defer t.After(upkeepLimit, func() { w.violate("the keepers did not %s within %v: %+v", what, upkeepLimit, last) })()
+		for !last.Done {
+			t.Sleep(100 * time.Millisecond)
+			last, _ = ask(t, pick(w.dice, w.staying()...), forever, func(t *loop.Task, n *node) (keeper.Progress, error) { return left(t, n.engine) })
+		}
+	}
+	for _, m := range w.machines {
+		if m.leaving {
+			await("retire "+m.name, func(t *loop.Task, e *engine.Engine) (keeper.Progress, error) { return e.Keeper.Retirement(t, m.name) })
+			m.cutPower()
+			m.folder = w.newFolder()
+			w.reach(Retired)
+		}
+	}
+	for _, c := range w.audit.truth.Chains() {
+		await("move the segments of "+c.Name, func(t *loop.Task, e *engine.Engine) (keeper.Progress, error) {
+			if log := e.Logs.Get(c.Name); log != nil && log.Chain.Goal.Protocol != "" {
+				return e.Keeper.Sending(t, log)
+			}
+			return keeper.Progress{Done: true}, nil
+		})
+	}
+	await("repair", func(t *loop.Task, e *engine.Engine) (keeper.Progress, error) {
+		p := e.Keeper.Repair(t)
+		return p, nil
+	})
+}
+
+// blackOut has a calm cluster lose power, and returns the machines that come back.
+// If disks are vouched for, a minority does not.
+func (w *world) blackOut(t *loop.Task) []*machine {
+	survivors := w.staying()
 	if w.plan.Vouching {
 		t.Sleep(6 * vouch.Tick)
-		survivors = w.machines[w.plan.minority():] // Any that has lost data is among the first.
+		survivors = slices.DeleteFunc(survivors, func(m *machine) bool { return slices.Index(w.machines, m) < w.plan.minority() })
 		w.reach(VouchedResume)
 	}
 	w.tracef(Story, "phase", "a last power cut")
@@ -116,7 +157,11 @@ func (w *world) healMajority() (core []*machine) {
 		m.start()
 	}
 	var away []string
-	for _, i := range w.Perm(len(w.machines))[:w.plan.minority()] {
+	order := w.Perm(len(w.machines))
+	if w.machines[0].lossy {
+		slices.Sort(order)
+	}
+	for _, i := range order[:w.plan.minority()] {
 		if with := append(away, w.machines[i].name); w.chance(0.8) && w.canDoWithout(with) {
 			away = with
 		}
@@ -126,7 +171,9 @@ func (w *world) healMajority() (core []*machine) {
 	for _, m := range w.machines {
 		switch {
 		case !slices.Contains(away, m.name):
-			core = append(core, m)
+			if !m.leaving {
+				core = append(core, m)
+			}
 		case w.chance(0.5):
 			m.cutPower()
 		default:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/writers"
 )
 
@@ -17,6 +18,7 @@ type plan struct {
 	Protocols    []string
 	SegmentBytes uint64
 	Limits       writers.Limits
+	Upkeep       keeper.Options
 
 	// The mean times of a message and of a disk's operation.
 	Latency, DiskLatency time.Duration
@@ -24,11 +26,11 @@ type plan struct {
 	Busy float64
 
 	// Length is that of the safety phase. The gaps are means, and zero means never.
-	Length                                         time.Duration
-	AppendGap, ReadGap, SwapGap, TrimGap, FaultGap time.Duration
-	Writers, Window, EntryBytes                    int
-	Conditions                                     bool
-	Faults                                         []string
+	Length                                                             time.Duration
+	AppendGap, ReadGap, SwapGap, TrimGap, MoveGap, DeleteGap, FaultGap time.Duration
+	Writers, Window, EntryBytes                                        int
+	Conditions                                                         bool
+	Faults                                                             []string
 	// Aim is the share of faults that wait for a step of a handover.
 	Aim float64
 	// Vouching is unset in a run in which no disk is ever vouched for.
@@ -50,6 +52,11 @@ func drawPlan(random *rand.Rand) plan {
 			Born: pick(d, 2, 6, 100), Idle: pick(d, time.Second, time.Hour), Unborn: 1 << 16,
 			Answers: pick(d, 2, 8, 64), Spare: pick(d, 4, 1000),
 		},
+		Upkeep: keeper.Options{
+			RepairAfter: pick(d, 100*ms, time.Second), Rate: pick[uint64](d, 0, 0, 1<<20), ScrubEvery: pick(d, 0, 2*time.Second),
+		},
+		MoveGap:     pick(d, 0, 0, 100*ms, 400*ms),
+		DeleteGap:   pick(d, 0, 0, 0, 0, 0, 0, 0, 50*ms),
 		Latency:     d.between(100*time.Microsecond, 3*ms),
 		DiskLatency: d.between(200*time.Microsecond, 8*ms),
 		Busy:        pick(d, 0, 0.02, 0.2),
@@ -71,7 +78,7 @@ func drawPlan(random *rand.Rand) plan {
 		p.Replicas = pick(d, []int{3}, []int{5}, []int{3, 5})
 	}
 	if d.chance(0.01) { // Batches fill up, and span several groups on a disk.
-		p.EntryBytes, p.SegmentBytes, p.Length = 150<<10, 2<<20, 200*ms
+		p.EntryBytes, p.SegmentBytes, p.Length, p.AppendGap = 150<<10, 2<<20, 200*ms, 100*ms
 	}
 	for share := pick(d, 0.15, 0.4, 1); len(p.Faults) == 0; {
 		for _, f := range faults {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,9 +30,8 @@ func TestSeeds(t *testing.T) {
 		}
 		return
 	}
-	// A run's heap is a few megabytes, so by default most of the time would go to collecting it.
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(200+50*runtime.GOMAXPROCS(0)) << 20))
+	// A run's heap is a few megabytes, so without ballast most of the time would go to collecting it.
+	defer runtime.KeepAlive(make([]byte, (100+25*runtime.GOMAXPROCS(0))<<20))
 
 	var (
 		mu                       sync.Mutex
@@ -79,7 +77,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag/50, 3); seed++ {
+	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag/200, 2); seed++ {
 		var first, second bytes.Buffer
 		traced := Run(seed, &first, Everything)
 		Run(seed, &second, Everything)

@@ -99,13 +99,17 @@ func (s *story) crowd() {
 func TestASlowRebuildOfTheWritersTableIsLeftToFinish(t *testing.T) {
 	tell(t, setting{nodes: 5, replicas: 5, large: true}, func(s *story) {
 		s.crowd()
+		s.wait(time.Second)
 		s.n2.kill() // The standby goes too, so that the table must come from the disks.
 		s.n1.kill()
-		s.awaitSegment(2)
 		var resumes []func()
-		for _, m := range s.machines[2:] {
-			resumes = append(resumes, s.stallDisk(m))
-		}
+		s.at(messages("store.commit", "", ""), func() bool {
+			for _, m := range s.machines[2:] {
+				resumes = append(resumes, s.stallDisk(m))
+			}
+			return false
+		})
+		s.awaitSegment(2)
 		a, b := s.send(s.n4), s.send(s.n5)
 		s.wait(2500 * time.Millisecond)
 		s.expect(len(s.open().batches) == 0, "the rebuild was not slow")

@@ -1,14 +1,17 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -35,6 +38,7 @@ func (l *workload) start() {
 	l.every(l.plan.ReadGap, l.checkSequencersTail)
 	l.every(2*l.plan.ReadGap, l.readSome)
 	l.every(l.plan.TrimGap, l.trimSome)
+	l.every(l.plan.MoveGap, l.moveSome)
 	for range 1 + l.IntN(2) {
 		l.every(l.plan.SwapGap, func(t *loop.Task) { _ = l.swap(t, l.anyMachine(), l.drawWish(), l.patience()) })
 	}
@@ -135,5 +139,66 @@ func (l *workload) readSome(t *loop.Task) {
 
 func (l *workload) trimSome(t *loop.Task) {
 	l.showChain()
+	if cursor := l.tail; l.chance(0.2) {
+		l.operate(t, func(t *loop.Task, e *engine.Engine) error {
+			if l.chance(0.5) {
+				return e.DeleteCursor(t, l.name, "cursor")
+			}
+			return e.SetCursor(t, l.name, "cursor", cursor)
+		})
+	}
 	_ = l.trim(t, l.anyMachine(), l.tail-min(l.tail, batch.Position(pick(l.dice, 0, 1, 10, 50))), l.patience())
+}
+
+// moveSome sends sealed segments elsewhere, or changes its mind about that.
+func (l *workload) moveSome(t *loop.Task) {
+	to := chain.Destination{Protocol: pick(l.dice, "quorum", "striped", centralName, archiveName, "")}
+	before := new(batch.Position(l.Uint64N(uint64(l.tail) + 1)))
+	if l.chance(0.5) {
+		before = nil
+	}
+	l.tracef(Calls, l.name, "move to %q", to.Protocol)
+	l.operate(t, func(t *loop.Task, e *engine.Engine) error {
+		_, err := e.MoveSegments(t, l.name, to, before, "")
+		return err
+	})
+}
+
+// operate makes an operator's call. Only the auditor judges what comes of it.
+func (l *workload) operate(t *loop.Task, f func(*loop.Task, *engine.Engine) error) {
+	_, _ = ask(t, l.anyMachine(), l.patience(), func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
+}
+
+// churn makes and deletes logs under one name, and appends to whichever has it.
+func (l *workload) churn() {
+	const name = "scratch"
+	wish := l.drawWish()
+	l.every(l.plan.DeleteGap, func(t *loop.Task) {
+		if wish.ID == 0 || l.chance(0.5) { // Otherwise it is a retry, perhaps of one that was made and deleted.
+			wish.ID = t.NewID()
+		}
+		wish := wish
+		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.CreateLog(t, name, wish) })
+	})
+	l.every(2*l.plan.DeleteGap, func(t *loop.Task) {
+		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, name) })
+	})
+	l.every(l.plan.DeleteGap/2, func(t *loop.Task) {
+		l.operate(t, func(t *loop.Task, e *engine.Engine) error {
+			log := e.Logs.Get(name)
+			if log == nil {
+				return nil
+			}
+			current := l.audit.truth.Chain(name)
+			deleted := current == nil || current.ID != log.Chain.ID
+			l.reachIf(StaleLog, deleted)
+			record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), Born: true, Birth: log.Mark().Position}
+			e.Gateway.Append(log, []batch.Record{record}, func(_ []writers.Answer, err error) {
+				if err == nil && deleted {
+					l.violate("%s answered an append that was sent after its log had been deleted", e.Name)
+				}
+			})
+			return nil
+		})
+	})
 }

@@ -121,6 +121,30 @@ var bugs = []bug{
 		{"internal/sequencer/host.go", " && open.Run == h.run", ""},
 	}},
 	{"trim-drops-the-last-checkpoint", "", []edit{
-		{"internal/keeper/keeper.go", "own.Started.IsZero() || ", ""},
+		{"internal/keeper/trim.go", "own != nil && !own.Started.IsZero() {", "own != nil {"},
+	}},
+	{"late-sealer-panics", "", []edit{
+		{"internal/controller/handover.go", " && end.Position < c.Trim {", " && false {"},
+	}},
+	{"deletion-does-not-seal", "", []edit{
+		{"internal/controller/logs.go", "c.seal(t, log, open); err != nil {", "c.seal(t, log, open); false {"},
+	}},
+
+	// Moves.
+	{"switch-before-the-copy", "", []edit{
+		{"internal/keeper/move.go", "if k.fillable(m) || !s.Placement.Has(m) {", "if k.fillable(m) {"},
+		{"internal/keeper/move.go", "k.fill(t, w, s, reachable); err != nil {", "k.fill(t, w, s, reachable); err != nil && step == fill {"},
+	}},
+	{"repair-waits-for-ever", "", []edit{
+		{"internal/keeper/move.go", " && k.nextStep(w.Chain, s) == j.step", ""},
+	}},
+	{"late-copy-leaks", "", []edit{
+		{"internal/keeper/copy.go", "	if wrote {", "if wrote && false {"},
+	}},
+	{"move-ignores-the-edition", "", []edit{
+		{"internal/chain/move.go", "old.Edition+1 != next.Edition", "old.Edition == next.Edition"},
+	}},
+	{"kept-copies-are-condemned", "", []edit{
+		{"internal/chain/move.go", "return !kept.Has(m) })", "return !kept.Has(m) || len(p.Members) != len(kept.Members) || !slices.Equal(p.Members, kept.Members) })"},
 	}},
 }
