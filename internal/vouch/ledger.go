@@ -182,6 +182,14 @@ func (l *Ledger) Hear(from string, answer *Word) {
 // Unanswered notes that a question to a node got no answer.
 func (l *Ledger) Unanswered(to string) { l.peers[to].tried = true }
 
+// Silent notes that a question to a node has waited for restTicks in vain. Its pairs
+// that nobody else has answered for meanwhile are out of sight, without more patience.
+func (l *Ledger) Silent(to string) {
+	before := len(l.sighted)
+	maps.DeleteFunc(l.sighted, func(p pair, at int) bool { return (p.node == to || p.other == to) && l.now-at >= restTicks })
+	l.news = l.news || len(l.sighted) < before
+}
+
 func (l *Ledger) sight(p pair) {
 	_, was := l.sighted[p]
 	l.news = l.news || !was

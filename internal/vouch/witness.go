@@ -172,6 +172,9 @@ func (w *Witness) ask(name string) {
 		// An answer that lay waiting while this process was frozen says nothing of the present.
 		if err != nil || w.Since(asked) > timeout {
 			w.ledger.Unanswered(name)
+			if w.Since(asked) >= timeout {
+				w.ledger.Silent(name)
+			}
 		} else {
 			w.ledger.Hear(name, answer)
 		}
