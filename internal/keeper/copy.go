@@ -122,6 +122,9 @@ const confirmTimeout = 10 * time.Second
 var confirmMethod = rpc.Method[chain.Segment, rpc.Nothing]{Name: "keeper.confirm"}
 
 func (k *Keeper) serveConfirm(t *loop.Task, _ string, s *chain.Segment) (*rpc.Nothing, error) {
+	if s.End == nil || s.Empty() {
+		return nil, errors.New("the segment has no last batch")
+	}
 	_, err := k.logs.ReadSegment(t, s, s.End.Offset-1, s.End.Offset, 1)
 	return &rpc.Nothing{}, err
 }
