@@ -2,7 +2,7 @@ TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD   := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 
-.PHONY: build release demo test python lint unit sim fuzz spec kestrel compare-etcd generate clean
+.PHONY: build release demo test python lint unit sim planted fuzz spec kestrel compare-etcd generate clean
 
 build: ## Build bin/switchyard.
 	$(BUILD) -o bin/switchyard ./cmd/switchyard
@@ -36,6 +36,9 @@ SEEDS ?= 2000
 
 sim: ## Simulate SEEDS clusters under faults, and say which rare events they reached.
 	go test ./internal/sim -v -timeout 0 -run 'TestSeeds|TestASeedReplaysExactly' -seeds $(SEEDS)
+
+planted: ## Plant bugs one at a time, and say which check catches each. It takes about an hour; try ARGS='-verify 0'.
+	go run ./internal/sim/planted $(ARGS)
 
 FUZZTIME ?= 10s
 

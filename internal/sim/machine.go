@@ -112,7 +112,7 @@ func (m *machine) start() {
 	w.audit.watchMirror(n)
 	n.loop.Go(func(t *loop.Task) {
 		if w.plan.Vouching {
-			m.startWitness(t, n)
+			m.startWitness(t, n, store)
 		}
 		err := n.engine.Join(t)
 		if n.ready = err == nil; err != nil && !m.leaving {
@@ -123,9 +123,9 @@ func (m *machine) start() {
 	})
 }
 
-func (m *machine) startWitness(t *loop.Task, n *node) {
+func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
-		Disk: m.disk, Run: n.engine.Run, Found: m.counter,
+		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Writes: store.Writes,
 		Save: func(counter []byte) error {
 			m.counter = counter
 			return nil

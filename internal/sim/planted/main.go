@@ -21,8 +21,8 @@ import (
 )
 
 var (
-	seeds     = flag.Int("seeds", 2000, "how many seeds the simulator gets")
-	verifyFor = flag.Duration("verify", 30*time.Second, "how long verify gets; 0 leaves it out")
+	seeds     = flag.Int("seeds", 500, "how many seeds the simulator gets")
+	verifyFor = flag.Duration("verify", 20*time.Second, "how long verify gets; 0 leaves it out")
 	withModel = flag.Bool("model", true, "check each bug's twin in the Spin models")
 )
 
@@ -46,6 +46,9 @@ func main() {
 	flag.Parse()
 	fmt.Println("| Bug | Model | Seeds | Stories | `verify` |\n|---|---|---|---|---|")
 	var errs []error
+	if out, err := run("go", "test", "./internal/sim", "-run", "^Test", "-seeds", fmt.Sprint(*seeds)); err != nil {
+		log.Fatalf("the simulator fails with no bug planted:\n%s", out)
+	}
 	for _, b := range bugs {
 		if flag.NArg() == 0 || slices.Contains(flag.Args(), b.name) {
 			if err := b.try(); err != nil {
@@ -164,7 +167,7 @@ func sweep(simulator string) string {
 }
 
 func tellStories(simulator string) string {
-	out, _ := run(simulator, "-test.skip", "Seed")
+	out, _ := run(simulator, "-test.run", "^Test", "-test.skip", "Seed")
 	if n := len(failedStory.FindAllString(out, -1)); n > 0 {
 		return fmt.Sprint(n)
 	}
