@@ -56,7 +56,9 @@ type peer struct {
 	address atomic.Pointer[string]
 	// unanswered is when the first frame went out since one last came in, in Unix nanoseconds.
 	unanswered atomic.Int64
-	links      [rpc.Lanes]*link
+	// silences counts the times that it was given up for saying nothing.
+	silences atomic.Uint64
+	links    [rpc.Lanes]*link
 }
 
 // New returns a mesh that sends at once, and receives after [Mesh.Serve].
@@ -162,9 +164,14 @@ func (m *Mesh) receive(conn net.Conn) {
 	p := m.peer(h.From)
 	p.address.CompareAndSwap(nil, &h.Address)
 	for {
+		silences := p.silences.Load()
 		f, err := readFrame(r, maxFrameBytes)
 		if err != nil {
-			m.config.Broken(h.From)
+			// A connection from a machine that lost power lingers until a keepalive
+			// fails. That loss was reported as a silence, and is not its next run's.
+			if p.silences.Load() == silences {
+				m.config.Broken(h.From)
+			}
 			return
 		}
 		p.unanswered.Store(0)
@@ -189,6 +196,7 @@ func (m *Mesh) watch() {
 		for _, p := range m.peers {
 			if since := p.unanswered.Load(); since != 0 && time.Since(time.Unix(0, since)) > silenceLimit {
 				p.unanswered.Store(0)
+				p.silences.Add(1)
 				for _, l := range p.links {
 					l.reset()
 				}

@@ -261,3 +261,27 @@ func FuzzConnection(f *testing.F) {
 type listenNowhere struct{ net.Listener }
 
 func (listenNowhere) Close() error { return nil }
+
+func TestAConnectionThatOutlivesASilenceIsNotReportedAgain(t *testing.T) {
+	t.Parallel()
+	a, silent := start(t, "c", "a"), listen(t).Addr().String()
+	conn, err := net.Dial("tcp", a.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if err := writeHello(conn, hello{"c", "b", "a", silent}); err != nil {
+		t.Fatal(err)
+	}
+	a.SetAddress("b", silent)
+	a.Send("b", rpc.Frame{Head: []byte("are you there?")})
+	next(t, a.broken)
+
+	conn.(*net.TCPConn).CloseWrite()
+	if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+		t.Fatalf("the connection ended with %v", err)
+	}
+	if len(a.broken) > 0 {
+		t.Fatal("b was reported twice")
+	}
+}
