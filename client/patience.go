@@ -45,11 +45,12 @@ func (ns *nodes) observe(took time.Duration) {
 }
 
 // A writer with fewer than busySends in the last second or two waits patientFactor
-// times as long for a silent node. Such writers come in tens of thousands, and if
+// times as long for a silent node, and far longer for the next. Such writers come in tens of thousands, and if
 // they all reconnected whenever a node was slow, it would never catch up.
 const (
 	busySends     = 20
 	patientFactor = 8
+	maxPatience   = 15 * time.Second
 )
 
 // activity remembers a writer's count of Sends at the last two turns of a second.

@@ -76,7 +76,8 @@ func (b *batch) finish(position uint64, err error) {
 
 // A queue holds a writer's unanswered batches, and decides what to send when.
 type queue struct {
-	join bool // whether Sends may share a batch
+	join  bool // whether Sends may share a batch
+	quiet bool // whether the writer has lately sent little
 
 	batches  []*batch
 	sequence uint64 // of batches[0]
@@ -143,6 +144,9 @@ func (q *queue) ready() bool {
 	waiting := len(q.batches) - q.sent
 	if waiting == 0 || q.sent >= api.MaxUnanswered || q.sentBytes >= maxSentBytes {
 		return false
+	}
+	if q.quiet && q.join && q.requests > 0 && q.bytes-q.sentBytes < fullBytes {
+		return false // A crowd of these then asks for less when the cluster is slow, not for more.
 	}
 	return q.requests < fewRequests || q.requests < manyRequests && time.Since(q.lastTaken) >= requestGap ||
 		waiting >= fullBatches || q.bytes-q.sentBytes >= fullBytes

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -72,7 +73,7 @@ func (s *appendStream) run() error {
 
 	w.mu.Lock()
 	s.timeouts, s.fromIdle = s.retry.timeouts, true
-	s.resending, s.patient = w.queue.batches[0].attempts > 0, w.activity.quiet(w.accepted)
+	s.resending, s.patient = w.queue.batches[0].attempts > 0, w.queue.quiet
 	s.watch()
 	w.mu.Unlock()
 	stream, err := api.NewLogClient(s.conn).AppendStream(s.ctx)
@@ -97,7 +98,8 @@ func (s *appendStream) watch() {
 	ns := s.conn.nodes
 	silence := ns.silence
 	if s.patient {
-		silence *= patientFactor
+		silence = min(silence*patientFactor<<min(2*s.timeouts, 4), maxPatience)
+		silence += rand.N(silence / 2)
 	}
 	s.dog.start(ns.patience(silence, s.timeouts))
 }
@@ -115,7 +117,7 @@ func (s *appendStream) send(stream grpc.ClientStream, greeting []byte) {
 			}
 			continue
 		}
-		if patient := w.activity.quiet(w.accepted); patient != s.patient {
+		if patient := w.queue.quiet; patient != s.patient {
 			s.patient = patient
 			if s.dog.stop(); w.queue.sent > 0 && !s.delivering {
 				s.watch()
@@ -217,7 +219,7 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 func (s *appendStream) checkStall() error {
 	if s.waitingSince.IsZero() {
 		s.waitingSince = time.Now()
-	} else if time.Since(s.waitingSince) > s.conn.nodes.stall {
+	} else if stall := s.conn.nodes.stall; time.Since(s.waitingSince) > stall && (!s.patient || time.Since(s.waitingSince) > 2*stall) {
 		s.retry.timeouts = 0 // the node was heard, so silence needs no more patience
 		return errStalled
 	}

@@ -153,6 +153,9 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 	}
 	w.queue.push(b, done)
 	w.accepted++
+	if w.queue.quiet || w.queue.requests == 0 {
+		w.queue.quiet = w.activity.quiet(w.accepted)
+	}
 	w.wakeIfReady()
 	return nil, nil
 }

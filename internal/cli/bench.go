@@ -74,6 +74,9 @@ check found a violation or could not finish.`,
 		}
 		config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
 		defer collectRarely()()
+		if config.Rate > 0 && config.Clients > 1000 {
+			limitProcs(max(4, int(config.Rate/10_000))) // A crowd is several of these on one machine.
+		}
 
 		// An interrupt abandons the setting up, but only stops the load.
 		ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))

@@ -42,7 +42,6 @@ type Server struct {
 	writers writerPool
 
 	connections connections
-	heartbeats  heartbeats
 }
 
 // New returns a server for an engine.

@@ -5,12 +5,18 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A client whose appends are held hears this often that the node is alive.
+const (
+	eagerHeartbeat   = 20 * time.Millisecond
+	patientHeartbeat = 240 * time.Millisecond
 )
 
 // An appendStream is one call of AppendStream. One goroutine receives, the loop
@@ -22,7 +28,6 @@ type appendStream struct {
 	writer *writer
 
 	sequencer string // the node that the client was last told of; used on the loop
-	patient   atomic.Bool
 
 	wake, room, beat chan struct{}
 	mu               sync.Mutex
@@ -31,6 +36,9 @@ type appendStream struct {
 	heldBytes, heldBatches int
 	answeredBytes          int // the part of heldBytes that is in response
 	receiving, ended       bool
+	heartbeat              *time.Timer
+	interval               time.Duration
+	beating                bool
 	// closing ends the stream once all before it is answered, and failure at once.
 	closing, failure error
 }
@@ -38,6 +46,8 @@ type appendStream struct {
 // AppendStream implements [api.LogServer].
 func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
 	a := &appendStream{Server: s, stream: stream, wake: make(chan struct{}, 1), room: make(chan struct{}, 1), beat: make(chan struct{}, 1)}
+	a.heartbeat = time.AfterFunc(time.Hour, func() { signal(a.beat) })
+	a.heartbeat.Stop()
 	go func() { // It ends with the stream, when this handler returns.
 		err := a.receive(stream.Context())
 		a.update(func() { a.closing = err })
@@ -73,32 +83,43 @@ func (a *appendStream) receive(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.patient.Store(req.Patient)
-		a.setReceiving(true)
+		a.setReceiving(req)
 		if a.log == nil {
 			err = a.open(ctx, req)
 		}
 		if err == nil {
 			err = a.submit(ctx, req)
 		}
-		a.setReceiving(false)
+		a.setReceiving(nil)
 		if err != nil {
 			return err
 		}
 	}
 }
 
-// setReceiving keeps up the heartbeat while a request waits to be let in.
-func (a *appendStream) setReceiving(receiving bool) {
+// setReceiving keeps up the heartbeat while a request waits to be let in. It is nil after that.
+func (a *appendStream) setReceiving(req *appendRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.receiving = receiving
+	if a.receiving = req != nil; a.receiving {
+		interval := eagerHeartbeat
+		if req.Patient {
+			interval = patientHeartbeat
+		}
+		a.beating, a.interval = a.beating && interval >= a.interval, interval
+	}
 	a.pace(false)
 }
 
-// pace starts or stops the heartbeat. The lock is held.
+// pace starts, restarts or stops the heartbeat. The lock is held.
 func (a *appendStream) pace(sent bool) {
-	a.heartbeats.set(a, !a.ended && (a.heldBatches > 0 || a.receiving), sent)
+	owing := !a.ended && (a.heldBatches > 0 || a.receiving)
+	if owing && (sent || !a.beating) {
+		a.heartbeat.Reset(a.interval)
+	} else if !owing && a.beating {
+		a.heartbeat.Stop()
+	}
+	a.beating = owing
 }
 
 func (a *appendStream) open(ctx context.Context, req *appendRequest) (err error) {

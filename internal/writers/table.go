@@ -28,7 +28,7 @@ type Limits struct {
 }
 
 // DefaultLimits are the ones that the API documents.
-var DefaultLimits = Limits{Born: 1 << 17, Idle: 10 * time.Minute, Unborn: 1 << 16, Answers: api.MaxUnanswered, Spare: 1 << 17}
+var DefaultLimits = Limits{Born: 1 << 17, Idle: 10 * time.Minute, Unborn: 1 << 16, Answers: api.MaxUnanswered, Spare: 1 << 19}
 
 // A Table is the writers and the fence, as of some tail.
 type Table struct {

@@ -1,0 +1,32 @@
+# 60,000 connections
+
+**The problem.** The first run with 60,000 connections never reached 60,000. A pause of a few hundred milliseconds at the start
+became a collapse that lasted as long as the load did. All figures here are from one 32-core machine that ran the five nodes
+*and* five client processes, with other work beside them; [the quiet runs](../docs/performance.md) are elsewhere.
+
+Each cause was something that is harmless for twelve clients, and makes a slow node slower when there are 12,000.
+
+| Cause | How it showed | Change | With 24,000 clients at 60,000/s |
+|---|---|---|---|
+| Every client left a node after 120 ms of silence | The node's profile was accepts and handshakes | A writer that sends little waits eight times as long, with jitter, and far longer the next time | Before: 37% of the rate, median wait 8.7 s |
+| A held append drew a heartbeat every 20 ms | Writes, with nothing being answered | Such a writer asks for one every 250 ms | After these three: the full rate, median 7.3 ms |
+| Pooled gRPC buffers of 128 and 256 KiB | 161 MB of them, borrowed all at once after a pause | 32 and 64 KiB on the server | |
+
+At the full size two more showed.
+
+- **A backlog was sent as separate requests**, so a slow cluster was asked for more. A quiet writer now has one request out, and
+  what piles up joins the next. With this the collapse ends by itself: the backlog cleared 8 s after the load stopped, not 85 s.
+- **Writers were told that their position was forgotten.** 60,000 writers with several appends in doubt overran the table's
+  allowance of answers. Nothing was lost or repeated, but the allowance is now four times as large.
+
+**A wrong guess.** One clock for all the heartbeats looked cheaper than a timer for each stream. Its lock was taken three times
+an append, and the loop waited on it. The timers are back. That took it out of the profile and did not lift the ceiling.
+
+**The ceiling is CPU, and it stands.** Here an append that travels alone costs about 270 µs: 60,000 connections at 75,000 a second
+took 20 cores, some 60% of them in the clients. No function has more than 3% of that. It is two system calls each way, five
+goroutine wake-ups on each side, and a cache miss at every step, since no connection is warm. That rate held, with a median wait
+of 6.7 ms and p99 of 90 ms. The tail looks like collections: a node has 235 MB of goroutine stacks to scan. 150,000 a second
+does not fit on this machine together with its clients, and when it is offered, nodes miss heartbeats and hand over needlessly.
+
+Not tried: serving `AppendStream` from an event loop with its own HTTP/2, which would remove the five goroutines of each
+connection on the server, and nothing on the client.
