@@ -11,13 +11,17 @@ type Signal struct {
 	waiters []*waiter
 }
 
-type waiter struct{ wake func(error) }
+type waiter struct {
+	wake  func(error)
+	woken bool // by a broadcast, and so no longer listed
+}
 
 // Broadcast wakes every task that is waiting now.
 func (s *Signal) Broadcast() {
 	waiters := s.waiters
 	s.waiters = nil
 	for _, w := range waiters {
+		w.woken = true
 		w.wake(nil)
 	}
 }
@@ -43,6 +47,9 @@ func (s *Signal) add(w *waiter, wake func(error)) {
 }
 
 func (s *Signal) forget(w *waiter) {
+	if w.woken {
+		return
+	}
 	if i := slices.Index(s.waiters, w); i >= 0 {
 		s.waiters = slices.Delete(s.waiters, i, i+1)
 	}
