@@ -22,7 +22,11 @@ func (s *Server) fillKeyring() {
 	update := func(tokens []metastore.AccessToken) {
 		s.Keyring.Update(s.Cluster, latestRevision(tokens), describeAccessTokens(tokens...))
 	}
-	update(s.Engine.Store.AccessTokens())
+	// An empty mirror may be waiting for a restore, whose tokens name the old cluster.
+	// Until the keyring is first updated, it calls no token wrong.
+	if tokens := s.Engine.Store.AccessTokens(); len(tokens) > 0 {
+		update(tokens)
+	}
 	s.Engine.Store.OnAccessTokens(update)
 }
 
