@@ -76,6 +76,9 @@ func TestTheCommandsThroughALogsLife(t *testing.T) {
 
 	c.Node("n3").Kill()
 	await(t, "status reports the loss", func() bool { return sy.json("status")["healthy"] == false })
+	require.Contains(t, sy.fails("status", "--wait", "--timeout", "3s"), "still not healthy")
+	require.NoError(t, c.Node("n3").Start())
+	require.Equal(t, true, sy.json("status", "--wait", "--timeout", "2m")["healthy"])
 }
 
 func TestTheAppendCommand(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -17,23 +19,47 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the nodes, the logs, and what is stuck and why",
 		Long: `Show the cluster as one node sees it: nodes, logs, redundancy, and what is stuck
-and why. The command succeeds whenever a node answers, healthy or not.`,
+and why. The command succeeds whenever a node answers, healthy or not. With
+--wait it first waits for health, and fails if --timeout comes sooner.`,
 		Example: `  switchyard status
-  switchyard status --json | jq -e .healthy`,
+  switchyard status --json | jq -e .healthy
+  switchyard status --wait --timeout 10m   # between the steps of a rolling restart`,
 		Args:              takes(),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags := addClientFlags(cmd)
+	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
 			status, err := c.Status(ctx)
 			if err != nil {
 				return err
 			}
+			if *wait {
+				if status = awaitHealth(ctx, c, status); !status.Healthy {
+					// Any other error would be explained as a cluster that does not answer.
+					return api.Errorf(api.Error_CODE_UNSPECIFIED, "the cluster is still not healthy: %s", strings.Join(status.Problems, "; "))
+				}
+			}
 			return flags.print(cmd, status, func(w io.Writer) { printStatus(w, status) })
 		})
 	}
 	return cmd
+}
+
+// awaitHealth returns the first healthy status, or the last that it got.
+func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusResponse) *api.StatusResponse {
+	for !status.Healthy {
+		select {
+		case <-ctx.Done():
+			return status
+		case <-time.After(250 * time.Millisecond):
+		}
+		if next, err := c.Status(ctx); err == nil {
+			status = next
+		}
+	}
+	return status
 }
 
 func printStatus(w io.Writer, status *api.StatusResponse) {

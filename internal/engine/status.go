@@ -20,6 +20,8 @@ func (e *Engine) Problems(t *loop.Task) []string {
 	say := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
 	if err := e.Store.Sync(t); err != nil {
 		say("the metadata store does not answer: open segments keep working, but no log can be handed over until a majority of its members is back")
+	} else if _, ok := e.Store.Node(e.Name); !ok {
+		say("node %s is starting, and has not yet joined the cluster", e.Name)
 	}
 	nodes := slices.Clone(e.Peers.All())
 	theirs := make([][]string, len(nodes))
