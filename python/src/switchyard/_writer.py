@@ -115,7 +115,7 @@ class Writer:
                 births = 0
                 await asyncio.wait([self._changes.next()])
             try:
-                await self._stream(self._identity or await self._be_born(), retry)
+                await self._stream(await self._identify(), retry)
             except Spent:
                 self._identity = None
                 await backoff(births)
@@ -123,10 +123,19 @@ class Writer:
             except errors.Error as error:  # No stream was opened.
                 self._turn_away(error, untouched=self._queue.oldest.attempts == 0)
 
-    async def _be_born(self) -> log_pb2.Writer:
-        self._queue.restart()
+    async def _identify(self) -> log_pb2.Writer:
+        """Who the log knows this writer as, which is someone new if it has no identity.
+
+        gRPC may lose the reason why a stream was turned away, which leaves its batches in doubt. So while none is, a
+        tail check tries the door first.
+        """
+        if self._identity is None:
+            self._queue.restart()
+        elif self._queue.oldest.attempts > 0:
+            return self._identity
         bounds = await call(self._nodes, lambda node: node.log.Tail, log_pb2.TailRequest(log=self._log))
-        self._identity = log_pb2.Writer(name=secrets.token_urlsafe(16), birth=bounds.tail)
+        if self._identity is None:
+            self._identity = log_pb2.Writer(name=secrets.token_urlsafe(16), birth=bounds.tail)
         return self._identity
 
     async def _stream(self, identity: log_pb2.Writer, retry: Retrier) -> None:
