@@ -1,0 +1,33 @@
+# Three nodes on one machine, for trying things out: no TLS, and reachable only from this machine.
+# The ports are those of `switchyard dev`, so the command line finds the nodes by itself.
+x-node: &node
+  image: switchyard
+  restart: on-failure
+  stop_grace_period: 30s
+  environment:
+    SWITCHYARD_DIR: /var/lib/switchyard/data
+    SWITCHYARD_LISTEN: 0.0.0.0:7400
+    SWITCHYARD_FOUNDERS: n1=n1:7400,n2=n2:7400,n3=n3:7400
+    SWITCHYARD_INSECURE: "true"
+
+services:
+  n1:
+    <<: *node
+    command: [node, --name=n1, "--advertise=n1:7400"]
+    ports: ["127.0.0.1:7400:7400", "127.0.0.1:7401:7401"]
+    volumes: ["n1:/var/lib/switchyard"]
+  n2:
+    <<: *node
+    command: [node, --name=n2, "--advertise=n2:7400"]
+    ports: ["127.0.0.1:7410:7400", "127.0.0.1:7411:7401"]
+    volumes: ["n2:/var/lib/switchyard"]
+  n3:
+    <<: *node
+    command: [node, --name=n3, "--advertise=n3:7400"]
+    ports: ["127.0.0.1:7420:7400", "127.0.0.1:7421:7401"]
+    volumes: ["n3:/var/lib/switchyard"]
+
+volumes:
+  n1: {}
+  n2: {}
+  n3: {}

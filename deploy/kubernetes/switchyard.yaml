@@ -1,0 +1,128 @@
+# Five secured nodes. deploy/README.md says how to make the secret that they need.
+apiVersion: v1
+kind: Service
+metadata:
+  name: switchyard
+spec:
+  clusterIP: None
+  # The founders must find each other before any of them is ready.
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/name: switchyard}
+  ports:
+    - {name: grpc, port: 7400}
+    - {name: https, port: 7401}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: switchyard
+spec:
+  # A segment has three copies, however many nodes there are.
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: switchyard}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: switchyard
+spec:
+  serviceName: switchyard
+  replicas: 5
+  # A cluster is founded only when all its founders are up.
+  podManagementPolicy: Parallel
+  # A node that has returned needs a moment to fill in what it missed.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {app.kubernetes.io/name: switchyard}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: switchyard}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 30
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: switchyard}
+      containers:
+        - name: node
+          image: switchyard
+          args:
+            - node
+            - --name=$(POD)
+            - --dir=/var/lib/switchyard/data
+            - --certs=/etc/switchyard/certs/$(POD)
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD).switchyard:7400
+            - --founders=switchyard-0=switchyard-0.switchyard:7400,switchyard-1=switchyard-1.switchyard:7400,switchyard-2=switchyard-2.switchyard:7400
+            - --http-hosts=$(POD).switchyard.$(NAMESPACE).svc
+            - --log-format=json
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: NAMESPACE
+              valueFrom:
+                fieldRef: {fieldPath: metadata.namespace}
+          ports:
+            - {name: grpc, containerPort: 7400}
+            - {name: https, containerPort: 7401}
+          startupProbe:
+            httpGet: {path: /livez, port: https, scheme: HTTPS}
+            periodSeconds: 2
+            failureThreshold: 150
+          livenessProbe:
+            httpGet: {path: /livez, port: https, scheme: HTTPS}
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            periodSeconds: 2
+            timeoutSeconds: 5
+          resources:
+            # No limit on the processor: a throttled node looks frozen, and loses its logs.
+            requests: {cpu: "2", memory: 4Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/switchyard}
+            # Mounted whole, since a subPath would never see a renewal.
+            - {name: certs, mountPath: /etc/switchyard/certs, readOnly: true}
+      volumes:
+        - name: certs
+          secret:
+            secretName: switchyard-certs
+            defaultMode: 0440
+            items:
+              - {key: ca.crt, path: switchyard-0/ca.crt}
+              - {key: switchyard-0.crt, path: switchyard-0/tls.crt}
+              - {key: switchyard-0.key, path: switchyard-0/tls.key}
+              - {key: ca.crt, path: switchyard-1/ca.crt}
+              - {key: switchyard-1.crt, path: switchyard-1/tls.crt}
+              - {key: switchyard-1.key, path: switchyard-1/tls.key}
+              - {key: ca.crt, path: switchyard-2/ca.crt}
+              - {key: switchyard-2.crt, path: switchyard-2/tls.crt}
+              - {key: switchyard-2.key, path: switchyard-2/tls.key}
+              - {key: ca.crt, path: switchyard-3/ca.crt}
+              - {key: switchyard-3.crt, path: switchyard-3/tls.crt}
+              - {key: switchyard-3.key, path: switchyard-3/tls.key}
+              - {key: ca.crt, path: switchyard-4/ca.crt}
+              - {key: switchyard-4.crt, path: switchyard-4/tls.crt}
+              - {key: switchyard-4.key, path: switchyard-4/tls.key}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}
