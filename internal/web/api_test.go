@@ -2,17 +2,14 @@ package web_test
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
-	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -21,33 +18,6 @@ import (
 	"github.com/switchyard-log/switchyard/node"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
-
-func TestTheDocumentsCommandsPrintWhatItShows(t *testing.T) {
-	need(t, "curl")
-	need(t, "jq")
-	_, sites := start(t, switchyardtest.Nodes(4))
-	document, err := os.ReadFile("../../docs/http.md")
-	require.NoError(t, err)
-	blocks := regexp.MustCompile("(?s)```console\n(.*?)```").FindAllStringSubmatch(string(document), -1)
-	require.NotEmpty(t, blocks)
-	for _, block := range blocks {
-		var script, want string
-		for line := range strings.Lines(block[1]) {
-			if command, ok := strings.CutPrefix(line, "$ "); ok {
-				script += command
-			} else {
-				want += line
-			}
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		shell := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", script)
-		shell.Env = append(os.Environ(), "NODE="+string(sites["n2"]), "no_proxy=*")
-		got, err := shell.CombinedOutput()
-		require.NoError(t, err, "%s%s", script, got)
-		require.Equal(t, want, string(got), script)
-	}
-}
 
 // need returns the first of some programs that is installed. Only CI insists on one.
 func need(t *testing.T, programs ...string) string {

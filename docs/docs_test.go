@@ -1,0 +1,161 @@
+// Package docs tests the documents: it runs their commands.
+//
+// A block that is marked "console" is run. A line that starts with "$ " is a command,
+// indented lines go on with it, and the rest is what the block must print. There "..."
+// matches anything, and all white space is alike.
+package docs
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/local/localtest"
+)
+
+func TestTutorial(t *testing.T) {
+	t.Parallel()
+	port := localtest.Ports(t)
+	var endpoints []string
+	for i := range 5 {
+		endpoints = append(endpoints, fmt.Sprintf("127.0.0.1:%d", port+10*i))
+	}
+	follow(t, []string{"SWITCHYARD_ENDPOINTS=" + strings.Join(endpoints, ",")},
+		strings.NewReplacer("switchyard dev ", fmt.Sprintf("switchyard dev --port %d ", port)), "tutorial.md")
+}
+
+func TestHTTP(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 4, NoEtcdLoglet: true})
+	follow(t, []string{"NODE=" + cluster.Node("n2").HTTP}, strings.NewReplacer(), "http.md")
+}
+
+// The documents' machines become loopback addresses, and testdata/ssh reaches them.
+func TestProductionAndRunbooks(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has many loopback addresses")
+	}
+	t.Parallel()
+	network := fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256))
+	follow(t, nil, strings.NewReplacer("10.0.0.", network), "production.md", "runbooks.md")
+}
+
+func TestEveryErrorIsDocumented(t *testing.T) {
+	text := read(t, "api.md")
+	for code, name := range api.Error_Code_name {
+		if code != 0 {
+			assert.Contains(t, text, "| `"+name+"` |")
+		}
+	}
+}
+
+// The manifests need a container engine, so this only notices when a flag that they use is gone.
+func TestManifestsUseRealFlags(t *testing.T) {
+	help, err := exec.Command(localtest.Binary(t), "node", "--help").Output()
+	require.NoError(t, err)
+	for _, manifest := range []string{"compose.yaml", "kubernetes/switchyard.yaml"} {
+		flags := regexp.MustCompile(`(?:--|SWITCHYARD_)([\w-]+)[=:]`).FindAllStringSubmatch(read(t, "../deploy/"+manifest), -1)
+		require.NotEmpty(t, flags)
+		for _, flag := range flags {
+			assert.Contains(t, string(help), " --"+strings.ToLower(strings.ReplaceAll(flag[1], "_", "-"))+" ", manifest)
+		}
+	}
+}
+
+type block struct{ commands, output string }
+
+func parse(document string) (blocks []block) {
+	for _, match := range regexp.MustCompile("(?s)```console\n(.*?)```").FindAllStringSubmatch(document, -1) {
+		var b block
+		inCommand := false
+		for line := range strings.Lines(match[1]) {
+			command, prompted := strings.CutPrefix(line, "$ ")
+			if inCommand = prompted || inCommand && strings.HasPrefix(line, "  "); inCommand {
+				b.commands += command
+			} else {
+				b.output += line
+			}
+		}
+		blocks = append(blocks, b)
+	}
+	return blocks
+}
+
+// follow runs the documents' blocks in one shell, as a reader would.
+func follow(t *testing.T, env []string, adapt *strings.Replacer, documents ...string) {
+	for _, program := range []string{"curl", "jq"} {
+		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") != "true" {
+			t.Skipf("install %s to run this test", program)
+		}
+	}
+	var blocks []block
+	for _, document := range documents {
+		blocks = append(blocks, parse(adapt.Replace(read(t, document)))...)
+	}
+	require.NotEmpty(t, blocks)
+	const separator = "-- the end of a block --"
+	var script strings.Builder
+	for _, b := range blocks {
+		fmt.Fprintf(&script, "%secho %s\n", b.commands, strconv.Quote(separator))
+	}
+
+	dir, stdout, stderr := run(t, env, script.String())
+	outputs := strings.Split(stdout, separator+"\n")
+	for i, b := range blocks {
+		pattern := strings.ReplaceAll(regexp.QuoteMeta(squeeze(b.output)), `\.\.\.`, ".*")
+		pattern = regexp.MustCompile(` ?\.\* ?`).ReplaceAllString(pattern, ".*")
+		if finished := i < len(outputs)-1; !finished || !regexp.MustCompile("^"+pattern+"$").MatchString(squeeze(outputs[i])) {
+			logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+			for _, log := range logs {
+				text := read(t, log)
+				t.Logf("the end of %s:\n%s", filepath.Base(log), text[max(0, len(text)-1200):])
+			}
+			t.Fatalf("these commands (finished: %t):\n%s\nshould print:\n%s\nbut printed:\n%s\nstandard error:\n%s",
+				finished, b.commands, b.output, outputs[i], stderr)
+		}
+	}
+}
+
+// run runs a script in a new folder that looks like the repository's root, and then
+// kills whatever it left running.
+func run(t *testing.T, env []string, script string) (dir, stdout, stderr string) {
+	dir, bin := t.TempDir(), t.TempDir()
+	here, err := os.Getwd()
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink(filepath.Join(here, "../deploy"), filepath.Join(dir, "deploy")))
+	require.NoError(t, os.Symlink(filepath.Join(here, "testdata/ssh"), filepath.Join(bin, "ssh")))
+	require.NoError(t, os.Symlink(localtest.Binary(t), filepath.Join(bin, "switchyard")))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
+	defer cancel()
+	shell := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", "exec >stdout 2>stderr\n"+script)
+	shell.Dir, shell.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}
+	shell.Env = append([]string{"PATH=" + bin + ":" + os.Getenv("PATH"), "MACHINES=" + dir}, env...)
+	require.NoError(t, shell.Start())
+	_ = shell.Wait() // A failure shows as a block that did not finish.
+	_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL)
+	return dir, read(t, filepath.Join(dir, "stdout")), read(t, filepath.Join(dir, "stderr"))
+}
+
+func squeeze(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+func read(t *testing.T, path string) string {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(content)
+}
