@@ -19,8 +19,8 @@ const (
 	minSegmentBytes = 4 << 10
 	maxSegmentBytes = 16 << 30
 	maxStripes      = 16
-	// A swap waits this long for an earlier one, before it takes its place.
-	wishPatience = 2 * time.Second
+	// A swap waits this long for each earlier one, before it takes its place.
+	wishPatience = 5 * time.Second
 )
 
 var (
@@ -129,12 +129,19 @@ func (c *Controller) leastLoaded() []string {
 
 // Swap stores a wish, and returns the segment with which some node fulfils it.
 func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*chain.Segment, error) {
-	for began := t.Now(); !log.Chain.Heard(wish.ID); {
+	var (
+		ahead uint64 // the wish that this one waits for
+		began time.Time
+	)
+	for !log.Chain.Heard(wish.ID) {
 		settled, asked := wish, false
 		if _, err := c.settle(&settled, log.Chain.Layout); err != nil {
 			return nil, err
 		}
 		err := log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+			if c.Wish != nil && c.Wish.ID != ahead {
+				ahead, began = c.Wish.ID, t.Now()
+			}
 			if asked = c.Wish == nil || t.Since(began) >= wishPatience; !asked {
 				return nil, nil
 			}
