@@ -81,7 +81,7 @@ func NewLedger(name string, disk, run uint64, found Record) *Ledger {
 	}
 	mark := Mark{Disk: disk, Run: run}
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
-		l.own, mark.Boot = slices.Clone(last(own, ownRuns-1)), own.current().Boot+1
+		l.own, mark.Boot = slices.Clone(last(own, keptRuns-1)), own.current().Boot+1
 		for node, others := range found.InSight {
 			for _, other := range others {
 				l.inherited[pair{node, other}] = true
@@ -89,7 +89,9 @@ func NewLedger(name string, disk, run uint64, found Record) *Ledger {
 		}
 	}
 	l.own = append(l.own, mark)
-	l.absorb(name, found.Heard)
+	if maps.Copy(l.heard, found.Heard); slices.ContainsFunc(l.heard[name], l.own.lacks) {
+		l.refutedBy = name
+	}
 	return l
 }
 
@@ -209,7 +211,10 @@ func (l *Ledger) marks(names ...string) map[string]hearsay {
 // reach the other witnesses, in case that disk is put back once more.
 func (l *Ledger) absorb(from string, marks map[string]hearsay) {
 	for name, heard := range marks {
-		for _, m := range heard {
+		for i, m := range heard {
+			if known := l.heard[name]; i < len(known) && known[i] == m {
+				continue // Nearly all are, and a search for each would be quadratic.
+			}
 			if name == l.name && l.refutedBy == "" && l.own.lacks(m) {
 				l.refutedBy = from
 			}

@@ -159,6 +159,22 @@ func TestWitnessThatWasCutOffSaysWait(t *testing.T) {
 	}
 }
 
+func TestRestartsDoNotCrowdOutTheEvidence(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	w.cut["c"] = true
+	old := w.nodes["a"].disk
+	w.run(long)
+	w.cut = map[string]bool{"b": true}
+	w.restartFrom("a", old)
+	for range 50 { // by an operator who wonders why it is held back
+		w.run(1)
+		w.start("a")
+	}
+	clear(w.cut)
+	w.run(1)
+	require.True(t, w.verdict("a").Refuted, "%+v", w.verdict("a"))
+}
+
 func TestRunningWitnessSaysWaitHoweverShortTheCut(t *testing.T) {
 	w := newWorld("a", "b", "c")
 	w.cut["b"] = true

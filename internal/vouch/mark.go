@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// A disk remembers how its last ownRuns runs ended. Of another node, it
-	// remembers keptRuns runs for each of keptDisks disks.
-	ownRuns   = 64
-	keptRuns  = 4
+	// A disk remembers the last keptRuns runs of itself, and of each of another node's
+	// last keptDisks disks. A witness must keep no fewer than the disk does: the runs
+	// that follow a rollback would push out the one that proves it.
+	keptRuns  = 64
 	keptDisks = 32
 )
 
