@@ -49,6 +49,8 @@ type rig struct {
 	// requests counts the calls to the metadata store.
 	requests int
 	tail     batch.Position
+	// isolated names a node that reaches only the metadata store.
+	isolated string
 }
 
 // A node is a machine, and the engine that runs on it unless that is nil.
@@ -118,7 +120,7 @@ type port struct {
 
 func (p *port) Send(to string, f rpc.Frame) {
 	p.run.After(100*time.Microsecond, func() {
-		if n := p.nodes[to]; n.Engine != nil {
+		if n := p.nodes[to]; n.Engine != nil && (to == p.isolated) == (p.from == p.isolated) {
 			n.Receive(p.from, f)
 		}
 	})

@@ -90,6 +90,9 @@ func (h *Host) arrange(log *virtuallog.Log) {
 	}
 	switch {
 	case s.sequencer != nil:
+		if open.Forfeit != nil {
+			s.sequencer.stop(ErrClosed) // The next seal that failed, however much later, would give up all that it commits.
+		}
 	case log.Deleted || open.Standby != h.Name && s.guests == 0:
 		s.reading.Cancel()
 		delete(h.seats, log)
