@@ -104,7 +104,7 @@ func (l *lane) pick(t *loop.Task, w *ward) (jobs []job, wait time.Duration) {
 		if breathe(t, i); w.Deleted {
 			return nil, never
 		}
-		step := k.nextStep(c, s)
+		step := k.nextStep(w, s)
 		if step == rest && !l.fills && k.awaitsArchive(c, s) {
 			wait = min(wait, max(c.Policy.ArchiveAfter-t.Since(s.Sealed), time.Second))
 		}
@@ -129,7 +129,9 @@ func (l *lane) pick(t *loop.Task, w *ward) (jobs []job, wait time.Duration) {
 // All are forgotten when the view changes.
 type setback struct {
 	edition int
-	// err is nil if the step did what it could, and the rest waits for a node.
+	// filled is set once a fill has done what it can. The rest waits for a node, which
+	// must not hold up the segment's other steps.
+	filled   bool
 	err      error
 	failures int
 	backoff  loop.Backoff
@@ -144,14 +146,13 @@ func (w *ward) setback(s *chain.Segment) *setback {
 }
 
 func (b *setback) left(now time.Time) time.Duration {
-	switch {
-	case b == nil:
+	if b == nil || b.err == nil {
 		return 0
-	case b.err == nil:
-		return never
 	}
 	return b.until.Sub(now)
 }
+
+func (b *setback) filledForNow() bool { return b != nil && b.filled }
 
 func (k *Keeper) setBack(w *ward, s *chain.Segment, err error) {
 	b := w.setback(s)
@@ -160,6 +161,8 @@ func (k *Keeper) setBack(w *ward, s *chain.Segment, err error) {
 	}
 	if err != nil {
 		b.failures++
+	} else {
+		b.filled = true
 	}
 	b.err, b.until = err, k.Now().Add(b.backoff.Next(k.Loop))
 	if w.setbacks == nil {

@@ -53,7 +53,7 @@ func (k *Keeper) round(t *loop.Task, w *ward, jobs []job) {
 		if next != nil {
 			editions = append(editions, next)
 			delete(w.setbacks, s.Number)
-		} else if w.has(s) && changes == k.view.changes && k.nextStep(w.Chain, s) == j.step {
+		} else if w.has(s) && changes == k.view.changes {
 			k.setBack(w, s, err)
 		}
 		if err != nil {

@@ -21,15 +21,15 @@ const (
 	replace
 )
 
-func (k *Keeper) nextStep(c *chain.Chain, s *chain.Segment) step {
+func (k *Keeper) nextStep(w *ward, s *chain.Segment) step {
 	switch {
 	case s.End == nil || s.Empty() || k.outOfReach(s.Placement):
 		return rest
 	case replacing(s) || anyGroup(s.Placement, k.improvable):
 		return replace
-	case !s.Whole && anyMember(s.Placement, k.fillable):
+	case !s.Whole && anyMember(s.Placement, k.fillable) && !w.setback(s).filledForNow():
 		return fill
-	case s.Moving != nil || k.destination(c, s) != chain.Destination{}:
+	case s.Moving != nil || k.destination(w.Chain, s) != chain.Destination{}:
 		return relocate
 	}
 	return rest

@@ -166,7 +166,7 @@ func (k *Keeper) problems(about topic) []string {
 		for _, number := range slices.Sorted(maps.Keys(w.setbacks)) {
 			s, b := w.Chain.Segment(number), w.setbacks[number]
 			if s == nil || s.Edition != b.edition || b.err == nil || b.failures < maxStrikes ||
-				!about.covers(w.Chain, s) || k.nextStep(w.Chain, s) == rest {
+				!about.covers(w.Chain, s) || k.nextStep(w, s) == rest {
 				continue
 			}
 			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)

@@ -73,3 +73,12 @@ func TestACopyThatLandsAfterItsSegmentIsTrimmedIsDeletedToo(t *testing.T) {
 		s.expect(len(s.chain().Segments) == 1, "the move brought its segment back")
 	})
 }
+
+func TestASegmentIsArchivedThoughOneOfItsCopiesCannotBeFilled(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.n3.cutPower()
+		s.write(s.n1)
+		s.moveAll(s.n1, archiveName)
+		s.soon(10*time.Second, "it is archived", func() bool { return s.chain().Segments[0].Placement.Protocol == archiveName })
+	})
+}
