@@ -15,6 +15,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A sighting is the first request, or reply, of one method in one seed's run.
@@ -26,7 +28,26 @@ type sighting struct {
 
 func silentWorld(seed uint64) *world {
 	random := rand.New(rand.NewPCG(seed, 0))
-	return newWorld(drawPlan(random), random, tracer{io.Discard, Silent})
+	w := newWorld(drawPlan(random), random, tracer{io.Discard, Silent})
+	w.outside.loop.Go(w.inquire)
+	return w
+}
+
+// inquire makes the calls that few seeds would, or only an operator.
+func (w *world) inquire(t *loop.Task) {
+	t.Sleep(100 * time.Millisecond)
+	_, _ = ask(t, w.machines[0], time.Second, func(t *loop.Task, n *node) (any, error) {
+		e := n.engine
+		if log := e.Logs.Get("log1"); log != nil {
+			_ = sequencer.Probe(t, e.Endpoint, log)
+		}
+		e.Problems(t)
+		e.Store.Spread(t)
+		_, _ = e.Backup(t, false)
+		_ = e.Keeper.Retire(t, e.Name)
+		_, _ = e.Keeper.Retirement(t, e.Name)
+		return nil, e.Keeper.CancelRetirement(t, e.Name)
+	})
 }
 
 // sightings returns the earliest of each kind in a few seeds, since that is the quickest to reach again.
