@@ -21,12 +21,15 @@ import (
 )
 
 const (
-	folderFormat = 2
+	folderFormat = 3
 
 	memoryFile  = "node.json"
 	counterFile = "counter"
 	segmentsDir = "segments"
 	metadataDir = "metadata"
+	// labelFile has the identity under which the segments are held. They may be on a
+	// volume of their own, whose loss leaves the rest of the folder as it was.
+	labelFile = segmentsDir + "/identity"
 )
 
 // A folder is a node's data folder, locked against other processes. It is safe for concurrent use.
@@ -115,16 +118,17 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	case m.Founders != founders && m.Founders != "" && founders != "":
 		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q", dir, m.Founders)
 	}
-	if _, err := os.Stat(f.path(segmentsDir)); errors.Is(err, fs.ErrNotExist) {
-		// Whatever it held is gone. The new identity is saved before the evidence is.
-		if err := errors.Join(f.renew(), os.Mkdir(f.path(segmentsDir), 0o700)); err != nil {
-			return nil, err
-		}
+	label, err := os.ReadFile(f.path(labelFile))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(label, m.label()) {
+		err = f.renew()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
 		return nil, err
 	}
-	return f, errors.Join(f.update(func(*memory) {}), f.sync())
+	return f, errors.Join(f.update(func(*memory) {}), syncDir(f.dir))
 }
 
 func (f *folder) get() *memory { return f.memory.Load() }
@@ -143,7 +147,7 @@ func (f *folder) update(edit func(*memory)) error {
 	if err := renameio.WriteFile(f.path(memoryFile), text, 0o600); err != nil {
 		return err
 	}
-	if err := f.sync(); err != nil {
+	if err := syncDir(f.dir); err != nil {
 		return err
 	}
 	f.written = text
@@ -154,8 +158,16 @@ func (f *folder) update(edit func(*memory)) error {
 // renew gives the folder a new identity, for good. What it holds stays, and may be
 // read, but it answers for no segment and no seat of the metadata store.
 func (f *folder) renew() error {
-	return f.update(func(m *memory) { m.Disk, m.Members.Own, m.Members.Founding = newID(), 0, false })
+	if err := f.update(func(m *memory) { m.Disk, m.Members.Own, m.Members.Founding = newID(), 0, false }); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(f.path(segmentsDir), 0o700); err != nil {
+		return err
+	}
+	return errors.Join(renameio.WriteFile(f.path(labelFile), f.get().label(), 0o600), syncDir(f.path(segmentsDir)))
 }
+
+func (m *memory) label() []byte { return fmt.Appendln(nil, m.Disk) }
 
 // saveMembers does nothing once the folder has another identity than disk.
 func (f *folder) saveMembers(disk uint64, state members.State) error {
@@ -174,8 +186,8 @@ func (f *folder) counter() (found []byte, save func([]byte) error) {
 	}
 }
 
-func (f *folder) sync() error {
-	dir, err := os.Open(f.dir)
+func syncDir(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

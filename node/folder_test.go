@@ -1,0 +1,36 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The segments may be on a volume of their own, which leaves an empty folder when it is replaced or not mounted.
+func TestAFolderThatHasLostItsSegmentsGetsANewIdentity(t *testing.T) {
+	dir := t.TempDir()
+	identity := func() uint64 {
+		f, err := openFolder(dir, "a", "")
+		require.NoError(t, err)
+		defer f.close()
+		return f.get().Disk
+	}
+	segments, first := filepath.Join(dir, segmentsDir), identity()
+	require.Equal(t, first, identity())
+
+	require.NoError(t, os.Rename(segments, segments+".away"))
+	require.NoError(t, os.Mkdir(segments, 0o700))
+	second := identity()
+	require.NotEqual(t, first, second)
+	require.Equal(t, second, identity())
+
+	require.NoError(t, os.RemoveAll(segments))
+	require.NoError(t, os.Rename(segments+".away", segments))
+	third := identity()
+	require.NotContains(t, []uint64{first, second}, third, "the old volume lacks what the new one was given")
+
+	require.NoError(t, os.RemoveAll(segments))
+	require.NotEqual(t, third, identity())
+}
