@@ -106,6 +106,10 @@ func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {
 	c.requireAgreement(t, "orders", load.finish())
 	c.awaitMembers(t, "n3", "n4", "n5")
 	c.awaitProblem(t, `log "stopped" was restored`)
+
+	// The log has gone on, so to take it for whole a second time would reuse its positions.
+	c.Kill()
+	require.Contains(t, cmd.fails("metadata", "restore", file, "--store-lost", "--name", "n3", "--dir", rest[0].Dir), "has served")
 }
 
 func TestTheLastMemberIsBackedUpAfterARestart(t *testing.T) {

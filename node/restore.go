@@ -57,6 +57,10 @@ func Restore(name, dir string, r io.Reader, storeLost bool) (halted []string, er
 		return nil, err
 	}
 	defer f.close()
+	if len(halted) < len(backup.Logs) && f.servedBeyond(backup) {
+		return nil, fmt.Errorf("the folder %s has served another cluster than the backup's, where its logs may have gone on: "+
+			"take a new backup, or leave out --store-lost", dir)
+	}
 	if err := renameio.WriteFile(f.path(backupFile), staged.Bytes(), 0o600); err != nil {
 		return nil, err
 	}
@@ -69,6 +73,14 @@ func Restore(name, dir string, r io.Reader, storeLost bool) (halted []string, er
 		m.Ticket, m.Members = newID(), members.State{}
 		m.charter = charter{Backup: backupID(backup), EtcdLoglet: m.EtcdLoglet}
 	})
+}
+
+// servedBeyond reports whether the folder has served a cluster other than the backup's,
+// as it has if that was restored before. A staged backup goes before the node serves.
+func (f *folder) servedBeyond(b *metastore.Backup) bool {
+	_, err := os.Stat(f.path(backupFile))
+	cluster := f.get().Cluster
+	return cluster != "" && cluster != b.Cluster && err != nil
 }
 
 // backupID covers the operator's choice too, so that all nodes have to make the same.

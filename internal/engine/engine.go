@@ -5,6 +5,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -104,6 +105,7 @@ func (e *Engine) Join(t *loop.Task) error {
 			n.Metadata = self.Metadata // From now on, package members keeps it true.
 		}
 		n.Name, n.Address, n.Zone, n.Disk = self.Name, self.Address, self.Zone, self.Disk
+		n.Swept = cmp.Or(n.Swept, self.Disk)
 		return nil
 	})
 }

@@ -10,7 +10,10 @@ import (
 
 // Check fails if a log's segments could not be placed at a destination.
 func (k *Keeper) Check(log *virtuallog.Log, to chain.Destination) error {
-	_, err := k.place(to, log.Chain.Layout)
+	p, err := k.place(to, log.Chain.Layout)
+	if err == nil && !to.Holds(*p) { // They would be copied over and over, and never arrive.
+		return api.Errorf(api.Error_INVALID, "protocol %q takes no location", to.Protocol)
+	}
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
 	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/metastore/metastoretest"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -271,5 +272,35 @@ func TestARetirementWaitsForTheMetadataMember(t *testing.T) {
 		seat(false)
 		r.await("it has retired", func() bool { return progress().Done })
 		r.requireReadable()
+	})
+}
+
+// A restore may bring back a store that never knew the node, or knew it under an earlier identity.
+func TestCopiesThatNoChainNamesStayOnADiskThatTheStoreHasForgotten(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		backup := r.home().Store.Backup()
+		for _, name := range []string{"n1", "n2", "n3"} {
+			r.kill(name)
+		}
+		r.store = metastoretest.Store{}
+		require.NoError(t, metastore.Restore(r.Task, &metastoretest.Client{Store: &r.store}, "backup", backup))
+		for _, name := range []string{"n3", "n4"} {
+			r.nodes[name] = &node{name: name, fs: memfs.New(), identity: r.NewID()}
+			_, err := r.nodes[name].fs.Create("0000000000000001-0000000000000001.copy")
+			require.NoError(t, err)
+			r.start(name)
+			r.Sleep(time.Minute)
+			require.Len(t, r.nodes[name].copies(), 1, name)
+			r.kill(name)
+		}
+	})
+}
+
+func TestADestinationThatNoSegmentCanReachIsRefused(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{}, "n1")
+		r.grow(1, 1)
+		_, err := r.home().MoveSegments(r.Task, "log", chain.Destination{Protocol: "quorum", Location: "file:///somewhere"}, nil, "")
+		require.ErrorContains(t, err, "takes no location")
 	})
 }

@@ -21,11 +21,12 @@ const restoreKey = "restore"
 
 // A Backup is all that a mirror holds. Garbage is left out, and so is never deleted after a restore.
 type Backup struct {
-	Format int           `json:"format"`
-	Taken  time.Time     `json:"taken"`
-	Nodes  []Node        `json:"nodes"`
-	Tokens []AccessToken `json:"tokens,omitempty"`
-	Logs   []BackedUpLog `json:"logs"`
+	Format  int           `json:"format"`
+	Cluster string        `json:"cluster"`
+	Taken   time.Time     `json:"taken"`
+	Nodes   []Node        `json:"nodes"`
+	Tokens  []AccessToken `json:"tokens,omitempty"`
+	Logs    []BackedUpLog `json:"logs"`
 }
 
 // A BackedUpLog is a chain, and what was known of its open segment.
@@ -102,6 +103,7 @@ func ReadBackup(r io.Reader) (*Backup, error) {
 func (b *Backup) pairs(now time.Time) []Pair {
 	var pairs []Pair
 	for _, n := range b.Nodes {
+		n.Swept = 0
 		pairs = append(pairs, Pair{Key: nodePrefix + n.Name, Value: encode(n)})
 	}
 	for _, token := range b.Tokens {

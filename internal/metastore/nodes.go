@@ -21,6 +21,7 @@ type Node struct {
 	Metadata bool      `json:"metadata,omitempty"`
 	State    NodeState `json:"state,omitempty"`
 	// Swept is the last identity under which the folder was cleared of copies that no chain names.
+	// It is zero until the node has joined this store, which cannot answer for what came before.
 	Swept uint64 `json:"swept,omitempty"`
 
 	revision Revision

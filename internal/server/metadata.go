@@ -28,6 +28,7 @@ func (s *Server) BackupMetadata(req *api.BackupMetadataRequest, stream api.Admin
 	if err != nil {
 		return err
 	}
+	backup.Cluster = s.Cluster
 	var file bytes.Buffer
 	if err := backup.Write(&file); err != nil {
 		return public(err)
