@@ -988,8 +988,10 @@ type NodeStatus struct {
 	FreeBytes      uint64 `protobuf:"varint,5,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	UsedBytes      uint64 `protobuf:"varint,6,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	MetadataMember bool   `protobuf:"varint,7,opt,name=metadata_member,json=metadataMember,proto3" json:"metadata_member,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the build that it last started with.
+	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1069,6 +1071,13 @@ func (x *NodeStatus) GetMetadataMember() bool {
 		return x.MetadataMember
 	}
 	return false
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type VouchNodeRequest struct {
@@ -1969,7 +1978,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x19.switchyard.v1.NodeStatusR\x05nodes\x12-\n" +
 	"\x04logs\x18\x05 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x124\n" +
-	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\"\xcd\x01\n" +
+	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\"\xe7\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -1980,7 +1989,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"free_bytes\x18\x05 \x01(\x04R\tfreeBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x06 \x01(\x04R\tusedBytes\x12'\n" +
-	"\x0fmetadata_member\x18\a \x01(\bR\x0emetadataMember\"&\n" +
+	"\x0fmetadata_member\x18\a \x01(\bR\x0emetadataMember\x12\x18\n" +
+	"\aversion\x18\b \x01(\tR\aversion\"&\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x13\n" +
 	"\x11VouchNodeResponse\"6\n" +

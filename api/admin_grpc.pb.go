@@ -47,7 +47,7 @@ type AdminClient interface {
 	ListLogs(ctx context.Context, in *ListLogsRequest, opts ...grpc.CallOption) (*ListLogsResponse, error)
 	// Swap seals the open segment and opens one with the given layout. It answers
 	// once that takes appends. The wish is stored first, so the cluster finishes
-	// the swap even if the caller and this node die. A later wish waits five
+	// the swap even if the caller and this node die. A later wish waits three
 	// seconds for it, and then takes its place.
 	Swap(ctx context.Context, in *SwapRequest, opts ...grpc.CallOption) (*SwapResponse, error)
 	// GetChain returns the chain as the metadata store has it now.
@@ -236,7 +236,7 @@ type AdminServer interface {
 	ListLogs(context.Context, *ListLogsRequest) (*ListLogsResponse, error)
 	// Swap seals the open segment and opens one with the given layout. It answers
 	// once that takes appends. The wish is stored first, so the cluster finishes
-	// the swap even if the caller and this node die. A later wish waits five
+	// the swap even if the caller and this node die. A later wish waits three
 	// seconds for it, and then takes its place.
 	Swap(context.Context, *SwapRequest) (*SwapResponse, error)
 	// GetChain returns the chain as the metadata store has it now.

@@ -37,6 +37,8 @@ type Config struct {
 	Listen, Advertise string
 	// Zone names what the node may fail together with. Copies are spread over zones.
 	Zone string
+	// Version names this build in the cluster's status.
+	Version string
 	// HTTPHosts are further DNS names by which the JSON API may be asked.
 	HTTPHosts []string
 

@@ -164,7 +164,9 @@ func (r *run) startEngine() error {
 	r.onClose(transport.Close)
 	err = r.loop.Do(context.Background(), func(t *loop.Task) error {
 		r.engine = engine.New(engine.Config{
-			Self:     metastore.Node{Name: c.Name, Address: c.Advertise, Zone: c.Zone, Disk: self.Disk, Metadata: self.Members.Founding},
+			Self: metastore.Node{
+				Name: c.Name, Address: c.Advertise, Zone: c.Zone, Version: c.Version, Disk: self.Disk, Metadata: self.Members.Founding,
+			},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
 			KV:       &r.kv, Disk: store, Limits: writers.DefaultLimits, Logger: c.Logger,
 			Upkeep: keeper.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery},

@@ -38,6 +38,7 @@ replaced by another node. Every founder must be up for the first start.`,
 			default:
 				return fmt.Errorf("--log-format is text or json, not %q", format)
 			}
+			config.Version = cmd.Root().Version
 			defer tuneRuntime()()
 			n, err := node.Start(config)
 			if err != nil {

@@ -73,7 +73,7 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 	}
 
 	fmt.Fprintln(w)
-	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "USED", "FREE")
+	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "USED", "FREE", "VERSION")
 	for _, node := range status.Nodes {
 		var role string
 		switch {
@@ -86,7 +86,7 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 		if node.UsedBytes+node.FreeBytes > 0 {
 			used, free = humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes)
 		}
-		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, used, free)
+		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, used, free, node.Version)
 	}
 	if len(status.Logs) > 0 {
 		fmt.Fprintln(w)

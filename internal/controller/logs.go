@@ -20,7 +20,7 @@ const (
 	maxSegmentBytes = 16 << 30
 	maxStripes      = 16
 	// A swap waits this long for each earlier one, before it takes its place.
-	wishPatience = 5 * time.Second
+	wishPatience = 3 * time.Second
 )
 
 var (

@@ -104,8 +104,8 @@ func (e *Engine) Join(t *loop.Task) error {
 		if n.Name == "" {
 			n.Metadata = self.Metadata // From now on, package members keeps it true.
 		}
-		n.Name, n.Address, n.Zone, n.Disk = self.Name, self.Address, self.Zone, self.Disk
 		n.Swept = cmp.Or(n.Swept, self.Disk)
+		n.Name, n.Address, n.Zone, n.Disk, n.Version = self.Name, self.Address, self.Zone, self.Disk, self.Version
 		return nil
 	})
 }

@@ -15,6 +15,7 @@ type Node struct {
 	// Address is where clients reach it. Its other ports follow that one.
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
+	Version string `json:"version,omitempty"`
 	// Disk is the identity of its data folder.
 	Disk uint64 `json:"disk"`
 	// Metadata is set if it embeds a member of the metadata store.

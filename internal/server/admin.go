@@ -157,7 +157,7 @@ func (s *Server) describe(segment *chain.Segment) *api.Segment {
 func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
 	p := s.Engine.Peers.Get(n.Name)
 	status := &api.NodeStatus{
-		Name: n.Name, Endpoint: n.Address, Zone: n.Zone, MetadataMember: n.Metadata, FreeBytes: p.Free, UsedBytes: p.Used,
+		Name: n.Name, Endpoint: n.Address, Zone: n.Zone, Version: n.Version, MetadataMember: n.Metadata, FreeBytes: p.Free, UsedBytes: p.Used,
 	}
 	switch {
 	case n.State == metastore.Retiring:

@@ -481,6 +481,7 @@ class NodeStatus(_message.Message):
     FREE_BYTES_FIELD_NUMBER: _builtins.int
     USED_BYTES_FIELD_NUMBER: _builtins.int
     METADATA_MEMBER_FIELD_NUMBER: _builtins.int
+    VERSION_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     endpoint: _builtins.str
     zone: _builtins.str
@@ -489,6 +490,8 @@ class NodeStatus(_message.Message):
     free_bytes: _builtins.int
     used_bytes: _builtins.int
     metadata_member: _builtins.bool
+    version: _builtins.str
+    """Of the build that it last started with."""
     def __init__(
         self,
         *,
@@ -499,10 +502,11 @@ class NodeStatus(_message.Message):
         free_bytes: _builtins.int = ...,
         used_bytes: _builtins.int = ...,
         metadata_member: _builtins.bool = ...,
+        version: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoint", b"endpoint", "free_bytes", b"free_bytes", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "zone", b"zone"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoint", b"endpoint", "free_bytes", b"free_bytes", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -129,7 +129,7 @@ class AdminServicer:
     def Swap(self, request, context):
         """Swap seals the open segment and opens one with the given layout. It answers
         once that takes appends. The wish is stored first, so the cluster finishes
-        the swap even if the caller and this node die. A later wish waits five
+        the swap even if the caller and this node die. A later wish waits three
         seconds for it, and then takes its place.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)

@@ -41,7 +41,7 @@ class AdminStub:
     Swap: _grpc.UnaryUnaryMultiCallable[_admin_pb2.SwapRequest, _admin_pb2.SwapResponse]
     """Swap seals the open segment and opens one with the given layout. It answers
     once that takes appends. The wish is stored first, so the cluster finishes
-    the swap even if the caller and this node die. A later wish waits five
+    the swap even if the caller and this node die. A later wish waits three
     seconds for it, and then takes its place.
     """
     GetChain: _grpc.UnaryUnaryMultiCallable[_admin_pb2.GetChainRequest, _admin_pb2.GetChainResponse]
@@ -86,7 +86,7 @@ class AdminAsyncStub(AdminStub):
     Swap: _aio.UnaryUnaryMultiCallable[_admin_pb2.SwapRequest, _admin_pb2.SwapResponse]  # type: ignore[assignment]
     """Swap seals the open segment and opens one with the given layout. It answers
     once that takes appends. The wish is stored first, so the cluster finishes
-    the swap even if the caller and this node die. A later wish waits five
+    the swap even if the caller and this node die. A later wish waits three
     seconds for it, and then takes its place.
     """
     GetChain: _aio.UnaryUnaryMultiCallable[_admin_pb2.GetChainRequest, _admin_pb2.GetChainResponse]  # type: ignore[assignment]
@@ -152,7 +152,7 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
     ) -> _typing.Union[_admin_pb2.SwapResponse, _abc.Awaitable[_admin_pb2.SwapResponse]]:
         """Swap seals the open segment and opens one with the given layout. It answers
         once that takes appends. The wish is stored first, so the cluster finishes
-        the swap even if the caller and this node die. A later wish waits five
+        the swap even if the caller and this node die. A later wish waits three
         seconds for it, and then takes its place.
         """
 
