@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -21,9 +22,7 @@ import (
 var slow = keeper.Options{Rate: 10 * entryBytes}
 
 func (r *rig) awaitMove() {
-	r.await("a move is under way", func() bool {
-		return slices.ContainsFunc(r.sealed(), func(s *chain.Segment) bool { return s.Moving != nil })
-	})
+	r.await("the first segment is moving", func() bool { return r.sealed()[0].Moving != nil })
 	r.Sleep(200 * time.Millisecond)
 }
 
@@ -105,6 +104,28 @@ func TestAMoveSurvivesTheLossOfAnyNodeThatTakesPartInIt(t *testing.T) {
 	}
 }
 
+func TestACopyIsGivenUpOnlyForAWholeOne(t *testing.T) {
+	story(t, slow, nodes(5), func(r *rig) {
+		r.create(chain.Layout{}, "n2", "n3", "n4")
+		r.grow(1, 300, "n1", "n2", "n3")
+		r.awaitRepaired()
+		r.home().fs.SetCapacity(0) // so that it is not the target
+		r.Sleep(2 * time.Second)
+		require.NoError(t, r.home().Keeper.Retire(r.Task, "n4"))
+		r.awaitMove()
+		target := r.sealed()[0].Moving.Members[2]
+
+		// Whoever takes the move up again finds the target down, but not yet for long.
+		r.kill(target.Node)
+		for _, name := range []string{"n2", "n3", "n4"} {
+			r.kill(name)
+			r.start(name)
+		}
+		r.Sleep(repairAfter - time.Second)
+		require.False(t, r.sealed()[0].Placement.Has(target))
+	})
+}
+
 func TestAMoveThatIsOvertakenLeaksNothing(t *testing.T) {
 	overtakers := map[string]func(*rig){
 		"trim": func(r *rig) { r.trim(r.tail) },
@@ -125,13 +146,11 @@ func TestAMoveThatIsOvertakenLeaksNothing(t *testing.T) {
 				r.kill("n4")
 				r.awaitMove()
 				r.home().fs.SetCapacity(1 << 40)
-				copy := r.named("n5")
+				copy := fmt.Sprintf("%016x", r.sealed()[0].Moving.Members[2].Copy)
+				require.Contains(t, r.nodes["n5"].copies(), copy)
 				overtake(r)
-				r.await("the target has deleted its copy", func() bool {
-					return !slices.ContainsFunc(r.nodes["n5"].copies(), func(id string) bool {
-						return slices.Contains(copy, id) && !slices.Contains(r.named("n5"), id)
-					})
-				})
+				r.Sleep(3 * time.Second)
+				require.NotContains(t, r.nodes["n5"].copies(), copy)
 				r.kill("n5")
 				r.start("n5")
 				r.Sleep(time.Minute)
