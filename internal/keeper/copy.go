@@ -14,8 +14,14 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// chunkBytes is how much is copied at a time, and so how long it can delay a sync.
-const chunkBytes = 1 << 20
+const (
+	// chunkBytes is how much is copied at a time, and so how long it can delay a sync.
+	chunkBytes = 1 << 20
+	// After each chunk a copy rests restFactor times as long as that took, up to maxRest.
+	// So it slows down by itself when appends keep the disks and links busy.
+	restFactor = 4
+	maxRest    = 100 * time.Millisecond
+)
 
 // errUnreadable means that a copy failed for want of its source.
 var errUnreadable = errors.New("no copy that answers has")
@@ -61,7 +67,7 @@ func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placemen
 // source reads a sealed segment, checked and at the keeper's pace, for as long as
 // that edition is in the chain.
 func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
-	last := s.Beginning()
+	last, resumed := s.Beginning(), k.Now()
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 		if !w.has(s) {
 			return nil, errOvertaken
@@ -74,7 +80,8 @@ func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
 			return nil, fmt.Errorf("batch %d does not match the segment's checksum", from)
 		}
 		last = batches[len(batches)-1].End()
-		k.pace(t, last.Bytes-batches[0].Start().Bytes)
+		t.Sleep(max(min(restFactor*t.Since(resumed), maxRest), k.spend(last.Bytes-batches[0].Start().Bytes)))
+		resumed = t.Now()
 		return raw(batches), nil
 	}
 }
@@ -87,13 +94,13 @@ func raw(batches []batch.Batch) [][]byte {
 	return all
 }
 
-// pace waits until this node may copy some more bytes. Idle time earns no credit,
-// because it is the bursts that appends feel.
-func (k *Keeper) pace(t *loop.Task, bytes uint64) {
+// spend returns how long this node must wait to copy some more bytes. Idle time earns
+// no credit, because it is the bursts that appends feel.
+func (k *Keeper) spend(bytes uint64) time.Duration {
 	k.Copied += bytes
-	wait := max(0, -t.Since(k.paidUntil))
-	k.paidUntil = t.Now().Add(wait + time.Duration(bytes*uint64(time.Second)/k.options.Rate))
-	t.Sleep(wait)
+	wait := max(0, -k.Since(k.paidUntil))
+	k.paidUntil = k.Now().Add(wait + time.Duration(bytes*uint64(time.Second)/k.options.Rate))
+	return wait
 }
 
 // verify reads all of a segment from a placement in another protocol, before every
