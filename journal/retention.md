@@ -1,0 +1,36 @@
+# Retention, and getting space back
+
+**The problem.** Only a whole sealed segment can be deleted. So a trim inside the open segment frees nothing, an idle
+log never fills one, and a policy of "keep a day" would keep a quiet log for ever.
+
+**What was chosen.** The log's sequencer applies the policy once a second, and asks for a roll with an ordinary wish
+when the open segment is in the way: it is mostly trimmed (after 2 s if it holds 1 MiB, otherwise after 10 minutes), it
+has reached half of a limit of the policy, or it is due for the archive. A segment with no entries is never rolled, so
+an idle log comes to rest. A log with no policy and nothing trimmed in its open segment has no timer at all.
+
+Age is counted from the seal, by the sealer's clock. That keeps entries up to half as long again as asked, and needs no
+read. Counting from each batch's own time would be exact, but would free no more disk.
+
+**Cursors** hold back retention as they do any trim. Their limit has the same form as retention's, bytes or age, and only
+lets a trim that somebody asked for pass them: it never trims by itself. The cursor stays, behind the trim point, so that
+`chain` shows who was overtaken.
+
+**Full disks.** Two deadlocks were found by reading, and both are now stories in `internal/keeper/trim_test.go`.
+
+- Only a sequencer dropped segments, because only it knows that its checkpoint is committed. After a restart with every
+  disk full there is no sequencer, and none can start. Now any node drops on behalf of a log that has lost its sequencer,
+  keeping the last sealed checkpoint.
+- If everything is in the open segment, freeing it takes a new segment, which takes space. Letting every new segment use the
+  disk's reserve was rejected: a log that keeps rolling would eat it before anyone trims. Instead a trim into the open
+  segment lends a sixteenth of the reserve, and half of it at most. Without that, the two stories about the open segment
+  never finish.
+
+**Garbage.** The first sweep listed every dead placement each 10 s and tried each member. With a node away that is
+thousands of items to list and skip, for as long as it stays away. Now one node deals each item into a bin for each holder,
+and a node empties only its own bin, when its watch says so or when it starts. With 150 items waiting for a dead node, a
+cluster made no request to the store in five simulated minutes.
+
+**Copies that no chain names** are deleted once, when a folder comes back under a new identity: an older disk brings back
+files whose deaths have been forgotten. Doing so at every start would be tidier, but after the metadata is restored from a
+backup those files are all that is left of what it forgot. The price is that a file prepared for a handover, by a node that
+crashed before it was used, stays. It is empty.
