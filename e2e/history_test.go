@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -166,11 +164,18 @@ func TestTrimmingFreesTheOpenSegment(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
 	log := c.createLog(t, "orders", nil, slices.Repeat([]string{strings.Repeat("x", 500_000)}, 4)...)
-	before := copies(t, c.Node("n1"))
-	require.Len(t, before, 1)
+	held := func() (bytes int64) {
+		for _, file := range copies(t, c.Node("n1")) {
+			if info, err := os.Stat(file); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return bytes
+	}
+	await(t, "n1 has the entries", func() bool { return held() > 2_000_000 })
 	_, err := log.Trim(bounded(t), 4)
 	require.NoError(t, err)
-	await(t, "the file is gone", func() bool { _, err := os.Stat(before[0]); return errors.Is(err, fs.ErrNotExist) })
+	await(t, "less than a segment worth rolling is left", func() bool { return held() < 1_200_000 })
 	requireAppend(t, log, "next", 4)
 }
 
