@@ -262,12 +262,12 @@ func TestAccessOutlastsTheMetadataStoreAndRestarts(t *testing.T) {
 
 func TestASecureNodeJoinsAndTakesASeatInTheMetadataStore(t *testing.T) {
 	t.Parallel()
-	c := startSecure(t, local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: []string{"--replace-after=1s"}})
+	c := startSecure(t, local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: []string{"--repair-after=1s"}})
 	log, run := c.createLog(t, "a", nil, "before"), c.command(t)
 	authority := filepath.Dir(c.Manifest().CA)
 	run.ok("certs", "--dir", authority, "n4=127.0.0.1")
 	run.start("node", "--name", "n4", "--dir", t.TempDir(), "--listen", port(c.Node("n3"), 10), "--join", c.Node("n1").Endpoint,
-		"--certs", filepath.Join(authority, "n4"), "--replace-after=1s")
+		"--certs", filepath.Join(authority, "n4"), "--repair-after=1s")
 	seated := func(member bool) func() bool {
 		return func() bool {
 			for _, node := range must(c.client.Status(bounded(t)))(t).Nodes {
