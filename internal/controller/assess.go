@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -130,7 +131,7 @@ func (s *steward) assessOther() *cause {
 		s.lostSince = s.Now()
 	}
 	lost := s.peers.Get(open.Sequencer)
-	var wait time.Duration
+	wait := damping(s.log.Chain)
 	for _, name := range s.successors() {
 		p := s.peers.Get(name)
 		if name == s.Name {
@@ -150,8 +151,27 @@ func (s *steward) assessOther() *cause {
 	if lost.Down && s.Since(lost.Asked) < time.Second {
 		since = lost.Asked
 	}
-	return &cause{Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since}
+	return &cause{Reason: lostReason(open), Since: since}
 }
+
+// damping is how much longer a takeover waits because the log has just been taken
+// over again and again, as by two nodes that reach everything but each other.
+func damping(c *chain.Chain) time.Duration {
+	const first, most, recently = 100 * time.Millisecond, 1600 * time.Millisecond, 3 * time.Second
+	var wait time.Duration
+	for i := len(c.Segments) - 1; i >= 2 && wait < most; i-- {
+		this, last := c.Segments[i], c.Segments[i-1]
+		if !takenOver(this, last) || !takenOver(last, c.Segments[i-2]) || this.Origin.Time.Sub(last.Origin.Time) > recently {
+			break
+		}
+		wait = max(2*wait, first)
+	}
+	return wait
+}
+
+func takenOver(s, before *chain.Segment) bool { return s.Origin.Reason == lostReason(before) }
+
+func lostReason(s *chain.Segment) string { return fmt.Sprintf("sequencer %s was lost", s.Sequencer) }
 
 // successors lists the nodes in the order in which they take over: the standby,
 // the replicas, and then anyone.
