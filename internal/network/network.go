@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"sync"
 
@@ -44,13 +45,13 @@ type Network struct {
 	ports     *local.Ports
 	listeners []net.Listener
 	workers   sync.WaitGroup
-	tracing   sync.Mutex // one search of /proc at a time
 
 	mu      sync.Mutex
 	changed *sync.Cond
 	cuts    map[Link]int // how many faults hold each link cut
 	pids    map[string]int
 	relays  map[*relay]bool
+	tracing bool // one search of /proc at a time
 	closed  bool
 }
 
@@ -68,7 +69,7 @@ func (r *relay) mayUse(l Link) bool {
 
 // New returns a network with no nodes.
 func New() (*Network, error) {
-	if _, err := listSockets(); err != nil {
+	if _, err := os.Stat(socketTable); err != nil {
 		return nil, fmt.Errorf("cutting links needs Linux's /proc: %w", err)
 	}
 	ports, err := local.ReservePorts()
@@ -148,10 +149,8 @@ func (n *Network) pump(r *relay, from, to net.Conn) {
 func (n *Network) pass(r *relay, fromCaller bool) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.cuts) > 0 && r.link.From == "" && n.relays[r] {
-		n.mu.Unlock()
+	for len(n.cuts) > 0 && r.link.From == "" && n.relays[r] {
 		n.trace()
-		n.mu.Lock()
 	}
 	l := r.link
 	if !fromCaller {
@@ -170,37 +169,46 @@ func (n *Network) drop(r *relay) {
 	n.changed.Broadcast()
 }
 
-// trace finds the origin of every relay that lacks one. That is slow, so it is
-// left until a cut needs it. A relay whose origin is gone is dropped, so that
-// none gets around a cut.
+// trace finds the origin of every relay that lacks one, or else waits for the search
+// that is under way. That is slow, so it is left until a cut needs it, and lets go
+// of n.mu meanwhile. A relay whose origin is gone is dropped, so that none gets
+// around a cut.
 func (n *Network) trace() {
-	n.tracing.Lock()
-	defer n.tracing.Unlock()
-	n.mu.Lock()
-	untraced := slices.DeleteFunc(slices.Collect(maps.Keys(n.relays)), func(r *relay) bool { return r.link.From != "" })
-	pids := maps.Clone(n.pids)
-	n.mu.Unlock()
-	if len(untraced) == 0 {
+	if n.tracing {
+		n.changed.Wait()
 		return
 	}
-
-	origin := origins(pids)
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	untraced := slices.DeleteFunc(slices.Collect(maps.Keys(n.relays)), func(r *relay) bool { return r.link.From != "" })
+	var calls []portPair
 	for _, r := range untraced {
-		if r.link.From = origin[portsOf(r.caller)]; r.link.From == "" {
+		calls = append(calls, portsOf(r.caller))
+	}
+	pids := maps.Clone(n.pids)
+
+	n.tracing = true
+	n.mu.Unlock()
+	origin := origins(calls, pids)
+	n.mu.Lock()
+	n.tracing = false
+
+	for i, r := range untraced {
+		if r.link.From = origin[calls[i]]; r.link.From == "" {
 			n.drop(r)
 		}
 	}
+	n.changed.Broadcast()
 }
 
 // Cut cuts links until the function that it returns is called. If that is told
 // to reset, what was held back is lost with its connections, as when a cut
 // outlasts TCP's patience.
 func (n *Network) Cut(links []Link) (heal func(reset bool)) {
-	n.trace()
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	for n.tracing {
+		n.changed.Wait()
+	}
+	n.trace()
 	for _, l := range links {
 		n.cuts[l]++
 	}

@@ -1,13 +1,15 @@
 package network
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
-	"strconv"
 	"strings"
 )
+
+const socketTable = "/proc/net/tcp"
 
 // A portPair names the calling end of a loopback connection.
 type portPair struct{ caller, callee int }
@@ -16,43 +18,58 @@ func portsOf(accepted net.Conn) portPair {
 	return portPair{accepted.RemoteAddr().(*net.TCPAddr).Port, accepted.LocalAddr().(*net.TCPAddr).Port}
 }
 
-// origins returns the owner of each TCP socket that this process or one of the
-// named ones has. What cannot be read, as when a process has just died, is left out.
-func origins(pids map[string]int) map[portPair]string {
-	sockets, _ := listSockets()
-	found := map[portPair]string{}
+// origins returns the owner of each of the calls that this process or one of the
+// named ones has made. What cannot be read, as when a process has just died, is left out.
+func origins(calls []portPair, pids map[string]int) map[portPair]string {
+	sockets, found := findSockets(calls), map[portPair]string{}
 	claim := func(name string, pid int) {
-		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+		if len(sockets) == 0 {
+			return
+		}
+		folder := fmt.Sprintf("/proc/%d/fd/", pid)
+		files, _ := os.ReadDir(folder)
 		for _, file := range files {
-			target, _ := os.Readlink(file)
-			if ports, isTCP := sockets[target]; isTCP {
+			target, _ := os.Readlink(folder + file.Name())
+			if ports, wanted := sockets[target]; wanted {
 				found[ports] = name
+				delete(sockets, target)
 			}
 		}
 	}
-	claim(outsider, os.Getpid())
 	for name, pid := range pids {
 		claim(name, pid)
 	}
+	claim(outsider, os.Getpid())
 	return found
 }
 
-// listSockets returns the machine's TCP sockets, by what their descriptors link to.
+// findSockets returns those of the calls that are open, by what their descriptors
+// link to. The table has every socket of the machine, so few lines are parsed.
 //
 //	sl  local_address rem_address   st tx_queue:rx_queue tr:when     retrnsmt uid  timeout inode
 //	0:  0100007F:A1B2 0100007F:2710 01 00000000:00000000 00:00000000 00000000 1000 0       81234
-func listSockets() (map[string]portPair, error) {
-	table, err := os.ReadFile("/proc/net/tcp")
-	port := func(address string) int {
-		_, hex, _ := strings.Cut(address, ":")
-		port, _ := strconv.ParseUint(hex, 16, 16)
-		return int(port)
+func findSockets(calls []portPair) map[string]portPair {
+	wanted, sockets := map[string]portPair{}, map[string]portPair{}
+	for _, call := range calls {
+		wanted[fmt.Sprintf("%04X%04X", call.caller, call.callee)] = call
 	}
-	sockets := map[string]portPair{}
-	for line := range strings.Lines(string(table)) {
-		if fields := strings.Fields(line); len(fields) > 9 {
-			sockets["socket:["+fields[9]+"]"] = portPair{port(fields[1]), port(fields[2])}
+	table, err := os.Open(socketTable)
+	if err != nil {
+		return nil
+	}
+	defer table.Close()
+	for lines := bufio.NewScanner(table); len(wanted) > 0 && lines.Scan(); {
+		_, addresses, _ := bytes.Cut(lines.Bytes(), []byte(": "))
+		if len(addresses) < len("0100007F:A1B2 0100007F:2710") {
+			continue
+		}
+		ports := string(addresses[9:13]) + string(addresses[23:27])
+		if call, ok := wanted[ports]; ok {
+			if fields := strings.Fields(lines.Text()); len(fields) > 9 && fields[9] != "0" {
+				sockets["socket:["+fields[9]+"]"] = call
+				delete(wanted, ports)
+			}
 		}
 	}
-	return sockets, err
+	return sockets
 }
