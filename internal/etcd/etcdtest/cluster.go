@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +17,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/local/localtest"
 )
 
 const configVariable = "SWITCHYARD_ETCDTEST_MEMBER"
@@ -61,13 +60,14 @@ type Member struct {
 // New lays out a cluster, and starts none of its members.
 func New(t testing.TB, profile etcd.Profile) *Cluster {
 	c := &Cluster{t: t, profile: profile}
-	dir, addresses, peers := t.TempDir(), freeAddresses(6), make(map[string]string)
+	dir, first, peers := t.TempDir(), localtest.Ports(t), make(map[string]string)
+	address := func(i int) string { return fmt.Sprint("127.0.0.1:", first+i) }
 	for i := range 3 {
 		name := fmt.Sprint("e", i+1)
-		peers[name] = addresses[2*i]
+		peers[name] = address(2 * i)
 		m := &Member{t: t, Config: etcd.MemberConfig{
 			Name: name, Dir: filepath.Join(dir, name), Profile: profile,
-			ListenPeer: addresses[2*i], ListenClient: addresses[2*i+1], Peers: peers,
+			ListenPeer: address(2 * i), ListenClient: address(2*i + 1), Peers: peers,
 		}}
 		c.Members = append(c.Members, m)
 		t.Cleanup(func() {
@@ -88,19 +88,6 @@ func Start(t testing.TB, profile etcd.Profile) *Cluster {
 	}
 	c.Leader()
 	return c
-}
-
-// freeAddresses keeps below the ephemeral ports, where an outgoing connection
-// could take the port of a member that is restarting.
-func freeAddresses(n int) []string {
-	var addresses []string
-	for len(addresses) < n {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.IntN(10000))); err == nil {
-			defer l.Close()
-			addresses = append(addresses, l.Addr().String())
-		}
-	}
-	return addresses
 }
 
 // Endpoints lists the members' client addresses.
