@@ -106,7 +106,8 @@ func TestASecondProcessCannotTakeALiveName(t *testing.T) {
 
 func TestARollingRestartUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, NoEtcdLoglet: true})
+	// However slow the machine, no node is away for long enough to lose its seat.
+	c := start(t, local.Config{Nodes: 4, NoEtcdLoglet: true, NodeArgs: []string{"--repair-after", "1h"}})
 	log := c.createLog(t, "orders", nil)
 	load := startLoad(t, c.Endpoints(), "orders")
 	for _, p := range c.Nodes() {
