@@ -56,7 +56,25 @@ func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
 	require.NoError(p.t, chromedp.Do(p.ctx, steps...))
 }
 
-func (p page) click(selector string) { p.do(chromedp.Click(chromedp.CSS(selector))) }
+// click waits until an element can be seen, and clicks whatever of it is at its centre.
+// It aims and clicks in one step, since a redraw between the two may move the element.
+func (p page) click(selector string) {
+	p.t.Helper()
+	eventually(p.t, func(t *assert.CollectT) {
+		clicked, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](fmt.Sprintf(`(() => {
+			const element = document.querySelector(%q);
+			if (!element?.checkVisibility() || element.disabled) return false;
+			element.scrollIntoView({ block: "center" });
+			const { x, y, width, height } = element.getBoundingClientRect();
+			const hit = document.elementFromPoint(x + width / 2, y + height / 2);
+			if (!element.contains(hit)) return false;
+			hit.dispatchEvent(new MouseEvent("click", { bubbles: true, cancelable: true }));
+			return true;
+		})()`, selector)))
+		require.NoError(t, err)
+		assert.True(t, clicked, "%s cannot be clicked", selector)
+	})
+}
 
 // enter replaces the text of a field, and submits its form.
 func (p page) enter(selector, text string) {
