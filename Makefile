@@ -28,9 +28,17 @@ lint:
 	go vet ./...
 	$(TOOL) staticcheck ./...
 
+# Many tests start a cluster, and its nodes rightly take a starved peer for a dead one.
+# So few run at once, and what they need is compiled before the first starts.
+CORES    ?= $(shell tools/cores.sh)
+PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
+PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+
 unit:
-	@tools/install.sh chromium curl jq
-	go test -race ./...
+	@tools/install.sh gcc libc6-dev chromium curl jq
+	go build -race ./...
+	@for tool in etcdctl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
+	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m ./...
 
 SEEDS ?= 2000
 

@@ -4,8 +4,9 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 install() {
-	cmp -s pyproject.toml .venv/pyproject.toml ||
-		{ python3 -m venv .venv && .venv/bin/pip install --quiet --editable '.[dev]' && cp pyproject.toml .venv/; }
+	cmp -s pyproject.toml .venv/pyproject.toml && return
+	python3 -c 'import ensurepip' 2>/dev/null || ../tools/install.sh python3 python3-venv
+	python3 -m venv .venv && .venv/bin/pip install --quiet --editable '.[dev]' && cp pyproject.toml .venv/
 }
 
 generate() {
