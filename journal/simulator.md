@@ -1,0 +1,62 @@
+# The simulator
+
+The handover's bugs need two or three faults at particular messages. Real processes reach those by luck, cannot replay them,
+and never lose an unsynced write. `internal/sim` gives the shipped `engine.Engine` a seeded driver, transport, metadata
+store and disks, and runs a whole cluster on one goroutine.
+
+## Decisions
+
+- **Everything is a message.** The metadata store and the second loglet sit at the far end of the same network as the nodes.
+  So outages, lagging and broken watches, and a compare-and-swap that wins after its timeout need no code of their own, and
+  one rule can hold or drop any of them. A node's calls to itself are the exception; a stalled disk covers those.
+- **Each seed leaves most things out.** It draws 15%, 40% or all of the 24 kinds of fault, and its own mix of work.
+  Between 20% and 90% of its faults are ambushes, which wait for one kind of message and strike one of its ends.
+- **Load gathers at handovers.** Writers wake when a segment is prepared, so about a third of all seals cut through
+  appends in flight although a seed has only about 200 appends.
+- **An auditor as well as the history.** Most mistakes reach a client only after one more fault of just the right kind.
+  The auditor fails the run where the invariant breaks, and it was first for most of the [planted bugs](planted-bugs.md).
+  Reading the disks costs too much to do always: it checks 2% of commits, every seal that takes in an uncommitted batch, and every move.
+- **No marks in the shipped code.** Rare events are counted from outside, at the loglet interface, the store and the wire.
+  A sweep of 2,000 seeds fails if any is never reached. Go's coverage shows what is left: 200 seeds and the stories reach 97% of
+  the statements of `quorum`, 96% of `sequencer`, and 90% of `controller` and `gateway`.
+- **Stories for what chance does not reach.** Other systems' bugs are scripts on the same world, with the same auditor.
+
+The liveness phase keeps a minority away only if the rest can seal without a witness. A separate last phase, in 15% of the
+seeds, requires repair, moves and retirements to finish, destroys the retired machines, and cuts all power. Where disks are
+vouched for, a minority then never returns.
+
+## The long run
+
+@RUN@
+
+## What it found
+
+Each has a story that fails without its fix.
+
+| Bug | Seen as |
+|---|---|
+| A follower exactly at the trim point was told `TRIMMED`, because its place was the end of a segment that had been dropped | *honest errors*, in 1 of the first 300 seeds |
+| A driver paused before its seal, and woke after the segment had been replaced, trimmed and deleted. The seal found the tail 0, and the assertion in `Extend` crashed the node | 4 of 20,000 seeds, two of them read as far as the panic |
+| After a power cut, a replica that was born sealed could not be a witness. With one machine gone the log never resumed | *service resumes*, in 5 of the first 617 seeds with vouching |
+| A keeper chose to fill a copy, its node came back with another disk, and the fill's "wait for that node" then blocked the replacement for good | repair never finished, in 1 of 2,000 seeds |
+| A witness that had been cut off for 2 s, and then restarted, stood in for the others, so an older disk cut off an acknowledged entry | a story, after idle witnesses were made to ask less often |
+
+The last is narrowed, not closed. Sight now ends when a question times out, at most about 2 s after a cut. A witness that goes
+down sooner than that cannot tell the cut from the start of a power failure.
+
+The only nondeterminism was the order of a map inside a message, which changed the trace and not the run. `rpc` now sorts maps.
+
+## What went wrong
+
+- A memory limit in place of ballast made one seed with large entries stall every worker in the collector. It looked like a hang.
+- Adding a fault that sets up rival sealers did not make different tails more common: 46 times in 2,000 seeds before, 47 after.
+  The sequencer usually finishes the handover first. Those races rest on the stories and the model.
+
+## What it does not show
+
+- gRPC, the client library, `mesh`, etcd and its membership, and the real etcd and archive loglets. One small service stands in for the last two.
+- Retention policies, accepting a loss, and restoring from a backup.
+- With vouching, random runs roll a disk back only to a moment since which every witness has heard from it. Without, to any moment.
+- A disk that has once lost data counts in the audit as holding everything.
+- The slowest recoveries, 11.5 s, are a follower whose question was lost with no reset of its connection, and so waits out the
+  10 s hold. TCP does not lose frames that way.
