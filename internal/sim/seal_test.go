@@ -292,3 +292,12 @@ func TestAPartitionCostsLittleMoreThanItLasts(t *testing.T) {
 		follower.task.Cancel()
 	})
 }
+
+func TestALogIsNotDeletedWhileItMayStillAcknowledge(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		s.drop(across("n4", storeName))
+		_, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name) })
+		s.expect(err != nil && s.chain() != nil, "a node that could not seal the log deleted it")
+		s.write(s.n2)
+	})
+}

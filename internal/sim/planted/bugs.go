@@ -112,7 +112,7 @@ var bugs = []bug{
 
 	// The chain.
 	{"swap-ignores-the-version", "", []edit{
-		{"internal/metastore/chains.go", "If: []Pair{{Key: headKey(name), Revision: version}}, ", ""},
+		{"internal/metastore/chains.go", "append(txn.If, Pair{Key: headKey(name), Revision: version})", "txn.If"},
 	}},
 	{"hint-skips-a-version", "", []edit{
 		{"internal/metastore/chains.go", "if s.versions[h.Log] >= h.Since {", "if true {"},
@@ -127,7 +127,7 @@ var bugs = []bug{
 		{"internal/controller/handover.go", " && end.Position < c.Trim {", " && false {"},
 	}},
 	{"deletion-does-not-seal", "", []edit{
-		{"internal/controller/logs.go", "c.seal(t, log, open); err != nil {", "c.seal(t, log, open); false {"},
+		{"internal/controller/logs.go", "c.seal(t, log, open); err != nil", "c.seal(t, log, open); false && err != nil"},
 	}},
 
 	// Moves.
