@@ -25,10 +25,6 @@ The liveness phase keeps a minority away only if the rest can seal without a wit
 seeds, requires repair, moves and retirements to finish, destroys the retired machines, and cuts all power. Where disks are
 vouched for, a minority then never returns.
 
-## The long run
-
-@RUN@
-
 ## What it found
 
 Each has a story that fails without its fix.

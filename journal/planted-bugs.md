@@ -1,0 +1,72 @@
+# Planted bugs
+
+A check that has never failed may be unable to. `make planted` puts 38 bugs into the code, one at a time, and runs each net
+against each. A bug is an exact replacement in a build overlay (`internal/sim/planted/bugs.go`), so none is ever in the tree, and
+one that no longer fits the code fails the target. So does one that only the model catches.
+
+- **Model** is the same mistake made in `spec/`, where it has one, and the promise that Spin finds broken.
+- **Seeds** is the first failure seen among 500 of the simulator's. *Audit* is an invariant checked from inside, and *a panic* is
+  one of the code's own assertions, or a crash.
+- **Stories** counts the scripted tests that fail.
+- **`verify`** ran real processes for 20 s with one seed, on a machine that was badly overloaded. A longer run would catch more.
+
+| Bug | Model | Seeds | Stories | `verify` |
+|---|---|---|---|---|
+| `no-sync` | durable | seed 1, audit | 39 | missed |
+| `ack-before-sync` | durable | seed 1, audit | 39 | no ghost after a seal |
+| `ack-after-failed-write` | durable | missed | 1 | missed |
+| `seal-checked-on-receipt` | fixed position | seed 1, audit | 3 | tail covers |
+| `restart-forgets-seal` | tail covers | seed 353, audit | 1 | missed |
+| `repair-acknowledges` | fixed position | missed | 1 | missed |
+| `minority-commits` | – | seed 4, audit | 7 | no silent drop |
+| `no-repair` | durable | seed 4, audit | 8 | missed |
+| `repair-commits-tail` | durable | missed | 1 | missed |
+| `lowest-tail` | fixed position | seed 1, audit | 13 | linearizable |
+| `minority-decides` | fixed position | seed 1, audit | 6 | no ghost after a seal |
+| `old-disk-counts` | fixed position | missed | 1 | missed |
+| `empty-disk-counts` | fixed position | seed 73, audit | 2 | missed |
+| `stripes-end-at-last-batch` | – | seed 45, audit | missed | missed |
+| `half-a-checkpoint-kept` | at most once | missed | 1 | missed |
+| `close-does-not-stop` | fixed position | seed 333, a panic | 1 | missed |
+| `tail-from-memory` | tail covers | seed 56, tail covers | 3 | missed |
+| `tail-from-earlier-round` | tail covers | missed | 1 | missed |
+| `tail-after-close` | tail covers | missed | 1 | missed |
+| `gateway-shares-earlier-tail` | – | seed 125, tail covers | 1 | tail covers |
+| `read-uncommitted` | readers agree | seed 1, tail covers | missed | at most once |
+| `read-past-the-end` | readers agree | seed 1, readers agree | 3 | reads finish |
+| `trim-stops-a-reader-at-its-point` | – | seed 312, honest errors | 1 | missed |
+| `writers-lost-in-swap` | at most once | seed 1, audit | 38 | no silent drop |
+| `duplicate-answered-at-once` | no silent drop | seed 12, tail covers | 1 | missed |
+| `any-sequence-lands` | writer order | seed 62, service resumes | missed | no silent drop |
+| `forgotten-writer-is-new` | – | seed 1, honest errors | 1 | missed |
+| `swap-ignores-the-version` | – | seed 1, a panic | missed | no ghost after a seal |
+| `hint-skips-a-version` | – | seed 1, audit | 1 | linearizable |
+| `restart-resumes-segment` | fixed position | seed 2, a panic | 6 | missed |
+| `trim-drops-the-last-checkpoint` | – | seed 15, a panic | missed | missed |
+| `late-sealer-panics` | – | missed | 1 | missed |
+| `deletion-does-not-seal` | – | missed | 1 | missed |
+| `switch-before-the-copy` | – | seed 11, audit | missed | missed |
+| `repair-waits-for-ever` | – | missed | 1 | missed |
+| `late-copy-leaks` | – | missed | 1 | missed |
+| `move-ignores-the-edition` | – | seed 359, audit | missed | missed |
+| `kept-copies-are-condemned` | – | seed 5, audit | 1 | missed |
+
+The seeds caught 27, the stories 31, and `verify` 12. Of the bugs in the code, 11 were caught only by a story and 4 only by seeds,
+so neither replaces the other. The model caught all 23 that it has twins of. `verify` cannot see a missing sync or a skipped
+repair without a power cut.
+
+## Holes that this closed
+
+The first round had 32 bugs, and four got through both 2,000 seeds and the stories.
+
+- `ack-after-failed-write` needs a disk that fills and frees between two batches, and the first error lost. It has a story now.
+- `repair-commits-tail` does no harm with three replicas here, where one repaired copy makes a majority. Its story has five.
+- `tail-from-earlier-round` had a story that could not fail: both checks went through one gateway, which asks one question at a
+  time. They now go through two.
+- The fourth deleted a proposed segment whenever it was not the open one. We think it is no bug: the proposer never opened that
+  segment, so if it won it was sealed empty. It was removed.
+
+## What is still thin
+
+A bug that only one story catches is guarded against that one interleaving. The random seeds seldom have two sealers find
+different tails, or a late answer meet a later question.
