@@ -20,7 +20,7 @@ import (
 )
 
 // undecided is how long nodes get to make a decision that they must not make.
-// Without vouching they make it in a fraction of that.
+// On a slow machine it proves little, so the tests also ask why they have not.
 const undecided = 4 * time.Second
 
 // A cuttable is a cluster whose links can be cut.

@@ -130,7 +130,7 @@ func (r *run) findCluster() error {
 				silent = append(silent, seeds[i])
 			} else if card.Backup != backup {
 				errs[i] = fmt.Errorf("%s and this node were not restored from the same backup", card.Node)
-			} else if c.Founders[card.Node] == seeds[i] {
+			} else {
 				tickets[card.Node] = card.Ticket
 			}
 		}
@@ -167,6 +167,8 @@ func (r *run) gatherCards(addresses []string) ([]card, []error) {
 		asking.Go(func() {
 			if card, err := r.fetchCard(ctx, address); err != nil {
 				errs[i] = err
+			} else if founders := r.config.Founders; len(founders) > 0 && founders[card.Node] != address {
+				errs[i] = fmt.Errorf("%s is node %s, which the founders do not have there", address, card.Node)
 			} else if cards[i] = card; r.suits(card) {
 				cancel()
 			}
