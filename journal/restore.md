@@ -1,0 +1,29 @@
+# Restoring the metadata without giving a position twice
+
+A backup names a log's open segment. After it, that segment may have been sealed and others opened. Sealing it again would
+continue the log at positions that were acknowledged, and might show ghosts that the real seal had left out.
+
+## Options
+
+- **Rebuild the chain from the replicas.** Batches carry their segment's ID and positions, but not their log. Replicas could
+  keep the chain's record, yet the newest segment may be on the machines that are gone, or in the etcd loglet, and nobody could
+  prove that it is not. Not built.
+- **Halt the log until its loss is accepted.** Chosen. The backup holds a committed mark of each open segment. The restored
+  segment is never sealed: `log accept-loss` ends it at that mark at most, and the log goes on at least 10^12 further.
+  What was appended after the backup is lost, even if its copies are intact.
+
+A fixed jump is not enough. One backup restored twice would jump to the same place, so each folder remembers the furthest jump
+that it has seen, and tells a restored log as it joins. An old backup adds ten million positions for each second of its age.
+
+## A lost majority
+
+There the halt would be a waste: with no store, no chain can change. A tail check that succeeds proves that the open segment has
+no successor, so `backup --store-lost` saves a running node's mirror and notes which logs pass one. Those are restored as they
+were, and their writers carry on. The operator has to give their word that the store did not come back in between.
+A log whose sequencer went with the majority is halted at the highest mark that any running node knows. If every node has
+restarted, no mark is known, and the whole open segment is given up.
+
+## Offline, on every node
+
+A restore gives the cluster a new identity, and is run on each stopped node. Nodes that missed it, and the old store if it
+returns, cannot speak to the new cluster. It reuses the first start, and no running mirror ever has to go backwards.

@@ -1,0 +1,53 @@
+# Telling an intact disk from an older copy
+
+Two stories must end differently. Everything loses power, one of three machines never returns, and the others resume. Or C is
+cut off, A and B acknowledge more, and A returns from an older disk while B is cut off: then A and C must decide nothing. A's
+disk looks the same in both, so the evidence is C's: a count that A tells it, and whether C was in touch until it went down.
+
+## What changed from the first plan
+
+The first plan had one verdict for each node, and a counter that stands still until the disk is vouched for, so that an old
+disk cannot count past what it lost. It fails on paper with five nodes: once one has died, a node that restarts might have
+worked with it unseen, so it would wait for ever, though its metadata partners and the replicas of its segments all answer.
+
+- **A verdict is for a group**: the store's members, or the replicas that took a segment's appends.
+- **So a node works while some groups still wait**, and has to count meanwhile. The count starts again in each run, and the
+  disk keeps how its last 64 runs ended. The count of a run that has ended never moves, which is what standing still was for.
+- **A witness stores the pairs that it has in sight**, not those that it has lost. Otherwise one that had never heard of a
+  node would stand in for it.
+- **A running witness never stands in**, however short the cut. Only one that has restarted does, for pairs that it had in
+  sight when it went down and has not sighted since. A refused connection was considered as proof that a node is down, and
+  dropped: a firewall can say the same.
+- **Vouching is the last resort of a seal.** It counts only after the other replicas have failed to answer.
+
+The price: with one of three members dead, a restart of another waits for an operator. With a spare node that lasts only
+until the dead member is replaced.
+
+## What the tests found
+
+A twin that knows what each disk has lost judges random stories of kills, cuts and rollbacks. In a run of 20,000 it found that
+a witness which remembered four identities of a node forgot the first, whose disk was then vouched for when put back once
+more. It now remembers 32, and the limit is stated with the promise.
+
+With the verdict forced to *vouched*, the test on real processes saw a stale replica decide a tail. The same mutant failed the
+metadata test only on its status: the two members made no decision within the 4 s allowed, on a heavily loaded machine.
+
+A node that waited could not be vouched for through its own port, because the client checks a node's health first, and that
+call was refused until the node was ready.
+
+## Cost
+
+Percent of a core, idle for 10 s, on a shared 32-core virtual machine with a load of 20 to 60, or of over 70 for the last row.
+"Without" is the same code with the counting switched off.
+
+| Five nodes | Metadata member | Other node |
+|---|---|---|
+| Without | 2.8–3.3 | 1.7 |
+| Counting every 250 ms | 3.7–4.2 | 2.6 |
+| Counting every second while nothing is written (chosen) | 2.5–3.5, and 2.6–3.1 without | 1.5, and 1.4 without |
+
+A member is at the aim of 3% or over it on this machine either way. With 45 nodes and the first version, a member used 8–13%
+and another node 5%, against 8–12% and 3.6% without. The later run of 45 met a load of 168, and shows only that they start.
+
+One of five nodes was ready 53–152 ms after a kill and a start, and all five after 217–639 ms. With 45 nodes and the first
+version those were 55–66 ms and 558–625 ms.
