@@ -116,7 +116,10 @@ func TestTheLastMemberIsBackedUpAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
 	c.createLog(t, "orders", nil, "first")
-	requireAppend(t, at(t, c.Node("n3")).Log("orders"), "second", 1)
+	// A member's disk says that a change is committed only once a later one is synced.
+	for range 3 {
+		swap(t, at(t, c.Node("n3")).Log("orders"), "quorum")
+	}
 	c.awaitAllHealthy(t)
 	c.Kill()
 	require.NoError(t, c.Node("n3").Start())
@@ -124,6 +127,6 @@ func TestTheLastMemberIsBackedUpAfterARestart(t *testing.T) {
 	cmd := c.command(t)
 	cmd.ok("node", "vouch", "n3")
 	await(t, "the member has replayed its log", func() bool {
-		return cmd.json("metadata", "backup", filepath.Join(t.TempDir(), "backup"), "--store-lost")["logs"] != 0.0
+		return cmd.json("metadata", "backup", filepath.Join(t.TempDir(), "backup"), "--store-lost")["logs"] == 1.0
 	})
 }

@@ -21,7 +21,9 @@ There the halt would be a waste: with no store, no chain can change. A tail chec
 no successor, so `backup --store-lost` saves a running node's mirror and notes which logs pass one. Those are restored as they
 were, and their writers carry on. The operator has to give their word that the store did not come back in between.
 A log whose sequencer went with the majority is halted at the highest mark that any running node knows. If every node has
-restarted, no mark is known, and the whole open segment is given up.
+restarted, no mark is known, and the whole open segment is given up. The backup then comes from the last member's disk, which
+may lack the latest changes: a test that killed it just after a log was made found no log there. Raft does not sync its commit index
+by itself, which would explain it.
 
 ## Offline, on every node
 
