@@ -133,6 +133,12 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 		ahead uint64 // the wish that this one waits for
 		began time.Time
 	)
+	// A refusal is final, so it must not rest on a list of nodes that is behind.
+	if _, err := c.settle(new(wish), log.Chain.Layout); err != nil {
+		if err := c.logs.Store.Sync(t); err != nil {
+			return nil, err
+		}
+	}
 	for !log.Chain.Heard(wish.ID) {
 		settled, asked := wish, false
 		if _, err := c.settle(&settled, log.Chain.Layout); err != nil {
