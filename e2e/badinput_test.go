@@ -61,7 +61,7 @@ func TestABadRequestGetsATypedErrorAndHarmsNothing(t *testing.T) {
 		{"a large batch", appendTo("orders", nil, &api.Batch{Entries: [][]byte{half, half, {1}}}), api.Error_TOO_LARGE, 0},
 		{"a long batch", appendTo("orders", nil, &api.Batch{Entries: make([][]byte, api.MaxBatchEntries+1)}), api.Error_TOO_LARGE, 0},
 		{"a long writer name", appendTo("orders", &api.Writer{Name: strings.Repeat("w", 257)}, &api.Batch{Entries: x}), api.Error_INVALID, 0},
-		{"a token reused", appendTo("orders", importer, &api.Batch{Entries: x}), api.Error_TOKEN_REUSED, 0},
+		{"a token reused", appendTo("orders", importer, &api.Batch{Entries: x}), api.Error_TOKEN_REUSED, 1},
 		{"a token skipped", appendTo("orders", importer, &api.Batch{Entries: x, Sequence: 5}), api.Error_OUT_OF_SEQUENCE, 1},
 		{"the wrong tail", appendTo("orders", nil, &api.Batch{Entries: x, ExpectTail: new(uint64(0))}), api.Error_WRONG_TAIL, 4},
 		{"a read below the trim point", read(&api.ReadRequest{Log: "orders", From: new(uint64(1))}), api.Error_TRIMMED, 2},
@@ -82,8 +82,8 @@ func TestABadRequestGetsATypedErrorAndHarmsNothing(t *testing.T) {
 		{"a log that exists", create("orders", nil), api.Error_LOG_EXISTS, 0},
 	} {
 		t.Run(bad.name, func(t *testing.T) {
-			if value := requireError(t, bad.code, bad.err); bad.value != 0 {
-				require.Equal(t, bad.value, value)
+			require.Equal(t, bad.value, requireError(t, bad.code, bad.err))
+			if bad.value != 0 {
 				require.ErrorContains(t, bad.err, fmt.Sprint(bad.value), "people read only the message")
 			}
 		})
