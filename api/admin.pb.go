@@ -205,8 +205,11 @@ func (*CreateLogResponse) Descriptor() ([]byte, []int) {
 }
 
 type DeleteLogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// Optional, and random. A retry that carries it leaves alone a log that has
+	// been made under the name since the first attempt deleted the old one.
+	RequestId     uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +249,13 @@ func (x *DeleteLogRequest) GetLog() string {
 		return x.Log
 	}
 	return ""
+}
+
+func (x *DeleteLogRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type DeleteLogResponse struct {
@@ -1914,9 +1924,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\"\x13\n" +
-	"\x11CreateLogResponse\"$\n" +
+	"\x11CreateLogResponse\"C\n" +
 	"\x10DeleteLogRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\x13\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\"\x13\n" +
 	"\x11DeleteLogResponse\"\x11\n" +
 	"\x0fListLogsRequest\"A\n" +
 	"\x10ListLogsResponse\x12-\n" +

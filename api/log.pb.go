@@ -41,7 +41,7 @@ const (
 	Error_WRONG_TAIL Error_Code = 9
 	// The log's fence, which is in value, is higher than the batch's.
 	Error_FENCED Error_Code = 10
-	// The token has been used for a different batch.
+	// The token has been used for a different batch. The next sequence number is in value.
 	Error_TOKEN_REUSED Error_Code = 11
 	// The sequence number skips ahead of the next one, which is in value.
 	Error_OUT_OF_SEQUENCE Error_Code = 12

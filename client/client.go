@@ -151,9 +151,9 @@ func (c *Client) CreateLog(ctx context.Context, name string, layout *api.Layout)
 
 // DeleteLog deletes a log and all its entries.
 func (c *Client) DeleteLog(ctx context.Context, name string) error {
-	tried := false
+	request, tried := &api.DeleteLogRequest{Log: name, RequestId: rand.Uint64() | 1}, false
 	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.DeleteLogResponse, error) {
-		response, err := api.NewAdminClient(to).DeleteLog(ctx, &api.DeleteLogRequest{Log: name})
+		response, err := api.NewAdminClient(to).DeleteLog(ctx, request)
 		if tried && err != nil && errors.Is(api.AsError(err), ErrNoSuchLog) {
 			return response, nil // an earlier attempt did it
 		}

@@ -27,6 +27,9 @@ type Head struct {
 	ID uint64 `json:"id"`
 	// Request is the ID of the wish that made the log.
 	Request uint64 `json:"request"`
+	// Deletions are the IDs of the last few requests that deleted a log with its
+	// name, so that their retries do not delete this one.
+	Deletions []uint64 `json:"deletions,omitempty"`
 	// First is the number of the first segment. Those before it were trimmed away.
 	First  uint64 `json:"first"`
 	Layout Layout `json:"layout"`

@@ -106,8 +106,16 @@ func (c *Chain) Fulfilment(wish uint64) *Segment {
 	return nil
 }
 
-// maxSuperseded bounds [Head.Superseded].
-const maxSuperseded = 16
+// remember puts a request's ID at the front of a short list.
+func remember(id uint64, ids []uint64) []uint64 {
+	const most = 16
+	return append([]uint64{id}, ids[:min(len(ids), most-1)]...)
+}
+
+// Tombstone is the head that a request to delete the log leaves in its place.
+func (c *Chain) Tombstone(request uint64) Head {
+	return Head{Deletions: remember(request, c.Deletions)}
+}
 
 // Heard reports whether a wish is waiting, was fulfilled, or gave way.
 func (c *Chain) Heard(wish uint64) bool {
@@ -122,7 +130,7 @@ func (c *Chain) Ask(wish Wish) *Change {
 	change := &Change{Head: c.Head}
 	change.Head.Wish = &wish
 	if c.Wish != nil {
-		change.Head.Superseded = append([]uint64{c.Wish.ID}, c.Superseded[:min(len(c.Superseded), maxSuperseded-1)]...)
+		change.Head.Superseded = remember(c.Wish.ID, c.Superseded)
 	}
 	return change
 }

@@ -180,13 +180,13 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 
 // Delete deletes a log. It seals first, so that a node which has not heard cannot
 // acknowledge appends to a log that is gone.
-func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log) error {
+func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) error {
 	for !log.Deleted {
 		open := log.Chain.Open()
 		if _, err := c.seal(t, log, open); err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
 		}
-		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID); err != nil {
+		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, request); err != nil {
 			return err
 		}
 	}

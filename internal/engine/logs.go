@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/controller"
@@ -18,13 +20,13 @@ func (e *Engine) CreateLog(t *loop.Task, name string, wish chain.Wish) error {
 	return err
 }
 
-// DeleteLog deletes a log.
-func (e *Engine) DeleteLog(t *loop.Task, name string) error {
+// DeleteLog deletes a log, unless the request with that ID has deleted an earlier one of the name.
+func (e *Engine) DeleteLog(t *loop.Task, name string, request uint64) error {
 	log, err := e.Logs.Latest(t, name)
-	if err != nil {
+	if err != nil || slices.Contains(log.Chain.Deletions, request) {
 		return err
 	}
-	return e.Controller.Delete(t, log)
+	return e.Controller.Delete(t, log, request)
 }
 
 // Swap returns the segment that a wish leads to, once the log takes appends again.

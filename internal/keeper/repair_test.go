@@ -130,7 +130,7 @@ func TestAMoveThatIsOvertakenLeaksNothing(t *testing.T) {
 	overtakers := map[string]func(*rig){
 		"trim": func(r *rig) { r.trim(r.tail) },
 		"deletion": func(r *rig) {
-			require.NoError(r.t, r.home().DeleteLog(r.Task, "log"))
+			require.NoError(r.t, r.home().DeleteLog(r.Task, "log", r.NewID()))
 			r.create(chain.Layout{})
 		},
 	}

@@ -56,19 +56,21 @@ func (s *Store) Create(t *loop.Task, name string, change *chain.Change) (*chain.
 		if c != nil || s.versions[name] != version {
 			return nil, nil
 		}
-		return s.encodeChange(name, new(chain.Chain), change)
+		heir := *change
+		heir.Head.Deletions = s.deletions[name]
+		return s.encodeChange(name, new(chain.Chain), &heir)
 	})
 }
 
 // Delete replaces a chain with a tombstone, provided that the open segment is
 // still the one with that ID. It returns whatever chain has the name afterwards.
-func (s *Store) Delete(t *loop.Task, name string, open uint64) (*chain.Chain, error) {
+func (s *Store) Delete(t *loop.Task, name string, open, request uint64) (*chain.Chain, error) {
 	return s.update(t, name, func(c *chain.Chain) (*Txn, error) {
 		if c == nil || c.Open().ID != open {
 			return nil, nil
 		}
 		return &Txn{Then: []Pair{
-			{Key: headKey(name), Value: encode(chain.Head{})},
+			{Key: headKey(name), Value: encode(c.Tombstone(request))},
 			{Key: fmt.Sprintf("%s%016x", deadLogPrefix, c.ID), Value: encode(segmentPrefix(name, c.ID))},
 		}}, nil
 	})
@@ -172,6 +174,7 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 
 	if change.Head.ID == 0 {
 		delete(s.chains, name)
+		s.deletions[name] = change.Head.Deletions
 	} else {
 		next, err := s.chains[name].Apply(name, int64(pairs[i].Revision), &change)
 		if err != nil {

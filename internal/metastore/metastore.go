@@ -48,10 +48,11 @@ type Store struct {
 	endpoint *rpc.Endpoint
 	logger   *slog.Logger
 
-	chains   map[string]*chain.Chain
-	versions map[string]Revision // of chains, and of tombstones
-	nodes    map[string]Node
-	access   map[string]AccessToken
+	chains    map[string]*chain.Chain
+	versions  map[string]Revision // of chains, and of tombstones
+	deletions map[string][]uint64 // of tombstones
+	nodes     map[string]Node
+	access    map[string]AccessToken
 	// seen is a revision up to which the mirror has everything.
 	seen      Revision
 	loaded    bool
@@ -67,7 +68,7 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
 		kv: kv, endpoint: e, logger: logger,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
-		access: map[string]AccessToken{},
+		access: map[string]AccessToken{}, deletions: map[string][]uint64{},
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)

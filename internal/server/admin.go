@@ -27,7 +27,7 @@ func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api
 // DeleteLog implements [api.AdminServer].
 func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api.DeleteLogResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.DeleteLogResponse, error) {
-		return &api.DeleteLogResponse{}, s.Engine.DeleteLog(t, req.Log)
+		return &api.DeleteLogResponse{}, s.Engine.DeleteLog(t, req.Log, cmp.Or(req.RequestId, t.NewID()))
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -271,4 +272,27 @@ func TestAReaderAndAWriterThatStopListeningHoldUpNobody(t *testing.T) {
 		d.expect(d.send("", large), 0, fmt.Sprint(i))
 	}
 	require.Len(t, d.readAll(), 40)
+}
+
+func TestARetriedDeletionSparesTheNextLogOfThatName(t *testing.T) {
+	d := start(t)
+	other, lost := d.cluster.Client(), false
+	loseAnswer := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		err := invoke(ctx, method, req, reply, conn, opts...)
+		if err != nil || method != api.Admin_DeleteLog_FullMethodName || lost {
+			return err
+		}
+		lost = true
+		require.NoError(t, other.CreateLog(d.ctx, "log", nil))
+		_, err = other.Log("log").Append(d.ctx, []byte("acknowledged"))
+		require.NoError(t, err)
+		return io.ErrUnexpectedEOF
+	}
+	c, err := client.Dial(d.cluster.Endpoints(), client.WithDialOptions(grpc.WithUnaryInterceptor(loseAnswer)))
+	require.NoError(t, err)
+	defer c.Close()
+	require.NoError(t, c.DeleteLog(d.ctx, "log"))
+	tail, err := other.Log("log").Tail(d.ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, tail)
 }

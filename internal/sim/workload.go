@@ -181,7 +181,7 @@ func (l *workload) churn() {
 		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.CreateLog(t, name, wish) })
 	})
 	l.every(2*l.plan.DeleteGap, func(t *loop.Task) {
-		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, name) })
+		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, name, t.NewID()) })
 	})
 	l.every(l.plan.DeleteGap/2, func(t *loop.Task) {
 		l.operate(t, func(t *loop.Task, e *engine.Engine) error {

@@ -63,7 +63,7 @@ class Client:
 
     async def delete_log(self, name: str) -> None:
         """Deletes a log and all its entries, if it exists."""
-        request = admin_pb2.DeleteLogRequest(log=name)
+        request = admin_pb2.DeleteLogRequest(log=name, request_id=secrets.randbits(64) | 1)
         with contextlib.suppress(errors.NoSuchLog):
             await _call(self._nodes, lambda node: node.admin.DeleteLog, request, changes=True)
 

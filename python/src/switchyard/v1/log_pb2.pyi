@@ -508,7 +508,7 @@ class Error(_message.Message):
         FENCED: Error._Code.ValueType  # 10
         """The log's fence, which is in value, is higher than the batch's."""
         TOKEN_REUSED: Error._Code.ValueType  # 11
-        """The token has been used for a different batch."""
+        """The token has been used for a different batch. The next sequence number is in value."""
         OUT_OF_SEQUENCE: Error._Code.ValueType  # 12
         """The sequence number skips ahead of the next one, which is in value."""
         ALREADY_LANDED: Error._Code.ValueType  # 13
@@ -551,7 +551,7 @@ class Error(_message.Message):
     FENCED: Error.Code.ValueType  # 10
     """The log's fence, which is in value, is higher than the batch's."""
     TOKEN_REUSED: Error.Code.ValueType  # 11
-    """The token has been used for a different batch."""
+    """The token has been used for a different batch. The next sequence number is in value."""
     OUT_OF_SEQUENCE: Error.Code.ValueType  # 12
     """The sequence number skips ahead of the next one, which is in value."""
     ALREADY_LANDED: Error.Code.ValueType  # 13
