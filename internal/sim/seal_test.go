@@ -296,7 +296,7 @@ func TestAPartitionCostsLittleMoreThanItLasts(t *testing.T) {
 func TestALogIsNotDeletedWhileItMayStillAcknowledge(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *story) {
 		s.drop(across("n4", storeName))
-		_, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name) })
+		_, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })
 		s.expect(err != nil && s.chain() != nil, "a node that could not seal the log deleted it")
 		s.write(s.n2)
 	})
