@@ -114,6 +114,7 @@ func FuzzFrames(f *testing.F) {
 	}
 
 	f.Fuzz(func(t *testing.T, which, kind uint8, body, blob []byte) {
+		t.Parallel()
 		s := all[int(which)%len(all)]
 		_, _, _, honest := s.frame.Parse()
 		forged := rpc.Frame{Head: slices.Concat([]byte{kind}, s.frame.Head[1:len(s.frame.Head)-len(honest)], body)}
