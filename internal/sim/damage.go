@@ -38,6 +38,7 @@ func (m *machine) restore(earlier folder) {
 	m.w.tracef(Story, m.name, "gets an older disk")
 	m.folder, m.lossy = earlier, true
 	m.fs = earlier.fs.Clone()
+	m.fs.SetCapacity(terabyte) // Whatever filled it then is not part of the copy, and nobody would free it.
 }
 
 // corrupt flips a bit near the start of a share of the blocks of the disk's copies.

@@ -20,8 +20,12 @@ var (
 	detailFlag = flag.Int("trace-level", int(Story), "how much a trace tells, from 0 to 4")
 )
 
-// markedSeeds is how many seeds must reach every mark.
-const markedSeeds = 2000
+const (
+	// markedSeeds is how many seeds must reach every mark.
+	markedSeeds = 2000
+	// A sweep stops after maxFailures.
+	maxFailures = 5
+)
 
 func TestSeeds(t *testing.T) {
 	if *seedFlag != 0 {
@@ -43,7 +47,7 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := taken.Add(1); n <= *seedsFlag && failed.Load() < 5; n = taken.Add(1) {
+			for n := taken.Add(1); n <= *seedsFlag && failed.Load() < maxFailures; n = taken.Add(1) {
 				seed := *firstFlag + n - 1
 				result := Run(seed, io.Discard, Silent)
 				mu.Lock()
@@ -63,7 +67,7 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if t.Failed() {
+	if failed.Load() >= maxFailures {
 		return
 	}
 
