@@ -27,8 +27,8 @@ found brought them to 1.6 s.
 
 These come from reading, and none has a test.
 
-- `accept-loss --yes` cuts whatever the asked node cannot read in three tries. If that node is cut off, or the archive is
-  briefly down, that includes sound segments of the range, and may be more than the dry run showed.
+- `accept-loss --yes` cuts whatever in its range the asked node cannot read in three tries, which may be more than the dry run
+  showed. It now refuses on a node that others see past, and cuts an archived segment only if `--to` names it.
 - A move whose half-made target is damaged in an archive, or gone from the `etcd` loglet after a restore, is retried and
   never placed anew. `status` says so, and cancelling the move clears it.
 - Damage found in a segment that already waits for an absent node is mended only when some node next comes or goes.

@@ -52,7 +52,12 @@ A log whose open segment is lost can be deleted only after this.`,
 				continue
 			}
 			err := flags.call(cmd, func(ctx context.Context, c *client.Client) error {
-				from, to, err := c.Log(args[0]).AcceptLoss(ctx, s.Number, *yes)
+				// An archive or an etcd that is down for a moment looks like one that is gone.
+				unnamed := s.End != nil && len(s.Nodes) == 0 && !cmd.Flags().Changed("to")
+				from, to, err := c.Log(args[0]).AcceptLoss(ctx, s.Number, *yes && !unnamed)
+				if *yes && unnamed && from < to {
+					return fmt.Errorf("positions %d to %d cannot be read from %s; if they are gone for good, name them with --from and --to", from, to, s.Protocol)
+				}
 				if n := len(lost) - 1; n >= 0 && lost[n].To == from {
 					lost[n].To = to
 				} else if from < to {

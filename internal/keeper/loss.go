@@ -1,12 +1,16 @@
 package keeper
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -30,6 +34,9 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 	} else if to = s.End.Position; end == *s.End {
 		return to, to, nil
 	}
+	if err := k.sureOfLoss(s); err != nil {
+		return 0, 0, err
+	}
 	if !confirm {
 		return end.Position, to, nil
 	}
@@ -48,6 +55,37 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "from", end.Position, "to", to)
 	}
 	return end.Position, to, err
+}
+
+// sureOfLoss fails if what this node could not read may only be out of its own reach.
+func (k *Keeper) sureOfLoss(s *chain.Segment) error {
+	doubt := func(format string, args ...any) error {
+		return api.Errorf(api.Error_REFUSED, "%s may be cut off, so ask another node: %s", k.Name, fmt.Sprintf(format, args...))
+	}
+	members, heard := 0, 0
+	for _, n := range k.logs.Store.Nodes() {
+		if n.Metadata {
+			if members++; k.peers.Get(n.Name).Up {
+				heard++
+			}
+		}
+	}
+	if members > 0 && heard < (members+1)/2 {
+		return doubt("it hears only %d of the metadata store's %d members", heard, members)
+	}
+	for _, holder := range s.Nodes() {
+		for _, p := range k.peers.All() {
+			if !k.peers.Get(holder).Up && p.Up && p.Name != k.Name && k.stillHears(p, holder) {
+				return doubt("%s still hears %s", p.Name, holder)
+			}
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) stillHears(p *peers.Peer, name string) bool {
+	node, known := k.logs.Store.Node(name)
+	return known && node.State != metastore.Retired && !slices.Contains(p.Unreachable, name)
 }
 
 // salvage returns the edge up to which a segment can be read.
