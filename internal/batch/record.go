@@ -140,16 +140,16 @@ func (b Batch) Records() iter.Seq[*Record] {
 	}
 }
 
-// Entries is a run of entries, encoded as field 1 of a protocol buffer. The API's
-// messages keep their entries in that field, so a run passes through as it is.
+// Entries is consecutive entries, encoded as field 1 of a protocol buffer. The API's
+// messages keep their entries in that field, so these pass through as they are.
 type Entries []byte
 
 const entryTag = 1<<3 | byte(protowire.BytesType)
 
-// PackEntries encodes a run.
+// PackEntries encodes entries.
 func PackEntries(entries [][]byte) Entries { return Entries(nil).Append(entries...) }
 
-// Append returns a longer run, and leaves the memory of this one alone.
+// Append returns e with more entries, and leaves the memory of e alone.
 func (e Entries) Append(entries ...[]byte) Entries {
 	size := 0
 	for _, entry := range entries {
@@ -162,9 +162,9 @@ func (e Entries) Append(entries ...[]byte) Entries {
 	return e
 }
 
-// LeadingEntries returns as much of the start of a message as is a run in the
+// LeadingEntries returns as much of the start of a message as is entries in the
 // shortest encoding, and how many entries and bytes of entries that is.
-func LeadingEntries(message []byte) (run Entries, count, size int) {
+func LeadingEntries(message []byte) (leading Entries, count, size int) {
 	rest := message
 	for len(rest) > 0 && rest[0] == entryTag {
 		entry, n := protowire.ConsumeBytes(rest[1:])
@@ -176,7 +176,7 @@ func LeadingEntries(message []byte) (run Entries, count, size int) {
 	return message[:len(message)-len(rest)], count, size
 }
 
-// Cut splits the run after n entries.
+// Cut splits e after n entries.
 func (e Entries) Cut(n int) (before, after Entries) {
 	after = e
 	for ; n > 0 && len(after) > 0; n-- {
@@ -186,7 +186,7 @@ func (e Entries) Cut(n int) (before, after Entries) {
 	return e[:len(e)-len(after)], after
 }
 
-// All yields the entries, which share the run's memory.
+// All yields the entries, which share the memory of e.
 func (e Entries) All() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for rest := e; len(rest) > 0; {

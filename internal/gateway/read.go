@@ -23,7 +23,7 @@ type Range struct {
 // A Chunk is consecutive entries.
 type Chunk struct {
 	Position batch.Position
-	Runs     []batch.Entries
+	Pieces   []batch.Entries
 	Count    int
 	Bytes    int
 }
@@ -59,22 +59,22 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 
 // stream yields the entries up to a position, and moves from past them.
 func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, to batch.Position, yield func(Chunk) bool) error {
-	cursor, err := log.Seek(t, *from)
+	bookmark, err := log.Seek(t, *from)
 	if err != nil {
 		return err
 	}
 	chunk := Chunk{Position: *from}
-	for run, err := range log.Read(t, cursor, virtuallog.Forever) {
+	for page, err := range log.Read(t, bookmark, virtuallog.Forever) {
 		if err != nil {
 			return err
 		}
-		for i, b := range run.Batches {
+		for i, b := range page.Batches {
 			if start := b.Start().Position; chunk.Count == 0 && chunk.Position < start && start <= log.Chain.LostTo {
 				return log.Chain.Gap(chunk.Position, start)
 			}
 			chunk.add(b, to)
 			next := chunk.Position + batch.Position(chunk.Count)
-			if chunk.Count == 0 || next < to && chunk.Bytes < chunkBytes && i+1 < len(run.Batches) {
+			if chunk.Count == 0 || next < to && chunk.Bytes < chunkBytes && i+1 < len(page.Batches) {
 				continue
 			}
 			if chunk.Position < log.Chain.Trim {
@@ -139,7 +139,7 @@ func (c *Chunk) add(b batch.Batch, to batch.Position) {
 				_, entries = entries.Cut(int(first - at))
 				entries, _ = entries.Cut(int(end - first))
 			}
-			c.Runs, c.Count, c.Bytes = append(c.Runs, entries), c.Count+int(end-first), c.Bytes+len(entries)
+			c.Pieces, c.Count, c.Bytes = append(c.Pieces, entries), c.Count+int(end-first), c.Bytes+len(entries)
 		}
 		at += batch.Position(r.Count)
 	}

@@ -183,8 +183,8 @@ func (req *submitRequest) records() ([]batch.Record, error) {
 	for i, entries := range req.Blobs {
 		size, rest, err := records[i].ParseHead(heads)
 		// Entries that no reader could take apart must not be committed, since they would stay for good.
-		run, count, _ := batch.LeadingEntries(entries)
-		if err != nil || size != len(entries) || size != len(run) || count != records[i].Count {
+		leading, count, _ := batch.LeadingEntries(entries)
+		if err != nil || size != len(entries) || size != len(leading) || count != records[i].Count {
 			return nil, batch.ErrMalformed
 		}
 		records[i].Entries, heads = entries, rest

@@ -161,7 +161,7 @@ func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
 		if err == nil && len(reply.Blobs) == 1 && s.segment == open.ID {
 			if table, err := writers.Restore(reply.Blobs[0]); err == nil {
 				s.reading.Cancel()
-				s.ledger = &ledger{table: table, at: virtuallog.Cursor{Segment: open.Number, Offset: reply.Mark.Offset}}
+				s.ledger = &ledger{table: table, at: virtuallog.Bookmark{Segment: open.Number, Offset: reply.Mark.Offset}}
 				log.Publish(open.ID, reply.Mark)
 			}
 		}

@@ -18,7 +18,7 @@ const standbyPace = 25 * time.Millisecond
 // with no table, until it has read a checkpoint.
 type ledger struct {
 	table *writers.Table
-	at    virtuallog.Cursor
+	at    virtuallog.Bookmark
 	parts []byte // of the checkpoint, while cold
 }
 
@@ -30,7 +30,7 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limit
 	case !ok:
 		*l = ledger{table: writers.NewTable(limits)}
 	case l.at.Segment < base || l.table == nil:
-		*l = ledger{at: virtuallog.Cursor{Segment: base}}
+		*l = ledger{at: virtuallog.Bookmark{Segment: base}}
 	}
 	if ok {
 		if err := l.replay(t, log, open.Number, func() {}); err != nil {
@@ -43,7 +43,7 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limit
 	if l.table == nil || l.table.Tail != open.Start {
 		panic(fmt.Sprintf("sequencer: the ledger of log %q does not end where segment %d starts", log.Name(), open.Number))
 	}
-	l.at = virtuallog.Cursor{Segment: open.Number}
+	l.at = virtuallog.Bookmark{Segment: open.Number}
 	return nil
 }
 
@@ -51,17 +51,17 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limit
 // whenever it has caught up.
 func (l *ledger) follow(t *loop.Task, log *virtuallog.Log, rest func()) error {
 	if base, _ := log.Chain.LastCheckpoint(); l.table == nil || l.at.Segment < max(base, log.Chain.First) {
-		*l = ledger{at: virtuallog.Cursor{Segment: log.Chain.Open().Number}}
+		*l = ledger{at: virtuallog.Bookmark{Segment: log.Chain.Open().Number}}
 	}
 	return l.replay(t, log, virtuallog.Forever, rest)
 }
 
 func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, rest func()) error {
-	for run, err := range log.Read(t, l.at, until) {
+	for page, err := range log.Read(t, l.at, until) {
 		if err != nil {
 			return err
 		}
-		for _, b := range run.Batches {
+		for _, b := range page.Batches {
 			if start := b.Start().Position; l.table != nil && l.table.Tail < start && start <= log.Chain.LostTo {
 				l.table = nil // The checkpoint after a gap says what became of it.
 			}
@@ -69,7 +69,7 @@ func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, rest fu
 				return err
 			}
 		}
-		l.at = run.Next
+		l.at = page.Next
 		if l.caughtUp(log) {
 			rest()
 		}

@@ -199,7 +199,7 @@ func (s *Sequencer) commit(b batch.Batch) {
 	}
 	s.mark = b.End()
 	s.draft.Commit(b)
-	s.ledger.at = virtuallog.Cursor{Segment: s.Segment.Number, Offset: s.mark.Offset}
+	s.ledger.at = virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}
 	for _, sub := range completed {
 		sub.reply(sub.answers, nil)
 	}

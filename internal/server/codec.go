@@ -14,7 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/gateway"
 )
 
-// codec speaks ordinary protobuf, but lets runs of entries pass through as they
+// codec speaks ordinary protobuf, but lets encoded entries pass through as they
 // are. The generated code would allocate and copy each entry, in and out.
 type codec struct{}
 
@@ -47,9 +47,9 @@ const (
 // encodeChunk encodes an api.ReadResponse that shares the chunk's memory.
 func encodeChunk(c *gateway.Chunk) mem.BufferSlice {
 	position := protowire.AppendTag(nil, responsePosition, protowire.VarintType)
-	pieces := append(make(mem.BufferSlice, 0, 1+len(c.Runs)), mem.SliceBuffer(protowire.AppendVarint(position, uint64(c.Position))))
-	for _, run := range c.Runs {
-		pieces = append(pieces, mem.SliceBuffer(run))
+	pieces := append(make(mem.BufferSlice, 0, 1+len(c.Pieces)), mem.SliceBuffer(protowire.AppendVarint(position, uint64(c.Position))))
+	for _, entries := range c.Pieces {
+		pieces = append(pieces, mem.SliceBuffer(entries))
 	}
 	return pieces
 }
@@ -102,7 +102,7 @@ func (req *appendRequest) decodeBatch(encoded []byte) error {
 	return nil
 }
 
-// newRecord checks a batch that has a run of entries ahead of its own.
+// newRecord checks a batch that has encoded entries ahead of its own.
 func newRecord(entries batch.Entries, count, size int, b *api.Batch) (batch.Record, error) {
 	for _, entry := range b.GetEntries() {
 		count, size = count+1, size+len(entry)

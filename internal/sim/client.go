@@ -116,8 +116,8 @@ func (c *client) read(t *loop.Task, m *machine, r gateway.Range, patience time.D
 				return nil, err
 			}
 			var entries [][]byte
-			for _, run := range chunk.Runs {
-				entries = slices.AppendSeq(entries, run.All())
+			for _, piece := range chunk.Pieces {
+				entries = slices.AppendSeq(entries, piece.All())
 			}
 			c.record.Got(id, c.now, uint64(chunk.Position), entries)
 			*next = chunk.Position + batch.Position(len(entries))

@@ -16,13 +16,13 @@ const queueAllowance = time.Millisecond
 
 func (p *pace) reset() { *p = pace{} }
 
-func (p *pace) observe(run Run, took time.Duration) {
+func (p *pace) observe(page Page, took time.Duration) {
 	bytes := 0
-	for _, b := range run.Batches {
+	for _, b := range page.Batches {
 		bytes += len(b)
 	}
-	if bytes >= spanBytes/2 && (p.segment != run.Next.Segment || p.best == 0 || took < p.best) {
-		p.segment, p.best = run.Next.Segment, took
+	if bytes >= spanBytes/2 && (p.segment != page.Next.Segment || p.best == 0 || took < p.best) {
+		p.segment, p.best = page.Next.Segment, took
 	}
 	if p.best > 0 && took > 2*p.best+queueAllowance {
 		p.ahead = max(p.ahead-1, 1)

@@ -23,16 +23,16 @@ const (
 	nodeDepth   = 48
 )
 
-// A Cursor is a place between two batches of a log.
-type Cursor struct {
+// A Bookmark is a place between two batches of a log.
+type Bookmark struct {
 	Segment uint64
 	Offset  loglet.Offset
 }
 
-// A Run is consecutive batches of one segment, and the cursor after them.
-type Run struct {
+// A Page is consecutive batches of one segment, and the bookmark after them.
+type Page struct {
 	Batches []batch.Batch
-	Next    Cursor
+	Next    Bookmark
 }
 
 // Forever is a segment that no log reaches.
@@ -40,17 +40,17 @@ const Forever = ^uint64(0)
 
 // A span is a part of one segment that is being read.
 type span struct {
-	from    Cursor
+	from    Bookmark
 	to      loglet.Offset
 	bytes   int // an estimate
 	batches *loop.Future[[]batch.Batch]
 	took    *time.Duration
 }
 
-// Read yields the committed batches from a cursor on, up to the beginning of
+// Read yields the committed batches from a bookmark on, up to the beginning of
 // segment until, waiting for them as need be. It ends after any error.
-func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error] {
-	return func(yield func(Run, error) bool) {
+func (l *Log) Read(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
 		var (
 			out   []span // in order, from the reader's place to next
 			next  = from
@@ -71,7 +71,7 @@ func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error
 			for len(out) == 0 || len(out) <= pace.ahead && l.logs.ahead < nodeDepth {
 				s, err := l.plan(&next, until)
 				if err != nil {
-					yield(Run{}, err)
+					yield(Page{}, err)
 					return
 				}
 				if s.to == 0 {
@@ -85,7 +85,7 @@ func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error
 					return
 				}
 				if err := l.awaitMore(t); err != nil {
-					yield(Run{}, err)
+					yield(Page{}, err)
 					return
 				}
 				pace.reset()
@@ -94,15 +94,15 @@ func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error
 
 			batches, err := out[0].batches.Wait(t)
 			out[0].from.Offset += loglet.Offset(len(batches))
-			run := Run{batches, out[0].from}
-			pace.observe(run, *out[0].took)
-			if err == nil && run.Next.Offset < out[0].to {
+			page := Page{batches, out[0].from}
+			pace.observe(page, *out[0].took)
+			if err == nil && page.Next.Offset < out[0].to {
 				out[0] = l.start(t, out[0])
 			} else {
 				out = slices.Delete(out, 0, 1)
 			}
 			account()
-			if !yield(run, err) || err != nil {
+			if !yield(page, err) || err != nil {
 				return
 			}
 		}
@@ -110,9 +110,9 @@ func (l *Log) Read(t *loop.Task, from Cursor, until uint64) iter.Seq2[Run, error
 }
 
 // plan returns the next span that is known to be committed, which may be empty,
-// and moves the cursor past it.
-func (l *Log) plan(next *Cursor, until uint64) (span, error) {
-	for ; next.Segment < until; *next = (Cursor{Segment: next.Segment + 1}) {
+// and moves the bookmark past it.
+func (l *Log) plan(next *Bookmark, until uint64) (span, error) {
+	for ; next.Segment < until; *next = (Bookmark{Segment: next.Segment + 1}) {
 		if next.Segment > l.Chain.Open().Number {
 			break
 		}
@@ -164,7 +164,7 @@ func (l *Log) end(s *chain.Segment) batch.Edge {
 }
 
 // fetch reads committed batches from wherever the chain says that they are now.
-func (l *Log) fetch(t *loop.Task, from Cursor, to loglet.Offset, limit int) ([]batch.Batch, error) {
+func (l *Log) fetch(t *loop.Task, from Bookmark, to loglet.Offset, limit int) ([]batch.Batch, error) {
 	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 200 * time.Millisecond}
 	for began := t.Now(); ; backoff.Wait(t) {
 		s, err := l.segment(from.Segment)
@@ -212,25 +212,25 @@ func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, from, to loglet.Offs
 	return batches, nil
 }
 
-// Seek returns the cursor before the batch that holds a position, waiting until
+// Seek returns the bookmark before the batch that holds a position, waiting until
 // the log reaches it. Loglets know only offsets, so it searches, by turns
 // guessing from the entries' spread and halving.
-func (l *Log) Seek(t *loop.Task, p batch.Position) (Cursor, error) {
+func (l *Log) Seek(t *loop.Task, p batch.Position) (Bookmark, error) {
 	for p > l.mark.Position {
 		if err := l.awaitMore(t); err != nil {
-			return Cursor{}, err
+			return Bookmark{}, err
 		}
 	}
 	if p < l.Chain.Trim {
-		return Cursor{}, l.Chain.Trimmed(p)
+		return Bookmark{}, l.Chain.Trimmed(p)
 	}
 	s := l.Chain.Holding(p)
 	if p < s.Start {
-		return Cursor{}, l.Chain.Gap(p, s.Start)
+		return Bookmark{}, l.Chain.Gap(p, s.Start)
 	}
 	low, high := s.Beginning(), l.end(s)
 	if p == high.Position {
-		return Cursor{s.Number, high.Offset}, nil
+		return Bookmark{s.Number, high.Offset}, nil
 	}
 	for guess := true; low.Position < p && low.Offset+1 < high.Offset; guess = !guess {
 		fraction := 0.5
@@ -238,9 +238,9 @@ func (l *Log) Seek(t *loop.Task, p batch.Position) (Cursor, error) {
 			fraction = float64(p-low.Position) / float64(high.Position-low.Position)
 		}
 		probe := min(low.Offset+loglet.Offset(fraction*float64(high.Offset-low.Offset)), high.Offset-1)
-		batches, err := l.fetch(t, Cursor{s.Number, probe}, probe+1, 1)
+		batches, err := l.fetch(t, Bookmark{s.Number, probe}, probe+1, 1)
 		if err != nil {
-			return Cursor{}, err
+			return Bookmark{}, err
 		}
 		switch b := batches[0]; {
 		case p < b.Start().Position:
@@ -248,8 +248,8 @@ func (l *Log) Seek(t *loop.Task, p batch.Position) (Cursor, error) {
 		case p >= b.End().Position:
 			low = b.End()
 		default:
-			return Cursor{s.Number, probe}, nil
+			return Bookmark{s.Number, probe}, nil
 		}
 	}
-	return Cursor{s.Number, low.Offset}, nil
+	return Bookmark{s.Number, low.Offset}, nil
 }

@@ -104,9 +104,9 @@ type reader struct {
 func (s *stage) follow(pace time.Duration) *reader {
 	r := new(reader)
 	s.Go(func(t *loop.Task) {
-		for run, err := range s.Read(t, virtuallog.Cursor{}, virtuallog.Forever) {
+		for page, err := range s.Read(t, virtuallog.Bookmark{}, virtuallog.Forever) {
 			r.err = err
-			for _, b := range run.Batches {
+			for _, b := range page.Batches {
 				r.counts = append(r.counts, int(b.End().Position-b.Start().Position))
 			}
 			t.Sleep(pace)
@@ -152,13 +152,13 @@ func TestSeekWaitsBeyondTheTailAndFailsBelowTheTrimPoint(t *testing.T) {
 	story(t, func(s *stage) {
 		s.commit(5)
 		s.write(5)
-		seek := loop.Spawn(s.Task, func(t *loop.Task) (virtuallog.Cursor, error) { return s.Seek(t, 7) })
+		seek := loop.Spawn(s.Task, func(t *loop.Task) (virtuallog.Bookmark, error) { return s.Seek(t, 7) })
 		if seek.DoneWithin(s.Task, time.Minute) {
 			t.Fatal("Seek found a position that is not committed")
 		}
 		s.roll()
 		s.commit(1, 4)
-		if at, err := seek.Wait(s.Task); err != nil || at != (virtuallog.Cursor{Segment: 1, Offset: 1}) {
+		if at, err := seek.Wait(s.Task); err != nil || at != (virtuallog.Bookmark{Segment: 1, Offset: 1}) {
 			t.Errorf("Seek returned %+v, %v", at, err)
 		}
 		s.change(func(c *chain.Chain) *chain.Change { return c.TrimBefore(3) })

@@ -50,8 +50,8 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 			_, _ = w.Write([]byte{'\n'}) // Flush fails if this does.
 		}
 		position := uint64(chunk.Position)
-		for _, run := range chunk.Runs {
-			for entry := range run.All() {
+		for _, piece := range chunk.Pieces {
+			for entry := range piece.All() {
 				line := entryLine{Position: position, Base64: entry}
 				if utf8.Valid(entry) {
 					line.Text, line.Base64 = new(string(entry)), nil

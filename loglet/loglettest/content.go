@@ -30,7 +30,7 @@ func small() content { return sized(100, 1, 700, 4096, 17, 1000, 33) }
 
 func largest() content { return sized(loglet.MaxBatch, loglet.MaxBatch, 1, loglet.MaxBatch, 600<<10) }
 
-// source hands out data in runs of uneven length, and waits before each as a real one would.
+// source hands out data in pages of uneven length, and waits before each as a real one would.
 func (c *trial) source(data content, length loglet.Offset) loglet.Source {
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 		if from >= to || to > length {

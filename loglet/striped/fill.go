@@ -15,7 +15,7 @@ func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 	return loop.Each(t, stripes(p), func(t *loop.Task, _ int, s stripe) error {
 		return l.child.Fill(t, s.Placement, s.below(length), func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 			// Reading from the first stripe's batch on serves them all, whichever asks first.
-			r := run{from: from * s.width}
+			r := page{from: from * s.width}
 			for r.end() <= s.outer(from) {
 				var err error
 				if r, err = shared.read(t, r.end(), min(to*s.width, length)); err != nil {
@@ -31,15 +31,15 @@ func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 	})
 }
 
-// A run is one answer of a source.
-type run struct {
+// A page is one answer of a source.
+type page struct {
 	from    loglet.Offset
 	batches [][]byte
 }
 
-func (r run) end() loglet.Offset { return r.from + loglet.Offset(len(r.batches)) }
+func (r page) end() loglet.Offset { return r.from + loglet.Offset(len(r.batches)) }
 
-func (r run) bytes() (n int) {
+func (r page) bytes() (n int) {
 	for _, b := range r.batches {
 		n += len(b)
 	}
@@ -49,16 +49,16 @@ func (r run) bytes() (n int) {
 // A window asks a source one thing at a time, and keeps its last answers.
 type window struct {
 	source loglet.Source
-	runs   []run // oldest first
+	pages  []page // oldest first
 	bytes  int
 	busy   bool
 	idle   loop.Signal
 }
 
-// read returns a run that holds offset from.
-func (w *window) read(t *loop.Task, from, to loglet.Offset) (run, error) {
+// read returns a page that holds offset from.
+func (w *window) read(t *loop.Task, from, to loglet.Offset) (page, error) {
 	for ; ; w.idle.Wait(t) {
-		for _, r := range w.runs {
+		for _, r := range w.pages {
 			if r.from <= from && from < r.end() {
 				return r, nil
 			}
@@ -74,13 +74,13 @@ func (w *window) read(t *loop.Task, from, to loglet.Offset) (run, error) {
 	}()
 	batches, err := w.source(t, from, to)
 	if err != nil {
-		return run{}, err
+		return page{}, err
 	}
-	for ; w.bytes > windowBytes; w.runs = w.runs[1:] {
-		w.bytes -= w.runs[0].bytes()
-		w.runs[0] = run{}
+	for ; w.bytes > windowBytes; w.pages = w.pages[1:] {
+		w.bytes -= w.pages[0].bytes()
+		w.pages[0] = page{}
 	}
-	r := run{from, batches}
-	w.runs, w.bytes = append(w.runs, r), w.bytes+r.bytes()
+	r := page{from, batches}
+	w.pages, w.bytes = append(w.pages, r), w.bytes+r.bytes()
 	return r, nil
 }

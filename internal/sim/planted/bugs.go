@@ -92,8 +92,8 @@ var bugs = []bug{
 	// Tokens.
 	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
 		{
-			"internal/sequencer/ledger.go", "	l.at = virtuallog.Cursor{Segment: open.Number}",
-			"fence := l.table.Fence; l.table = writers.NewTable(limits); l.table.Tail, l.table.Fence = open.Start, fence; l.at = virtuallog.Cursor{Segment: open.Number}",
+			"internal/sequencer/ledger.go", "	l.at = virtuallog.Bookmark{Segment: open.Number}",
+			"fence := l.table.Fence; l.table = writers.NewTable(limits); l.table.Tail, l.table.Fence = open.Start, fence; l.at = virtuallog.Bookmark{Segment: open.Number}",
 		},
 	}},
 	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
