@@ -48,11 +48,11 @@ func (k *Keeper) outOfReach(p loglet.Placement) bool {
 // improvable reports whether a group has an unwanted member, and a node could take its place.
 func (k *Keeper) improvable(group []loglet.Member) bool {
 	return slices.ContainsFunc(group, k.unwanted) &&
-		slices.ContainsFunc(k.view.targets, func(name string) bool { return !slices.Contains(k.keepers(group), name) })
+		slices.ContainsFunc(k.view.targets, func(name string) bool { return !slices.Contains(k.staying(group), name) })
 }
 
-// keepers names the nodes of a group's wanted members.
-func (k *Keeper) keepers(group []loglet.Member) []string {
+// staying names the nodes of a group's wanted members.
+func (k *Keeper) staying(group []loglet.Member) []string {
 	var names []string
 	for _, m := range group {
 		if !k.unwanted(m) {
@@ -125,7 +125,7 @@ func (k *Keeper) improve(p loglet.Placement) loglet.Placement {
 	if !k.improvable(p.Members) {
 		return p
 	}
-	spares := k.candidates(k.keepers(p.Members)...)
+	spares := k.candidates(k.staying(p.Members)...)
 	give := func(i, spare int) {
 		p.Members[i] = loglet.Member{Node: spares[spare].Node, Disk: spares[spare].Disk, Copy: k.NewID()}
 		spares = slices.Delete(spares, spare, spare+1)

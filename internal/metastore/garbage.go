@@ -78,13 +78,13 @@ func (s *Store) Garbage(t *loop.Task, bin Bin) ([]Garbage, error) {
 		if err := decode(pair, &garbage[i].Placement); err != nil {
 			return nil, err
 		}
-		pause(t, i)
+		breathe(t, i)
 	}
 	return garbage, nil
 }
 
-// pause gives the loop back now and then, during a long list.
-func pause(t *loop.Task, i int) {
+// breathe gives the loop back now and then, during a long list.
+func breathe(t *loop.Task, i int) {
 	if i%maxWrites == maxWrites-1 {
 		t.Sleep(0)
 	}
@@ -130,7 +130,7 @@ func (s *Store) SortGarbage(t *loop.Task) error {
 			}
 		}
 		pairs = append(pairs, Pair{Key: g.key})
-		pause(t, i)
+		breathe(t, i)
 	}
 	return s.write(t, pairs...)
 }
@@ -155,7 +155,7 @@ func (s *Store) bury(t *loop.Task, log Pair) error {
 			pairs = append(pairs, s.condemn(p))
 		}
 		pairs = append(pairs, Pair{Key: pair.Key})
-		pause(t, i)
+		breathe(t, i)
 	}
 	return s.write(t, append(pairs, Pair{Key: log.Key})...)
 }

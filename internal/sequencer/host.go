@@ -21,12 +21,12 @@ type Host struct {
 	run      uint64
 	logs     *virtuallog.Logs
 	limits   writers.Limits
-	seats    map[*virtuallog.Log]*seat
+	roles    map[*virtuallog.Log]*role
 	onChange func(*virtuallog.Log)
 }
 
-// A seat is this node's part in one log.
-type seat struct {
+// A role is this node's part in one log.
+type role struct {
 	segment   uint64 // the ID of the open segment that it was last arranged for
 	sequencer *Sequencer
 	ledger    *ledger
@@ -37,7 +37,7 @@ type seat struct {
 
 // NewHost starts to serve. New logs get the given limits.
 func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, limits writers.Limits) *Host {
-	h := &Host{Endpoint: e, run: run, logs: logs, limits: limits, seats: map[*virtuallog.Log]*seat{}}
+	h := &Host{Endpoint: e, run: run, logs: logs, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	logs.OnChange(h.arrange)
 	h.serve()
 	return h
@@ -50,7 +50,7 @@ func (h *Host) notify(log *virtuallog.Log) { h.Soon(func() { h.onChange(log) }) 
 
 // Sequencer returns the sequencer of a log's open segment, if that is this process.
 func (h *Host) Sequencer(log *virtuallog.Log) *Sequencer {
-	if s := h.seats[log]; s != nil {
+	if s := h.roles[log]; s != nil {
 		return s.sequencer
 	}
 	return nil
@@ -58,7 +58,7 @@ func (h *Host) Sequencer(log *virtuallog.Log) *Sequencer {
 
 // Load is how many logs this node sequences.
 func (h *Host) Load() (n int) {
-	for _, s := range h.seats {
+	for _, s := range h.roles {
 		if s.sequencer != nil {
 			n++
 		}
@@ -66,17 +66,17 @@ func (h *Host) Load() (n int) {
 	return n
 }
 
-func (h *Host) seat(log *virtuallog.Log) *seat {
-	if h.seats[log] == nil {
-		h.seats[log] = &seat{ledger: new(ledger)}
+func (h *Host) role(log *virtuallog.Log) *role {
+	if h.roles[log] == nil {
+		h.roles[log] = &role{ledger: new(ledger)}
 	}
-	return h.seats[log]
+	return h.roles[log]
 }
 
 // arrange gives the node the part that the chain names. A segment is open only
 // once, so it gets at most one Sequencer.
 func (h *Host) arrange(log *virtuallog.Log) {
-	s, open := h.seat(log), log.Chain.Open()
+	s, open := h.role(log), log.Chain.Open()
 	if s.segment != open.ID || log.Deleted {
 		s.segment = open.ID
 		s.reading.Cancel()
@@ -95,7 +95,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 		}
 	case log.Deleted || open.Standby != h.Name && s.guests == 0:
 		s.reading.Cancel()
-		delete(h.seats, log)
+		delete(h.roles, log)
 	case !s.reading.Running():
 		s.reading = h.Go(func(t *loop.Task) {
 			rest := func() {
@@ -111,7 +111,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 	}
 }
 
-func (h *Host) sequence(log *virtuallog.Log, s *seat, open *chain.Segment) {
+func (h *Host) sequence(log *virtuallog.Log, s *role, open *chain.Segment) {
 	sequencer := &Sequencer{
 		Segment: open, host: h, log: log, streams: map[uint64]Step{}, mark: open.Beginning(), next: open.Beginning(),
 	}
@@ -133,7 +133,7 @@ func (h *Host) sequence(log *virtuallog.Log, s *seat, open *chain.Segment) {
 // Keep holds on to this node's copy of a log's writers' table, and keeps it up
 // to date, until release is called.
 func (h *Host) Keep(log *virtuallog.Log) (release func()) {
-	s := h.seat(log)
+	s := h.role(log)
 	s.guests++
 	s.wanted.Broadcast()
 	h.arrange(log)
@@ -149,7 +149,7 @@ const warmPatience = time.Second
 // Warm readies a node that is keeping a log's table to take over from a live
 // sequencer with little to replay. It fetches the table if it has none.
 func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
-	s := h.seats[log]
+	s := h.roles[log]
 	if s == nil || s.sequencer != nil {
 		return
 	}
