@@ -44,7 +44,7 @@ func (l *Log) Migrate(ctx context.Context, protocol string) error {
 
 // Archive has the segments that lie wholly before a position moved to an s3:// or
 // file:// URL, and returns where they end. Like [Log.Migrate] it does not wait, and
-// either takes the place of an earlier call of both.
+// it takes the place of any earlier migration or archiving.
 func (l *Log) Archive(ctx context.Context, before uint64, location string) (uint64, error) {
 	return l.move(ctx, &api.MoveSegmentsRequest{Log: l.name, Protocol: api.ArchiveProtocol, Location: location, Before: &before})
 }

@@ -106,7 +106,7 @@ type Segment struct {
 	Origin Origin `json:"origin"`
 }
 
-// An Origin is the history of a handover. Nothing depends on it.
+// An Origin is the history of a handover. No position or entry depends on it.
 type Origin struct {
 	Time   time.Time `json:"time"`
 	Reason string    `json:"reason"`

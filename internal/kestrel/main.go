@@ -1,4 +1,4 @@
-// Command kestrel puts the config database under load,.
+// Command kestrel puts the config database under load.
 //
 //	kestrel story     a company's worst day, checked and plotted (make kestrel)
 //	kestrel compare   the database beside a three-member etcd (make compare-etcd)

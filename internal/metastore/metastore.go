@@ -1,9 +1,11 @@
-// Package metastore keeps the chains and the list of nodes in a linearizable
-// store, and a mirror of both in this node's memory.
+// Package metastore keeps the chains, the nodes and the access tokens in a
+// linearizable store, and a mirror of them in this node's memory.
 //
 // Appends, reads and tail checks use only the mirror, which may be behind but
 // never goes back. Only a change to a chain waits for the store. Its keys are
 //
+//	cluster                    the identity of a cluster whose store is an operator's own
+//	restore                    the backup that the store began as, if any
 //	live/nodes/NAME            a node
 //	live/access/DIGEST         an access token
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log

@@ -58,7 +58,7 @@ type Network struct {
 // A relay is one proxied connection.
 type relay struct {
 	caller, callee net.Conn
-	link           Link // from is empty until it has been traced
+	link           Link // From is empty until it has been traced
 }
 
 // mayUse errs towards yes for a relay that is still being traced.

@@ -27,10 +27,9 @@ var Rules = map[string]access.Need{
 	api.Admin_CreateLog_FullMethodName: access.Admin,
 	api.Admin_DeleteLog_FullMethodName: access.Admin,
 	api.Admin_Swap_FullMethodName:      access.Admin,
-	// MoveSegments and SetPolicy are left out on purpose: they have nodes write to any URL, with the nodes' credentials.
-	api.Admin_GetChain_FullMethodName: access.Read,
-	api.Admin_ListLogs_FullMethodName: access.Known, // and see visibleLogs
-	api.Admin_Status_FullMethodName:   access.Known, // and see visibleStatus
+	api.Admin_GetChain_FullMethodName:  access.Read,
+	api.Admin_ListLogs_FullMethodName:  access.Known, // and see visibleLogs
+	api.Admin_Status_FullMethodName:    access.Known, // and see visibleStatus
 
 	api.Admin_MoveSegments_FullMethodName: access.Admin, // and see mayArchive
 	api.Admin_SetPolicy_FullMethodName:    access.Admin,

@@ -20,7 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/network"
 )
 
-// Config describes a run. Every field must be set.
+// Config describes a run. Every field but Seed and Faults must be set.
 type Config struct {
 	// Binary is the path of the switchyard binary, and Dir an empty folder for the cluster.
 	Binary, Dir string

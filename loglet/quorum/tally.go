@@ -41,7 +41,7 @@ type tally []*report
 //
 // A committed batch was synced on a majority. If a majority is sure, one of them
 // has it. If all have answered, one of them has it unless a majority lost it,
-// which promise 1 does not cover. Either way a majority is sealed, so nothing
+// which no guarantee covers. Either way a majority is sealed, so nothing
 // more commits.
 func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 	answered, sure, sound := 0, 0, 0
