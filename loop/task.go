@@ -133,6 +133,12 @@ func Block[T any](t *Task, timeout time.Duration, work func(context.Context) (T,
 	})
 }
 
+// Block is [Block] for a result that is only an error.
+func (t *Task) Block(timeout time.Duration, work func(context.Context) error) error {
+	_, err := Block(t, timeout, func(ctx context.Context) (struct{}, error) { return struct{}{}, work(ctx) })
+	return err
+}
+
 // A Future is the result of a child task.
 type Future[T any] struct {
 	task  *Task
@@ -182,6 +188,12 @@ func Within[T any](t *Task, d time.Duration, f func(*Task) (T, error)) (T, error
 		future.err = ErrTimeout
 	}
 	return future.value, future.err
+}
+
+// Within is [Within] for a result that is only an error.
+func (t *Task) Within(d time.Duration, f func(*Task) error) error {
+	_, err := Within(t, d, func(t *Task) (struct{}, error) { return struct{}{}, f(t) })
+	return err
 }
 
 // First waits for the first of the futures to succeed, or for them all to fail.

@@ -169,7 +169,7 @@ func (r *run) rememberGaps() error {
 
 // remember updates the folder from the loop, and pauses if that fails.
 func (r *run) remember(t *loop.Task, edit func(*memory)) {
-	_, err := loop.Block(t, time.Minute, func(context.Context) (any, error) { return nil, r.folder.update(edit) })
+	err := t.Block(time.Minute, func(context.Context) error { return r.folder.update(edit) })
 	if err != nil {
 		r.config.Logger.Warn("cannot write "+memoryFile, "error", err)
 		t.Sleep(10 * time.Second)

@@ -101,7 +101,7 @@ func (b bucket) Delete(t *loop.Task, p loglet.Placement) error {
 	batches, err := b.sealAndList(t, p)
 	for ; err == nil && len(batches) > 0; batches = batches[1:] {
 		name := batches[0].Name
-		_, err = loop.Block(t, timeout, func(ctx context.Context) (any, error) { return nil, b.store.Delete(ctx, name) })
+		err = t.Block(timeout, func(ctx context.Context) error { return b.store.Delete(ctx, name) })
 	}
 	return err
 }
@@ -122,8 +122,7 @@ func (b bucket) commit(t *loop.Task, p loglet.Placement, offset loglet.Offset, b
 
 // put and get leave the loop to wait for the bucket, so that the node goes on.
 func (b bucket) put(t *loop.Task, name string, data []byte) error {
-	_, err := loop.Block(t, timeout, func(ctx context.Context) (any, error) { return nil, b.store.Put(ctx, name, bytes.NewReader(data)) })
-	return err
+	return t.Block(timeout, func(ctx context.Context) error { return b.store.Put(ctx, name, bytes.NewReader(data)) })
 }
 
 func (b bucket) get(t *loop.Task, name string) ([]byte, error) {

@@ -140,8 +140,8 @@ func (s *steward) record(t *loop.Task, segment uint64, since time.Time) {
 	if s.OnHandover != nil {
 		s.OnHandover(Kind(own.Segment.Origin), pause)
 	}
-	_, _ = loop.Within(t, 5*time.Second, func(t *loop.Task) (struct{}, error) { // It is only history.
-		return struct{}{}, s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+	_ = t.Within(5*time.Second, func(t *loop.Task) error { // It is only history.
+		return s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
 			if opened := c.Segment(own.Segment.Number); opened != nil && opened.Origin.Pause != pause {
 				return c.Amend(opened, func(s *chain.Segment) { s.Origin.Pause = pause }), nil
 			}

@@ -43,7 +43,7 @@ func (h *Host) lead(t *loop.Task) {
 	case next == add:
 		err = h.add(t, p.node)
 	case next == promote:
-		if err = block(t, changeTimeout, func(ctx context.Context) error { return h.Client.Promote(ctx, p.id) }); err == nil {
+		if err = t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Promote(ctx, p.id) }); err == nil {
 			h.Logger.Info("promoted a metadata member", "member", p.node)
 		}
 	case next == remove && p.id == member.ID():
@@ -125,13 +125,12 @@ func (h *Host) mislabelled(seats []etcd.Seat) []metastore.Node {
 }
 
 func (h *Host) label(t *loop.Task, name string, seated bool) error {
-	_, err := loop.Within(t, changeTimeout, func(t *loop.Task) (struct{}, error) {
-		return struct{}{}, h.Store.UpdateNode(t, name, func(n *metastore.Node) error {
+	return t.Within(changeTimeout, func(t *loop.Task) error {
+		return h.Store.UpdateNode(t, name, func(n *metastore.Node) error {
 			n.Metadata = seated
 			return nil
 		})
 	})
-	return err
 }
 
 // add labels the node first, so that it cannot be retired while it gets its seat.
@@ -144,7 +143,7 @@ func (h *Host) add(t *loop.Task, name string) error {
 	if n.State != metastore.Serving {
 		return fmt.Errorf("%s has begun to retire", name)
 	}
-	err := block(t, changeTimeout, func(ctx context.Context) error { return h.Client.AddLearner(ctx, h.Peer(n.Address)) })
+	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.AddLearner(ctx, h.Peer(n.Address)) })
 	if err == nil {
 		h.Logger.Info("added a metadata member, as a learner", "member", name)
 	}
@@ -152,7 +151,7 @@ func (h *Host) add(t *loop.Task, name string) error {
 }
 
 func (h *Host) remove(t *loop.Task, s etcd.Seat, why string) error {
-	err := block(t, changeTimeout, func(ctx context.Context) error { return h.Client.Remove(ctx, s.ID) })
+	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Remove(ctx, s.ID) })
 	if err == nil {
 		h.Logger.Info("removed a metadata member", "member", s.Name, "why", why)
 	}

@@ -118,7 +118,7 @@ func (h *Host) Writes() uint64 {
 // HandOver has another member lead, if this node's does.
 func (h *Host) HandOver(t *loop.Task) {
 	if member := h.member; member != nil {
-		_ = block(t, changeTimeout, func(context.Context) error { member.HandOver(); return nil })
+		_ = t.Block(changeTimeout, func(context.Context) error { member.HandOver(); return nil })
 	}
 }
 
@@ -201,12 +201,7 @@ func (h *Host) save(t *loop.Task) error {
 	h.saving = true
 	defer h.saved.Broadcast()
 	state := h.State
-	err := block(t, diskTimeout, func(context.Context) error { return h.Save(state) })
+	err := t.Block(diskTimeout, func(context.Context) error { return h.Save(state) })
 	h.saving, h.unsaved = false, err != nil
-	return err
-}
-
-func block(t *loop.Task, timeout time.Duration, work func(context.Context) error) error {
-	_, err := loop.Block(t, timeout, func(ctx context.Context) (struct{}, error) { return struct{}{}, work(ctx) })
 	return err
 }

@@ -18,7 +18,7 @@ import (
 // vouched for, or in a seat that has never had any.
 func (h *Host) sit(t *loop.Task) {
 	if h.State.Own != 0 {
-		h.failure = block(t, diskTimeout, func(context.Context) error { return hasLog(h.Member.Dir) })
+		h.failure = t.Block(diskTimeout, func(context.Context) error { return hasLog(h.Member.Dir) })
 	}
 	for {
 		own := h.seat(h.State.Seats)
@@ -141,7 +141,7 @@ func (h *Host) discard(t *loop.Task) error {
 	if err := h.save(t); err != nil {
 		return err
 	}
-	return block(t, diskTimeout, func(context.Context) error { return os.RemoveAll(h.Member.Dir) })
+	return t.Block(diskTimeout, func(context.Context) error { return os.RemoveAll(h.Member.Dir) })
 }
 
 func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
@@ -190,7 +190,7 @@ func (h *Host) stop(t *loop.Task, cause error) {
 	h.member = nil
 	h.route()
 	h.fail(cause)
-	_ = block(t, diskTimeout, func(context.Context) error { member.Close(); return nil })
+	_ = t.Block(diskTimeout, func(context.Context) error { member.Close(); return nil })
 }
 
 func (h *Host) fail(err error) {

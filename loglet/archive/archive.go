@@ -148,10 +148,9 @@ func (s *Store) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, sou
 		return err
 	}
 	put := func(name string, pieces [][]byte) error {
-		_, err := loop.Block(t, writeTimeout, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, blobs.Put(ctx, name, bytes.NewReader(bytes.Join(pieces, nil)))
+		return t.Block(writeTimeout, func(ctx context.Context) error {
+			return blobs.Put(ctx, name, bytes.NewReader(bytes.Join(pieces, nil)))
 		})
-		return err
 	}
 	var l layout
 	for l.next < length {
@@ -179,9 +178,7 @@ func (s *Store) Delete(t *loop.Task, p loglet.Placement) error {
 	}
 	objects, err := loop.Block(t, readTimeout, func(ctx context.Context) ([]blob.Object, error) { return blobs.List(ctx, prefix(p)) })
 	for i := len(objects) - 1; i >= 0 && err == nil; i-- {
-		_, err = loop.Block(t, readTimeout, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, blobs.Delete(ctx, objects[i].Name)
-		})
+		err = t.Block(readTimeout, func(ctx context.Context) error { return blobs.Delete(ctx, objects[i].Name) })
 	}
 	return err
 }
