@@ -106,9 +106,8 @@ func crowdCalm(r *rig) error {
 		worst bench.Quantiles // of the processes
 	)
 	for _, result := range c.results {
-		w := result.Wait
 		total += result.AppendsPerSecond
-		worst = bench.Quantiles{P50: max(worst.P50, w.P50), P99: max(worst.P99, w.P99), P999: max(worst.P999, w.P999), Max: max(worst.Max, w.Max)}
+		worst = worst.Worse(result.Wait)
 	}
 	r.add("connections", connections)
 	r.add("rate", float64(int(total)))

@@ -16,6 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/vouch"
 )
@@ -128,7 +129,7 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
 		return nil, err
 	}
-	return f, errors.Join(f.update(func(*memory) {}), syncDir(f.dir))
+	return f, errors.Join(f.update(func(*memory) {}), disk.SyncDir(f.dir))
 }
 
 func (f *folder) get() *memory { return f.memory.Load() }
@@ -147,7 +148,7 @@ func (f *folder) update(edit func(*memory)) error {
 	if err := renameio.WriteFile(f.path(memoryFile), text, 0o600); err != nil {
 		return err
 	}
-	if err := syncDir(f.dir); err != nil {
+	if err := disk.SyncDir(f.dir); err != nil {
 		return err
 	}
 	f.written = text
@@ -164,7 +165,7 @@ func (f *folder) renew() error {
 	if err := os.MkdirAll(f.path(segmentsDir), 0o700); err != nil {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(f.path(labelFile), f.get().label(), 0o600), syncDir(f.path(segmentsDir)))
+	return errors.Join(renameio.WriteFile(f.path(labelFile), f.get().label(), 0o600), disk.SyncDir(f.path(segmentsDir)))
 }
 
 func (m *memory) label() []byte { return fmt.Appendln(nil, m.Disk) }
@@ -184,14 +185,6 @@ func (f *folder) counter() (found []byte, save func([]byte) error) {
 		f.lastCounter = contents
 		return f.counterFile.Save(contents)
 	}
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }

@@ -21,6 +21,11 @@ func (q Quantiles) String() string {
 	return fmt.Sprintf("p50 %.2f  p99 %.2f  p99.9 %.2f  max %.2f ms", q.P50, q.P99, q.P999, q.Max)
 }
 
+// Worse returns the higher of each pair of quantiles, which bounds those of both distributions together.
+func (q Quantiles) Worse(other Quantiles) Quantiles {
+	return Quantiles{max(q.P50, other.P50), max(q.P99, other.P99), max(q.P999, other.P999), max(q.Max, other.Max)}
+}
+
 // Figures describe a stretch of a load. An append belongs to the moment at
 // which it was answered.
 type Figures struct {

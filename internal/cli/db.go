@@ -61,8 +61,8 @@ as well to write. The replica's own needs admin on it.`,
 	cmd.Flags().StringVar(&f.certs, "certs", "", certsUsage)
 	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	f.clientFlags = addClientFlags(cmd)
-	cobra.CheckErr(cmd.MarkFlagRequired("log"))
-	cobra.CheckErr(cmd.Flags().MarkHidden("json"))
+	must(cmd.MarkFlagRequired("log"))
+	must(cmd.Flags().MarkHidden("json"))
 	takeSettings(cmd)
 	return cmd
 }

@@ -233,7 +233,7 @@ func (d *demo) figures(from, to time.Time) (all bench.Figures) {
 		all.Appends += f.Appends
 		all.AppendsPerSecond += f.AppendsPerSecond
 		all.Refused += f.Refused
-		all.Wait = bench.Quantiles{P50: max(all.Wait.P50, f.Wait.P50), P99: max(all.Wait.P99, f.Wait.P99), Max: max(all.Wait.Max, f.Wait.Max)}
+		all.Wait = all.Wait.Worse(f.Wait)
 		all.LongestPause = max(all.LongestPause, f.LongestPause)
 	}
 	return all

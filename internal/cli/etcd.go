@@ -44,7 +44,7 @@ addresses to every node as --etcd-loglet.`,
 	cmd.Flags().StringVar(&f.certs, "certs", "", "this member's `folder` from 'switchyard certs'; lets in only nodes, over TLS")
 	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	for _, name := range []string{"name", "dir", "listen", "founders"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
+		must(cmd.MarkFlagRequired(name))
 	}
 	takeSettings(cmd)
 	return cmd

@@ -49,7 +49,7 @@ func OS(dir string) (FS, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := syncDir(filepath.Dir(filepath.Clean(dir))); err != nil {
+	if err := SyncDir(filepath.Dir(filepath.Clean(dir))); err != nil {
 		return nil, err
 	}
 	return osFS{dir: dir, flags: os.O_RDWR | directFlag}, nil
@@ -94,7 +94,7 @@ func (o osFS) open(name string, flags int) (File, error) {
 
 func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
 func (o osFS) Remove(name string) error     { return os.Remove(o.path(name)) }
-func (o osFS) SyncDir() error               { return syncDir(o.dir) }
+func (o osFS) SyncDir() error               { return SyncDir(o.dir) }
 
 func (o osFS) Free() (int64, error) {
 	var stat syscall.Statfs_t
@@ -104,7 +104,8 @@ func (o osFS) Free() (int64, error) {
 	return int64(stat.Bavail) * int64(stat.Bsize), nil
 }
 
-func syncDir(dir string) error {
+// SyncDir makes the names in a folder durable.
+func SyncDir(dir string) error {
 	f, err := os.Open(dir)
 	if err != nil {
 		return err

@@ -46,8 +46,7 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 			backup.Logs[i].Mark = mark
 		}
 		if log := e.Logs.Get(c.Name); storeLost && log != nil {
-			_, err := loop.Within(t, lossPatience, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
-			backup.Logs[i].Last = err == nil && log.Chain.Open().ID == c.Open().ID
+			backup.Logs[i].Last = e.works(t, log) && log.Chain.Open().ID == c.Open().ID
 		}
 		return nil
 	})

@@ -8,11 +8,17 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A log that answers no tail check for this long is not working.
 const lossPatience = 2 * time.Second
+
+func (e *Engine) works(t *loop.Task, log *virtuallog.Log) bool {
+	_, err := loop.Within(t, lossPatience, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
+	return err == nil
+}
 
 // MoveSegments has the segments before a position moved to a destination, and
 // returns where the first of the others starts. With no position it takes the whole
@@ -76,11 +82,7 @@ func (e *Engine) AcceptLoss(t *loop.Task, name string, number uint64, confirm bo
 	if err != nil {
 		return 0, 0, err
 	}
-	works := func() bool {
-		_, err := loop.Within(t, lossPatience, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
-		return err == nil
-	}
-	if number == log.Chain.Open().Number && works() {
+	if number == log.Chain.Open().Number && e.works(t, log) {
 		return 0, 0, nil
 	}
 	s := log.Chain.Segment(number)
@@ -88,7 +90,7 @@ func (e *Engine) AcceptLoss(t *loop.Task, name string, number uint64, confirm bo
 		return 0, 0, nil
 	}
 	if from, to, err = e.Keeper.AcceptLoss(t, log, s, confirm); err == nil && confirm && s.End == nil {
-		works() // It may need more nodes first, which is for status to say.
+		e.works(t, log) // It may need more nodes first, which is for status to say.
 	}
 	return from, to, err
 }

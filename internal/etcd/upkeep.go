@@ -29,7 +29,7 @@ func (m *Member) keepSmall() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(m.stopping, history)
-		if m.server.Leader() == m.server.MemberID() {
+		if m.Leads() {
 			m.compact(ctx, previous)
 		}
 		m.clearAlarm(ctx)

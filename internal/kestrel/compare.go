@@ -171,7 +171,7 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 	t.try(func() error {
 		ctx, cancel := context.WithTimeout(t.ctx, patience)
 		defer cancel()
-		job := Job{Endpoints: endpointsOf(servers), Keys: t.scaled(100_000, 100), Batch: 1}
+		job := Job{Endpoints: local.Endpoints(servers), Keys: t.scaled(100_000, 100), Batch: 1}
 		workers, err := hire(ctx, t.scaled(8, 1), job)
 		if err != nil {
 			return err

@@ -134,13 +134,6 @@ func limitCores(cores int, processes []*local.Process) {
 	}
 }
 
-func endpointsOf(processes []*local.Process) (endpoints []string) {
-	for _, p := range processes {
-		endpoints = append(endpoints, p.Endpoint)
-	}
-	return endpoints
-}
-
 func pidsOf(processes []*local.Process) (pids []int) {
 	for _, p := range processes {
 		if p.Running() {

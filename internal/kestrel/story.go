@@ -83,7 +83,7 @@ func (s *story) setUp(ctx context.Context) (err error) {
 	if err := start(ctx, s.servers...); err != nil {
 		return err
 	}
-	return s.hire(ctx, endpointsOf(s.servers))
+	return s.hire(ctx, local.Endpoints(s.servers))
 }
 
 func (s *story) hold(ctx context.Context) error { return sleep(ctx, s.phase) }
@@ -152,6 +152,6 @@ func (s *story) leaveReplicaBehind(ctx context.Context) error {
 func (s *story) bringReplicaBack(ctx context.Context) error { return start(ctx, s.straggler()) }
 
 func (s *story) end(ctx context.Context) (err error) {
-	s.checksums, err = s.settle(ctx, endpointsOf(s.servers))
+	s.checksums, err = s.settle(ctx, local.Endpoints(s.servers))
 	return err
 }

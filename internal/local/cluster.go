@@ -190,7 +190,7 @@ func (c *Cluster) plan(config Config, s shape) {
 		for _, p := range c.etcd {
 			p.Command = append(p.Command, "--founders", strings.Join(members, ","))
 		}
-		shared = append(shared, "--etcd-loglet", strings.Join(endpoints(c.etcd), ","))
+		shared = append(shared, "--etcd-loglet", strings.Join(Endpoints(c.etcd), ","))
 	}
 
 	var members []string
@@ -267,7 +267,7 @@ func (c *Cluster) Join(through *Process) *Process {
 func (c *Cluster) Dir() string { return c.dir }
 
 // Endpoints returns where each node serves clients, whether or not it is running.
-func (c *Cluster) Endpoints() []string { return endpoints(c.nodes) }
+func (c *Cluster) Endpoints() []string { return Endpoints(c.nodes) }
 
 // Nodes returns the nodes, n1 first.
 func (c *Cluster) Nodes() []*Process { return slices.Clone(c.nodes) }
@@ -317,7 +317,8 @@ func together(processes []*Process, do func(*Process)) {
 	group.Wait()
 }
 
-func endpoints(processes []*Process) []string {
+// Endpoints returns where each of the processes serves clients.
+func Endpoints(processes []*Process) []string {
 	var all []string
 	for _, p := range processes {
 		all = append(all, p.Endpoint)

@@ -29,7 +29,7 @@ func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest)
 			return nil, err
 		}
 		to := chain.Destination{Protocol: req.Protocol, Location: req.Location}
-		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), wish(ctx, 0, nil).By)
+		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), caller(ctx))
 		return &api.MoveSegmentsResponse{Before: uint64(before)}, err
 	})
 }
