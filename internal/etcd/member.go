@@ -210,16 +210,6 @@ func (m *Member) Leader() string {
 	return ""
 }
 
-// MoveLeader makes the named member the leader. Any member may ask.
-func (m *Member) MoveLeader(ctx context.Context, to string) error {
-	for _, member := range m.server.Cluster().Members() {
-		if member.Name == to && !member.IsLearner {
-			return m.moveLeader(ctx, uint64(member.ID))
-		}
-	}
-	return fmt.Errorf("etcd has no voting member named %q", to)
-}
-
 // moveLeader asks again and again: etcd looks at the outcome only once a
 // heartbeat, and Raft drops the request while there is no leader.
 func (m *Member) moveLeader(ctx context.Context, to uint64) error {
