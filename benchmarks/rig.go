@@ -15,6 +15,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
 	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 const (
@@ -109,12 +110,7 @@ func (r *rig) mark(what string) {
 	r.report.Events = append(r.report.Events, event{time.Since(r.began).Seconds(), what})
 }
 
-func (r *rig) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-r.ctx.Done():
-	}
-}
+func (r *rig) sleep(d time.Duration) { sleep.For(r.ctx, d) }
 
 func scaled[T time.Duration | int](n T) T { return max(1, T(float64(n)**scale)) }
 

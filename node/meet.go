@@ -18,6 +18,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 	"github.com/switchyard-log/switchyard/internal/web"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -142,9 +143,7 @@ func (r *run) findCluster() error {
 			c.Logger.Warn("waiting for a node that has a cluster, or for all the founders; if they are gone, use --join",
 				"asked", strings.Join(seeds, ","), "silent", strings.Join(silent, ","), "reasons", errors.Join(errs...))
 		}
-		select {
-		case <-time.After(pause):
-		case <-r.ctx.Done():
+		if !sleep.For(r.ctx, pause) {
 			return context.Cause(r.ctx)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // A Load is a running benchmark.
@@ -182,21 +183,11 @@ func whileProgress(ctx context.Context, timeout time.Duration, count func() uint
 	go func() {
 		defer cancel()
 		last, moved := count(), time.Now()
-		for time.Since(moved) < timeout && sleep(ctx, timeout/10) {
+		for time.Since(moved) < timeout && sleep.For(ctx, timeout/10) {
 			if now := count(); now != last {
 				last, moved = now, time.Now()
 			}
 		}
 	}()
 	return ctx, cancel
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

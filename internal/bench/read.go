@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // A loadedLog is one of the logs under load.
@@ -69,7 +70,7 @@ func (r *reader) follow(ctx context.Context, m *meter, behind time.Duration) err
 		if err != nil {
 			return fmt.Errorf("check the tail of %s: %w", r.log.Name(), err)
 		}
-		if !sleep(ctx, behind) {
+		if !sleep.For(ctx, behind) {
 			return ctx.Err()
 		}
 		if err := r.read(ctx, m, client.To(tail)); err != nil {
@@ -112,7 +113,7 @@ func (l *Load) trim(ctx context.Context, log *loadedLog) error {
 		position uint64
 	}
 	var marks []mark
-	for every := min(l.config.Retain, time.Second); sleep(ctx, every); {
+	for every := min(l.config.Retain, time.Second); sleep.For(ctx, every); {
 		slowest := log.readers[0].next.Load()
 		for _, r := range log.readers {
 			slowest = min(slowest, r.next.Load())

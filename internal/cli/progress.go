@@ -14,6 +14,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 const (
@@ -48,9 +49,7 @@ func (f *clientFlags) await(cmd *cobra.Command, done string, poll func(context.C
 		} else if time.Since(moved) > f.timeout {
 			return fmt.Errorf("stuck for %s, though the cluster goes on trying: %s", f.timeout, p.Stuck[0])
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-cmd.Context().Done():
+		if !sleep.For(cmd.Context(), pollEvery) {
 			return fmt.Errorf("%w; the cluster goes on, unless you repeat the command with --cancel", errInterrupted)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 func newReadCommand() *cobra.Command {
@@ -87,9 +88,7 @@ func cancelWhenUnreachable(ctx context.Context, log *client.Log, timeout time.Du
 		patience := time.AfterFunc(timeout, func() { cancel(errNoProgress) })
 		_, _ = log.Tail(ctx) // an error is an answer too, and the read will meet it
 		patience.Stop()
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
+		if !sleep.For(ctx, time.Second) {
 			return
 		}
 	}

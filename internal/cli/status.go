@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -49,12 +49,7 @@ and why. The command succeeds whenever a node answers, healthy or not. With
 
 // awaitHealth returns the first healthy status, or the last that it got.
 func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusResponse) *api.StatusResponse {
-	for !status.Healthy {
-		select {
-		case <-ctx.Done():
-			return status
-		case <-time.After(250 * time.Millisecond):
-		}
+	for !status.Healthy && sleep.For(ctx, pollEvery) {
 		if next, err := c.Status(ctx); err == nil {
 			status = next
 		}

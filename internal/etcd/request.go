@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 const (
@@ -63,7 +65,7 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 			case outcomes <- outcome[T]{answer, r, err}:
 			case <-ctx.Done():
 			}
-			if err == nil || !sleep(ctx, pause) {
+			if err == nil || !sleep.For(ctx, pause) {
 				return
 			}
 		}
@@ -94,16 +96,6 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 		case <-c.closed.Done():
 			return outcome[T]{err: errClosed}
 		}
-	}
-}
-
-// sleep waits for d, and reports whether ctx outlived it.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -160,7 +152,7 @@ func (c *Client) Write(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse
 // awaitLoss returns once a write that went to routes[0] in the given term looks
 // lost: the term is over, or another member answers sooner, or none does.
 func (c *Client) awaitLoss(ctx context.Context, routes []*route, term uint64) error {
-	for sleep(ctx, c.pace.limit()) {
+	for sleep.For(ctx, c.pace.limit()) {
 		o := c.probe(ctx, routes)
 		if o.err != nil {
 			return o.err
@@ -170,7 +162,7 @@ func (c *Client) awaitLoss(ctx context.Context, routes []*route, term uint64) er
 		}
 		if o.route != routes[0] || o.answer.Header.RaftTerm > term {
 			// If everything was merely stalled, the answer is just behind.
-			sleep(ctx, c.pace.limit())
+			sleep.For(ctx, c.pace.limit())
 			return errLost
 		}
 	}

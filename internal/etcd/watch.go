@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // watchProbe is how often a watch makes sure that its member is still in touch:
@@ -39,7 +41,7 @@ func (c *Client) watch(ctx context.Context, prefix string, since int64, out chan
 			}
 			c.demote(s.route)
 			since, s = s.close(), nil
-			sleep(ctx, retryPause)
+			sleep.For(ctx, retryPause)
 		}
 	}
 }

@@ -185,7 +185,7 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 			defer prober.dismiss()
 			err = prober.set(Load{PutRate: probeRate})
 		}
-		if err := errors.Join(err, workers.set(load), sleep(ctx, t.phase/2)); err != nil {
+		if err := errors.Join(err, workers.set(load), pause(ctx, t.phase/2)); err != nil {
 			return err
 		}
 
@@ -196,7 +196,7 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 		warmup, warmupErr := everyone.take()
 		began := time.Now()
 		cpu.used(pids)
-		sleepErr := sleep(ctx, t.phase)
+		sleepErr := pause(ctx, t.phase)
 		result.Sample, err = everyone.take()
 		result.to = time.Since(began).Seconds()
 		cores := cpu.used(pids) / result.to

@@ -39,7 +39,7 @@ func runLoad(ctx context.Context, s settings, endpoints []string, duration time.
 
 	var whole Sample
 	for began, last := time.Now(), time.Now(); time.Since(began) < duration; {
-		interrupted := sleep(ctx, min(s.phase, duration))
+		interrupted := pause(ctx, min(s.phase, duration))
 		sample, err := c.everyone().take()
 		if err := errors.Join(interrupted, err); err != nil {
 			return err

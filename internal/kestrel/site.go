@@ -15,6 +15,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 const (
@@ -175,11 +176,8 @@ func statOf(pid int) (procfs.ProcStat, error) {
 	return process.Stat()
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+// pause fails if ctx cuts it short.
+func pause(ctx context.Context, d time.Duration) error {
+	sleep.For(ctx, d)
+	return context.Cause(ctx)
 }

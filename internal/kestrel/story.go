@@ -86,7 +86,7 @@ func (s *story) setUp(ctx context.Context) (err error) {
 	return s.hire(ctx, local.Endpoints(s.servers))
 }
 
-func (s *story) hold(ctx context.Context) error { return sleep(ctx, s.phase) }
+func (s *story) hold(ctx context.Context) error { return pause(ctx, s.phase) }
 
 func (s *story) calm(ctx context.Context) error {
 	return errors.Join(s.begin(), s.write(s.calmRate), s.hold(ctx))
@@ -96,20 +96,20 @@ func (s *story) swap(ctx context.Context) error {
 	if _, err := s.client.Log(logName).Swap(ctx, &api.Layout{Protocol: "quorum"}); err != nil {
 		return err
 	}
-	return sleep(ctx, s.phase/2)
+	return pause(ctx, s.phase/2)
 }
 
 // fill brings the replicas' memory to its full size, as in a database that has been
 // running for a while. Some virtual machines hand out fresh memory at only half a
 // gigabyte a second, and at the peak twelve growing replicas would want two.
 func (s *story) fill(ctx context.Context) error {
-	return errors.Join(s.write(s.peakRate/5), sleep(ctx, 5*s.phase))
+	return errors.Join(s.write(s.peakRate/5), pause(ctx, 5*s.phase))
 }
 
 func (s *story) rise(ctx context.Context) (err error) {
 	const steps = 20
 	for step := steps / 5; step <= steps && err == nil; step++ {
-		err = errors.Join(s.write(s.peakRate*step/steps), sleep(ctx, 2*s.phase/steps))
+		err = errors.Join(s.write(s.peakRate*step/steps), pause(ctx, 2*s.phase/steps))
 	}
 	return err
 }
@@ -130,7 +130,7 @@ func (s *story) loseNode(ctx context.Context) error {
 	if output, err := retire.CombinedOutput(); err != nil {
 		return fmt.Errorf("retire %s: %w: %s", victim, err, output)
 	}
-	return sleep(ctx, s.phase/2)
+	return pause(ctx, s.phase/2)
 }
 
 func (s *story) straggler() *local.Process { return s.servers[len(s.servers)-1] }
@@ -144,7 +144,7 @@ func (s *story) leaveReplicaBehind(ctx context.Context) error {
 		if bounds, err = log.Bounds(ctx); bounds.GetTrimPoint() > reached {
 			return nil
 		}
-		err = errors.Join(err, sleep(ctx, 100*time.Millisecond))
+		err = errors.Join(err, pause(ctx, 100*time.Millisecond))
 	}
 	return err
 }

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 const (
@@ -33,9 +35,7 @@ func (p *Process) awaitPorts(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !sleep.For(ctx, pollInterval) {
 			return fmt.Errorf("%s needs a port that is not free: %w", p.Name, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // swapEvent is the kind of event for a swap that was asked for and confirmed.
@@ -23,7 +24,7 @@ func (w *workload) trim(t *target, rng *rand.Rand) {
 		return
 	}
 	var tails []uint64
-	for sleep(w.loading, between(rng, 200*time.Millisecond, 2*time.Second)) {
+	for sleep.For(w.loading, between(rng, 200*time.Millisecond, 2*time.Second)) {
 		tails = append(tails, t.tail.Load())
 		from, before := t.trimmed.Load(), tails[max(0, len(tails)-8)]
 		if oneIn(rng, 12) {

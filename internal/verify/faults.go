@@ -12,6 +12,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/local"
 	"github.com/switchyard-log/switchyard/internal/network"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // A faultKind is one way to hurt a cluster. To add one, list it in faultKinds.
@@ -88,7 +89,7 @@ var faultKinds = []faultKind{
 		return "random links, for milliseconds each", repeat(rng, 3, func(ctx context.Context, rng *rand.Rand) {
 			nodes := shuffled(rng, n.cluster.Nodes())
 			heal := n.network.Cut(network.Links(nodes[:1], nodes[1:2+rng.IntN(len(nodes)-1)]))
-			sleep(ctx, between(rng, time.Millisecond, 100*time.Millisecond))
+			sleep.For(ctx, between(rng, time.Millisecond, 100*time.Millisecond))
 			heal(oneIn(rng, 8))
 		})
 	}},
@@ -111,7 +112,7 @@ var faultKinds = []faultKind{
 		swappers := 1 + rng.IntN(3)
 		return fmt.Sprint(swappers, " at a time"), repeat(rng, swappers, func(ctx context.Context, rng *rand.Rand) {
 			n.workload.swapAtRandom(ctx, rng)
-			sleep(ctx, between(rng, time.Millisecond, 50*time.Millisecond))
+			sleep.For(ctx, between(rng, time.Millisecond, 50*time.Millisecond))
 		})
 	}},
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // patiently runs something that must finish. If it does not, that is a violation,
@@ -32,7 +33,7 @@ func (w *workload) patiently(p history.Promise, what string, do func(context.Con
 // retry calls f until it succeeds, fails for good, or ctx ends.
 func retry(ctx context.Context, f func() error) error {
 	for {
-		if err := f(); !api.AsError(err).Retryable() || !sleep(ctx, 10*time.Millisecond) {
+		if err := f(); !api.AsError(err).Retryable() || !sleep.For(ctx, 10*time.Millisecond) {
 			return err
 		}
 	}
@@ -123,7 +124,7 @@ func (w *workload) awaitFollowers(ctx context.Context) error {
 		}
 		for name, reached := range t.followed {
 			for reached.Load() < tail {
-				if !sleep(ctx, 10*time.Millisecond) {
+				if !sleep.For(ctx, 10*time.Millisecond) {
 					return fmt.Errorf("that of %s at %s is at position %d of %d", t.name, name, reached.Load(), tail)
 				}
 			}

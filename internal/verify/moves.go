@@ -12,6 +12,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // These faults move sealed segments under the readers and the trims. They only ask:
@@ -38,7 +39,7 @@ func (n *nemesis) move(rng *rand.Rand, request *api.MoveSegmentsRequest) (stop f
 		defer cancel()
 		// It is refused if too few nodes are up, and that is all that could be wrong with it.
 		_, _ = oneOf(rng, n.workload.gateways).MoveSegments(call, request)
-		sleep(ctx, between(rng, 100*time.Millisecond, time.Second))
+		sleep.For(ctx, between(rng, 100*time.Millisecond, time.Second))
 	})
 }
 
@@ -65,7 +66,7 @@ func (n *nemesis) retire(rng *rand.Rand) (string, func()) {
 		layout := w.randomLayout(t, rng)
 		layout.Nodes = shuffled(rng, []string{guest.Name, oneOf(rng, w.gateways).name})
 		_, _ = oneOf(rng, w.gateways).Swap(call, &api.SwapRequest{Log: t.name, Layout: layout}) // It may not have joined yet.
-		sleep(ctx, between(rng, 50*time.Millisecond, 300*time.Millisecond))
+		sleep.For(ctx, between(rng, 50*time.Millisecond, 300*time.Millisecond))
 	})
 	return guest.Name, func() {
 		stop()

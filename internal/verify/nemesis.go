@@ -11,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // A nemesis injects faults in rounds, and undoes each round before the next. It
@@ -36,7 +37,7 @@ func (n *nemesis) torment(ctx context.Context) {
 		<-ctx.Done()
 	}
 	rounds := n.random(1)
-	for sleep(ctx, between(rounds, 100*time.Millisecond, time.Second)) {
+	for sleep.For(ctx, between(rounds, 100*time.Millisecond, time.Second)) {
 		rng := fork(rounds)
 		if kind := n.draw(rng); kind.survivable && oneIn(rng, 3) {
 			if !n.outlast(kind, rng) {
@@ -69,17 +70,17 @@ func (n *nemesis) draw(rng *rand.Rand) faultKind {
 func (n *nemesis) pileUp(ctx context.Context, first faultKind, rng *rand.Rand) {
 	undos := []func(){n.inject(first, fork(rng))}
 	for range rng.IntN(3) {
-		sleep(ctx, between(rng, 5*time.Millisecond, 500*time.Millisecond))
+		sleep.For(ctx, between(rng, 5*time.Millisecond, 500*time.Millisecond))
 		undos = append(undos, n.inject(n.draw(rng), fork(rng)))
 	}
 	hold := between(rng, 100*time.Millisecond, 3*time.Second)
 	if oneIn(rng, 16) {
 		hold = between(rng, 5*time.Second, 15*time.Second) // long enough for nodes to give up on things
 	}
-	sleep(ctx, hold)
+	sleep.For(ctx, hold)
 	for _, undo := range shuffled(rng, undos) {
 		undo()
-		sleep(ctx, between(rng, time.Millisecond, 300*time.Millisecond))
+		sleep.For(ctx, between(rng, time.Millisecond, 300*time.Millisecond))
 	}
 }
 

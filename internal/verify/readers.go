@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // A reader makes a read, and hands over the entries as they come.
@@ -73,7 +74,7 @@ func (w *workload) startFollowers(t *target) {
 		reached := new(atomic.Uint64)
 		t.followed[name] = reached
 		w.followers.Go(func() {
-			for sleep(w.following, 5*time.Millisecond) {
+			for sleep.For(w.following, 5*time.Millisecond) {
 				err := w.read(w.following, t, read, &api.ReadRequest{From: new(reached.Load()), Follow: true}, reached)
 				if e := api.AsError(err); e.GetCode() == api.Error_TRIMMED {
 					reached.Store(e.GetValue())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // A token is an append that can be sent again.
@@ -26,7 +27,7 @@ func (w *workload) repeatTokens(t *target, withBirth bool, rng *rand.Rand) {
 	}
 	var used []token
 	var fence uint64
-	for sleep(w.loading, between(rng, time.Millisecond, 50*time.Millisecond)) {
+	for sleep.For(w.loading, between(rng, time.Millisecond, 50*time.Millisecond)) {
 		b := history.Batch{Writer: number, Entries: 1 + rng.IntN(2), Fence: fence}
 		if t == w.leaders && oneIn(rng, 2) {
 			b.ExpectTail = new(t.tail.Load())
@@ -65,7 +66,7 @@ func (w *workload) useToken(t *target, next token, rng *rand.Rand) error {
 	}
 	position, err := w.send(next.request, rng)
 	t.EndAppend(next.id, w.now(), position, err)
-	for api.AsError(err).Retryable() && sleep(w.waiting, time.Millisecond) {
+	for api.AsError(err).Retryable() && sleep.For(w.waiting, time.Millisecond) {
 		err = w.resend(t, next, rng)
 	}
 	return err

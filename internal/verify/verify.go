@@ -155,12 +155,3 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	}
 	return nil
 }
-
-// sleep reports whether ctx outlived it.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

@@ -17,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // A workload is all the clients of a run. Some use package client, as a program
@@ -162,7 +163,7 @@ func (w *workload) spawn(client func(*rand.Rand)) {
 
 func (w *workload) every(pause time.Duration, step func(*rand.Rand)) {
 	w.spawn(func(rng *rand.Rand) {
-		for sleep(w.loading, pause) {
+		for sleep.For(w.loading, pause) {
 			step(rng)
 		}
 	})

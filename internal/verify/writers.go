@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 const (
@@ -38,7 +39,7 @@ func (w *workload) writePipelined(g *gateway, named bool, rng *rand.Rand) {
 	defer writer.Close()
 
 	interval := pipelinedWriters * time.Second / time.Duration(w.Rate)
-	for due := w.now(); sleep(w.loading, max(time.Millisecond, due-w.now())); {
+	for due := w.now(); sleep.For(w.loading, max(time.Millisecond, due-w.now())); {
 		// Time spent blocked is not made up for, or the load would depend on the faults.
 		now := w.now()
 		for due = max(due, now-100*time.Millisecond); due <= now; due += interval {
@@ -80,7 +81,7 @@ func (w *workload) contend(rng *rand.Rand) {
 	writer := oneOf(rng, w.gateways).client.Log(t.name).NewWriter()
 	defer writer.Close()
 	var tail, fence uint64
-	for sleep(w.loading, between(rng, time.Millisecond, 50*time.Millisecond)) {
+	for sleep.For(w.loading, between(rng, time.Millisecond, 50*time.Millisecond)) {
 		b := history.Batch{Writer: number, Entries: 1 + rng.IntN(2)}
 		if oneIn(rng, 20) {
 			fence++
@@ -119,7 +120,7 @@ func (w *workload) streamTokenless(rng *rand.Rand) {
 	stream, err := oneOf(rng, w.gateways).AppendStream(ctx)
 	t, number := w.orders, w.writers.Add(1)
 	var unanswered []history.AppendID
-	for ; err == nil && len(unanswered) < 8; sleep(ctx, time.Millisecond) {
+	for ; err == nil && len(unanswered) < 8; sleep.For(ctx, time.Millisecond) {
 		entries, size := w.draw(rng)
 		id := t.BeginAppend(w.now(), history.Batch{Writer: number, Entries: entries})
 		unanswered = append(unanswered, id)
