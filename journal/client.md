@@ -2,7 +2,7 @@
 
 The problem: one writer must carry a million entries a second, 60,000 writers must be cheap, and a frozen node must cost
 its clients little more than a tenth of a second. Unless they say otherwise, the figures are from a 32-core machine that
-others were using too, against a server that answers at once and stores nothing, so they are the client's own limits.
+ran other work too, against a server that answers at once and stores nothing, so they are the client's own limits.
 
 ## Throughput
 

@@ -9,7 +9,7 @@ otherwise. They compare options. They do not say what the database can do; `make
 ## The store
 
 - **Not etcd's `mvcc` package.** It marshals each version into bbolt, and is built around that file. It was not measured here. Only etcd's API types
-  and its interval tree are reused, and the same random requests go to both to keep the answers equal. That test's one finding: I had
+  and its interval tree are reused, and the same random requests go to both to keep the answers equal. That test's one finding: we had
   guessed wrong about how etcd's check for duplicate keys treats a delete whose range is empty.
 - **A hash map for puts, and a B-tree only for ranges.** A copy-on-write tree alone would make snapshots trivial, but puts a tree
   descent on the applying goroutine. Versions are immutable anyway, so a snapshot only pauses pruning while it gathers pointers.

@@ -55,7 +55,7 @@ old behaviour (`BUG_ACK_AFTER_FAILED_WRITE`) within 53,000 states.
 
 The same reading found bugs where the model does not go, in making and deleting logs:
 
-- A creation that timed out but won, and was then deleted by someone else, was retried with the
+- A creation that timed out but won, and was then deleted by another client, was retried with the
   same identities. That opens a segment twice, and lets the old log's garbage take the new one's data.
 - A deletion went ahead when its seal failed. If it was the deleting node that was cut off, the
   other side went on acknowledging appends to a log that was gone.

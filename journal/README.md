@@ -1,0 +1,46 @@
+# Journal
+
+One page for each decision: the problem, what was tried, and what failed.
+
+| The core | |
+|---|---|
+| [One loop](one-loop.md) | A node's logic runs on one loop, so that the simulator drives the code that ships |
+| [The handover](handover.md) | The next sequencer drives it, and planned swaps seal too |
+| [The metadata store's timing](metadata-timing.md) | Requests, not heartbeats, notice that etcd's leader is lost |
+| [Its members](metadata-members.md) | A first start takes every founder, and empty seats are filled by themselves |
+| [Vouching](vouching.md) | Other nodes tell an intact disk from an older copy |
+| [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
+
+| Storage | |
+|---|---|
+| [The disk format](disk-format.md) | One file for each copy, whose frames tell a torn write from damage |
+| [Direct writes](direct-writes.md) | Recycled files and no page cache |
+| [Repair](repair.md) | One kind of move, with its state in the chain and nobody in charge |
+| [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
+| [The archive](archive.md) | Objects that are a function of the batches alone |
+| [Stripes](striped.md) | A loglet made of loglets, whose tail is the first gap |
+
+| Speed | |
+|---|---|
+| [The data path](data-path.md) | Where an append's time goes |
+| [Crowds](crowds.md) | What is harmless for twelve clients and ruins 60,000 |
+| [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
+
+| Around the log | |
+|---|---|
+| [The Go client](client.md) | Batching for fast writers, and leaving a frozen node quickly |
+| [The Python client](python-client.md) | One implementation, for asyncio |
+| [The command line](command-line.md) | Why conditional appends go one at a time, and other choices |
+| [The replica library](replica.md) | A digest finds divergence, and nobody stops for it |
+| [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
+| [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
+| [Watching](watching.md) | Counting on the loop, and few series for each log |
+
+| Checking | |
+|---|---|
+| [The model](model.md) | The handover in Promela, small enough for `make test` |
+| [The simulator](simulator.md) | Whole clusters and their faults from one seed |
+| [`verify`](verify.md) | The promises, checked from outside on real processes |
+| [Planted bugs](planted-bugs.md) | Which check catches which mistake |
+| [The review](review.md) | Reading what the checks reach least |
+| [The documents](documents.md) | Their commands are run by the tests |
