@@ -11,7 +11,8 @@ type Health struct {
 	// Free includes the files of deleted copies that are not yet given back.
 	// Used is the size of the others.
 	Free, Used uint64
-	// Stalled is the age of the oldest write that has no answer.
+	// Stalled is the longest that a copy has had writes waiting and synced none.
+	// A disk that works through a long queue is busy, which moving will not cure.
 	Stalled time.Duration
 	// Err is a write or sync that failed recently, or [ErrFull].
 	Err error
@@ -39,7 +40,7 @@ func (s *Store) Health() Health {
 	}
 	now := s.loop.Now()
 	for c := range s.writing {
-		h.Stalled = max(h.Stalled, now.Sub(c.queue[0].began))
+		h.Stalled = max(h.Stalled, min(now.Sub(c.queue[0].began), now.Sub(c.written)))
 	}
 	if s.full() {
 		h.Err = ErrFull

@@ -135,6 +135,21 @@ func TestStalledDiskStillAnswers(t *testing.T) {
 	}
 }
 
+func TestABusyDiskIsNotStalled(t *testing.T) {
+	r := start(t, memfs.New())
+	r.writeEach(1, 0, 1)
+	r.stall = true
+	r.store.Write(1, 1, batches(1, 1, 2), 0, r.must)
+	r.store.Write(1, 2, batches(1, 2, 3), 0, r.must)
+	r.pass(time.Minute)
+	r.resume()
+	r.stall = true
+	r.pass(time.Second)
+	if stalled := r.store.Health().Stalled; stalled == 0 || stalled > time.Second {
+		t.Errorf("stalled for %v, want the time since the first write was synced", stalled)
+	}
+}
+
 func TestOnlyRecentBatchesAreReadFromMemory(t *testing.T) {
 	fs := memfs.New()
 	r := start(t, fs)
