@@ -36,7 +36,8 @@ type stream struct {
 	// synced is the offset below which the member has acknowledged everything.
 	synced      loglet.Offset
 	syncedBytes int64
-	// progress is when it last acknowledged anything, or was given work while idle.
+	// progress is when it last acknowledged anything, or the majority left it behind.
+	// Time that the majority took too is not held against it.
 	progress time.Time
 	err      error // why it dropped out; it never comes back
 }
@@ -69,9 +70,6 @@ func (a *appender) Append(batch []byte, done func(error)) {
 		if s.err != nil {
 			continue
 		}
-		if s.synced == offset {
-			s.progress = a.endpoint.Now()
-		}
 		a.peers.Watch(s.member.Node)
 		request := &writeRequest{Member: s.member, From: offset, Commit: a.commit}
 		request.Blobs = [][]byte{batch}
@@ -100,6 +98,11 @@ func (a *appender) settle() {
 			}
 		}
 		if need := majority(a.placement); synced >= need {
+			for _, s := range a.streams {
+				if s.synced == a.commit {
+					s.progress = a.endpoint.Now()
+				}
+			}
 			a.commit++
 			a.pop()(nil)
 		} else if synced+possible >= need {

@@ -164,3 +164,14 @@ func TestAReplicaThatFallsBehindIsNamedAndPausesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplicaIsNotBlamedForTheTimeThatTheMajorityTook(t *testing.T) {
+	story(t, func(s *stage) {
+		delays := map[string]time.Duration{"a": 2 * maxLagTime, "b": 2 * maxLagTime, "c": 2*maxLagTime + maxLagTime/2}
+		s.Intercept = func(_, to string, _ rpc.Frame, deliver func()) { s.After(delays[to], deliver) }
+		s.append()
+		if s.Sleep(2*maxLagTime + maxLagTime/4); s.committed != 1 || len(s.appender.Failing()) > 0 {
+			t.Errorf("%d batches committed and %q are failing", s.committed, s.appender.Failing())
+		}
+	})
+}
