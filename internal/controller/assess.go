@@ -102,8 +102,10 @@ func (s *steward) improvement(own *sequencer.Sequencer) string {
 	for _, m := range open.Placement.AllMembers() {
 		if why := s.unwell(m.Node); why != "" {
 			fault = why
-		} else if m.Run == 0 || s.peers.Lost(m.Node, m.Run, s.log.Opened) || slices.Contains(own.Failing(), m.Node) {
+		} else if m.Run == 0 || s.peers.Lost(m.Node, m.Run, s.log.Opened) {
 			fault = fmt.Sprintf("replica %s was lost", m.Node)
+		} else if slices.Contains(own.Failing(), m.Node) {
+			fault = fmt.Sprintf("replica %s dropped out", m.Node)
 		} else {
 			sound = append(sound, m.Node)
 		}
