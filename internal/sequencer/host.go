@@ -27,12 +27,12 @@ type Host struct {
 
 // A role is this node's part in one log.
 type role struct {
-	segment   uint64 // the ID of the open segment that it was last arranged for
-	sequencer *Sequencer
-	ledger    *ledger
-	reading   *loop.Task // moves the ledger, whenever a sequencer does not
-	guests    int        // handovers that want the ledger kept warm
-	wanted    loop.Signal
+	segment          uint64 // the ID of the open segment that it was last arranged for
+	sequencer        *Sequencer
+	ledger           *ledger
+	reading          *loop.Task // moves the ledger, whenever a sequencer does not
+	guests           int        // handovers that want the ledger kept warm
+	wanted, caughtUp loop.Signal
 }
 
 // NewHost starts to serve. New logs get the given limits.
@@ -96,9 +96,12 @@ func (h *Host) arrange(log *virtuallog.Log) {
 	case log.Deleted || open.Standby != h.Name && s.guests == 0:
 		s.reading.Cancel()
 		delete(h.roles, log)
+	case open.Standby != h.Name && s.ledger.table == nil:
+		// Reading the whole segment would take longer than fetching the table.
 	case !s.reading.Running():
 		s.reading = h.Go(func(t *loop.Task) {
 			rest := func() {
+				s.caughtUp.Broadcast()
 				if s.guests == 0 {
 					s.wanted.WaitFor(t, standbyPace)
 				}
@@ -143,33 +146,61 @@ func (h *Host) Keep(log *virtuallog.Log) (release func()) {
 	}
 }
 
-// warmPatience bounds the wait for a table, without which a handover is only slower.
-const warmPatience = time.Second
+const (
+	// warmPatience bounds the wait for a table, without which a handover is only slower.
+	warmPatience = time.Second
+	// A ledger that reaches a fresh mark within this has that little left to replay.
+	warmEnough = 2 * time.Millisecond
+)
 
 // Warm readies a node that is keeping a log's table to take over from a live
 // sequencer with little to replay. It fetches the table if it has none.
 func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
-	s := h.roles[log]
+	s, open := h.roles[log], log.Chain.Open()
 	if s == nil || s.sequencer != nil {
 		return
 	}
-	deadline := t.Now().Add(warmPatience)
-	if s.ledger.table == nil {
-		open := log.Chain.Open()
-		s.reading.Cancel()
-		reply, err := snapshotMethod.Call(t, h.Endpoint, open.Sequencer, addressOf(log), warmPatience)
-		if err == nil && len(reply.Blobs) == 1 && s.segment == open.ID {
-			if table, err := writers.Restore(reply.Blobs[0]); err == nil {
-				s.reading.Cancel()
-				s.ledger = &ledger{table: table, at: virtuallog.Bookmark{Segment: open.Number, Offset: reply.Mark.Offset}}
-				log.Publish(open.ID, reply.Mark)
+	_, _ = loop.Within(t, warmPatience, func(t *loop.Task) (*Tail, error) {
+		if s.ledger.table == nil {
+			if err := h.fetchTable(t, log, s); err != nil {
+				return nil, err
 			}
 		}
+		// The log moves on while the ledger catches up, so once is not enough.
+		for {
+			began := t.Now()
+			tail, err := CheckTail(t, h.Endpoint, log)
+			if err != nil {
+				return nil, err
+			}
+			asked := t.Since(began)
+			for s.segment == open.ID && (s.ledger.table == nil || s.ledger.table.Tail < tail.Mark.Position) {
+				s.caughtUp.WaitFor(t, warmEnough)
+			}
+			if t.Since(began) <= 2*asked+warmEnough {
+				return tail, nil
+			}
+		}
+	})
+}
+
+func (h *Host) fetchTable(t *loop.Task, log *virtuallog.Log, s *role) error {
+	open := log.Chain.Open()
+	reply, err := snapshotMethod.Call(t, h.Endpoint, open.Sequencer, addressOf(log), warmPatience)
+	if err != nil {
+		return err
+	}
+	if len(reply.Blobs) != 1 || s.segment != open.ID {
+		return errSucceeded
+	}
+	table, err := writers.Restore(reply.Blobs[0])
+	if err == nil {
+		s.reading.Cancel()
+		s.ledger = &ledger{table: table, at: virtuallog.Bookmark{Segment: open.Number, Offset: reply.Mark.Offset}}
+		log.Publish(open.ID, reply.Mark)
 		h.arrange(log)
 	}
-	for t.Now().Before(deadline) && s.ledger.table != nil && !s.ledger.caughtUp(log) {
-		t.Sleep(time.Millisecond)
-	}
+	return err
 }
 
 var errNotHere = errors.New("this process does not sequence that segment")
