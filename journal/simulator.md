@@ -25,9 +25,34 @@ The liveness phase keeps a minority away only if the rest can seal without a wit
 seeds, requires repair, moves and retirements to finish, destroys the retired machines, and cuts all power. Where disks are
 vouched for, a minority then never returns.
 
+## The long run
+
+Seeds 10,001 to 68,000 at commit c585172: 12 minutes on 12 cores, 0.13 s of CPU a seed, and 39 hours on the simulated clock.
+
+| Reached | Times |
+|---|---|
+| Handovers | 1,013,107 |
+| with appends in flight across the seal | 316,607 |
+| that changed the protocol | 275,737 |
+| that ended at the sequencer's own mark | 10,762 |
+| Two sealers found different tails; the lower one won | 1,755; 177 |
+| A compare-and-swap won after its caller gave up | 12,806 |
+| A node died in the middle of a write | 25,930 |
+| An older disk was refuted | 10,116 |
+| A sealed segment moved to another protocol | 99,935 |
+| All lost power, and a minority never came back | 5,224 |
+| Appends acknowledged | 11,276,631 |
+
+No client got a wrong answer, no invariant broke, and service always resumed. **One seed failed**, 65416, on the 90 s that the keepers
+get to finish. It drew 150 KiB entries and a copying rate of 1 MiB/s, and its segments were still moving steadily, with 45 MB left.
+The limit should allow for the bytes at that rate. It has not been changed.
+
+An earlier pass over the same seeds failed twice, because the simulator put back a copy of a disk taken while it was full, and never
+freed it. One of those also showed a fill that cannot finish holding up a move, which the keeper had stopped doing meanwhile.
+
 ## What it found
 
-Each has a story that fails without its fix.
+Each has a story.
 
 | Bug | Seen as |
 |---|---|
