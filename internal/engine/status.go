@@ -48,5 +48,10 @@ func (e *Engine) Problems(t *loop.Task) []string {
 			say("log %q has not finished its swap to %s", c.Name, c.Wish.Layout.Protocol)
 		}
 	}
-	return append(problems, slices.Concat(theirs...)...)
+	for _, problem := range slices.Concat(theirs...) {
+		if !slices.Contains(problems, problem) {
+			problems = append(problems, problem)
+		}
+	}
+	return problems
 }

@@ -87,21 +87,27 @@ func (h *Host) survey(seats []etcd.Seat) []place {
 	return places
 }
 
-// shortfall says what the leader still has to do, if anything.
-func (h *Host) shortfall() string {
+// shortfall says what the leader still has to do, if anything. Every member counts
+// the voters, since a status may find no leader, or miss its answer.
+func (h *Host) shortfall(seats []etcd.Seat, leads bool) string {
 	var (
 		amiss            []string
 		voters, learners int
 	)
-	places := h.survey(h.member.Seats())
+	for _, s := range seats {
+		voters, learners = voters+count(!s.Learner), learners+count(s.Learner)
+	}
+	if voters != h.State.Size {
+		amiss = append(amiss, fmt.Sprintf("%d vote, not %d", voters, h.State.Size))
+	}
+	if !leads {
+		return strings.Join(amiss, "; ")
+	}
+	places := h.survey(seats)
 	for _, p := range places {
 		if p.id != 0 && p.unwanted != "" {
 			amiss = append(amiss, fmt.Sprintf("%s needs replacing, as %s", p.node, p.unwanted))
 		}
-		voters, learners = voters+count(p.id != 0 && !p.learner), learners+count(p.learner)
-	}
-	if voters != h.State.Size {
-		amiss = append(amiss, fmt.Sprintf("%d vote, not %d", voters, h.State.Size))
 	}
 	if next, _ := plan(places, h.State.Size); len(amiss) > 0 && next == rest && learners == 0 {
 		amiss = append(amiss, "no node is free to take a seat, so add one with --join")

@@ -135,8 +135,8 @@ func (h *Host) Problems() []string {
 	if h.held != "" {
 		problems = append(problems, fmt.Sprintf("the metadata member on %s is held back: %s", h.Witness.Name, h.held))
 	}
-	if h.member != nil && h.member.Leads() {
-		if shortfall := h.shortfall(); shortfall != "" {
+	if h.member != nil {
+		if shortfall := h.shortfall(h.member.Seats(), h.member.Leads()); shortfall != "" {
 			problems = append(problems, "of the metadata store's members, "+shortfall)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/etcd"
 )
 
 func census(places []place) (voters, up, wanted int) {
@@ -66,4 +68,10 @@ func TestAReplacementComesFromAnotherZone(t *testing.T) {
 	}, 3)
 	require.Equal(t, add, next)
 	require.Equal(t, "e", p.node)
+}
+
+func TestAMemberThatDoesNotLeadStillReportsAMissingVoter(t *testing.T) {
+	h := &Host{Config: Config{State: State{Size: 3}}}
+	require.Equal(t, "2 vote, not 3", h.shortfall([]etcd.Seat{{ID: 1}, {ID: 2}, {ID: 3, Learner: true}}, false))
+	require.Empty(t, h.shortfall([]etcd.Seat{{ID: 1}, {ID: 2}, {ID: 3}}, false))
 }
