@@ -74,6 +74,7 @@ and its timeline. An interrupt ends the faults early.`,
 	flags.IntVar(&config.Size, "size", 256, "the mean size of an entry in `bytes`")
 	flags.StringSliceVar(&config.Protocols, "protocols", []string{"quorum", "striped", "etcd"}, "the `names` of the protocols to swap between")
 	flags.StringSliceVar(&config.Faults, "faults", verify.FaultKinds(), "the `kinds` of fault to inject")
+	flags.BoolVar(&config.Secure, "secure", false, "use TLS and access control, and leave out the retire fault")
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long a cluster that ought to work may take over anything")
 	flags.StringVar(&config.Dir, "dir", "", "an empty `folder` for the cluster, which is kept (default a temporary one)")
 	flags.StringVar(&save, "save", "", "save the history in this `file`")
@@ -103,11 +104,7 @@ func runVerify(cmd *cobra.Command, config *verify.Config) (h *history.History, e
 
 func printVerdict(w io.Writer, r verify.Result) {
 	for _, p := range history.Promises {
-		if count := r.Broken[p]; count > 0 {
-			fmt.Fprintf(w, "%s\tBROKEN %d times\n", p, count)
-		} else {
-			fmt.Fprintf(w, "%s\tok\n", p)
-		}
+		fmt.Fprintf(w, "%s\t%s\n", p, r.Verdict(p))
 	}
 	fmt.Fprintln(w)
 	for _, v := range r.Examples {

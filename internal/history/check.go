@@ -74,8 +74,23 @@ type Report struct {
 	// SealsInFlight counts the seals that cut through appends in flight: one that
 	// was sent before the segment's last was acknowledged landed in a later segment.
 	SealsInFlight int `json:"seals_in_flight"`
-	// CrossChecked counts the calls for which porcupine found a linearization.
+	// CrossChecked counts the calls for which porcupine found a linearization,
+	// and Undecided those on which it ran out of time.
 	CrossChecked int `json:"cross_checked"`
+	Undecided    int `json:"undecided,omitempty"`
+}
+
+// Verdict says in a few words what became of a promise. It is "ok" only if the check was made.
+func (r *Report) Verdict(p Promise) string {
+	switch {
+	case r.Broken[p] > 0:
+		return fmt.Sprintf("BROKEN %d times", r.Broken[p])
+	case p == Linearizable && r.Undecided > 0:
+		return "NOT CHECKED: porcupine ran out of time"
+	case p == Linearizable && r.CrossChecked == 0:
+		return "NOT CHECKED: no call had a condition"
+	}
+	return "ok"
 }
 
 func (r *Report) count(p Promise) (wantsExample bool) {

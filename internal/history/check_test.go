@@ -355,3 +355,11 @@ func reload(t *testing.T, h *History) *History {
 	}
 	return loaded
 }
+
+func TestASearchThatRanOutOfTimeIsNotOK(t *testing.T) {
+	for _, report := range []Report{{}, {Undecided: 9}, {CrossChecked: 8, Undecided: 9}} {
+		if got := report.Verdict(Linearizable); got == "ok" {
+			t.Errorf("%+v is %s", report, got)
+		}
+	}
+}

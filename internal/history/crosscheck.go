@@ -65,6 +65,8 @@ func (c *checker) crossCheck() {
 		c.report.CrossChecked += len(calls)
 	case porcupine.Illegal:
 		c.fail(Linearizable, 0, "no order of these %d appends and tail checks explains their answers", len(calls))
+	case porcupine.Unknown:
+		c.report.Undecided += len(calls)
 	}
 }
 

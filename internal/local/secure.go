@@ -5,10 +5,13 @@ import (
 	"crypto/tls"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -71,3 +74,24 @@ func (c *Cluster) ClientOptions() []client.Option {
 		client.WithTLS(&tls.Config{RootCAs: c.asNode.RootCAs}), client.WithAccessTokenFile(filepath.Join(c.dir, adminTokenFile)),
 	}
 }
+
+// DialOptions are [Cluster.ClientOptions] for a caller that speaks gRPC itself.
+func (c *Cluster) DialOptions() ([]grpc.DialOption, error) {
+	if c.asNode == nil {
+		return []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}, nil
+	}
+	text, err := os.ReadFile(filepath.Join(c.dir, adminTokenFile))
+	return []grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{RootCAs: c.asNode.RootCAs})),
+		grpc.WithPerRPCCredentials(bearer(strings.TrimSpace(string(text)))),
+	}, err
+}
+
+// A bearer shows an access token with every call.
+type bearer string
+
+func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(b)}, nil
+}
+
+func (bearer) RequireTransportSecurity() bool { return true }

@@ -14,6 +14,9 @@ import (
 // swapEvent is the kind of event for a swap that was asked for and confirmed.
 const swapEvent = "swap"
 
+// atOnce is how soon a node of a sound cluster gives its status.
+const atOnce = 200 * time.Millisecond
+
 // trim keeps the last few seconds of a log, and now and then nothing at all.
 //
 // A trim destroys evidence, so each range is read once more before it goes. That
@@ -97,9 +100,9 @@ func (w *workload) noteSwap(t *target, began time.Duration, opened *api.Segment)
 	w.history.Note(history.Event{Kind: swapEvent, Text: t.name + " to " + opened.GetProtocol() + " at " + opened.GetSequencer(), Began: began, Ended: w.now()})
 }
 
-// status asks every node, and returns the answers that come at once.
-func (w *workload) status() map[string]*api.StatusResponse {
-	ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
+// status asks every node, and returns the answers that come in time.
+func (w *workload) status(within time.Duration) map[string]*api.StatusResponse {
+	ctx, cancel := context.WithTimeout(context.Background(), within)
 	defer cancel()
 	answers := make([]chan *api.StatusResponse, len(w.gateways))
 	for i, g := range w.gateways {
@@ -120,7 +123,7 @@ func (w *workload) status() map[string]*api.StatusResponse {
 
 // metadataLeader returns a node that takes itself for the leader, or nothing.
 func (w *workload) metadataLeader() string {
-	for name, status := range w.status() {
+	for name, status := range w.status(atOnce) {
 		if status.GetMetadataLeader() == name {
 			return name
 		}

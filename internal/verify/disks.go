@@ -60,7 +60,7 @@ func (w *workload) awaitWhole() bool {
 			return err
 		}
 		return retry(ctx, func() error {
-			all := w.status()
+			all := w.status(atOnce)
 			for _, g := range w.gateways {
 				if status := all[g.name]; !status.GetHealthy() || status.UnderReplicatedSegments > 0 {
 					return fmt.Errorf("%s reports %q", g.name, status.GetProblems())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,19 +16,27 @@ import (
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
-// patiently runs something that must finish. If it does not, that is a violation,
-// and what the nodes have to say for themselves is shown.
+// patiently runs something that must finish. If it does not, that is a violation.
+// If it takes long, what the nodes have to say for themselves is shown.
 func (w *workload) patiently(p history.Promise, what string, do func(context.Context) error) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), w.Patience)
 	defer cancel()
+	defer time.AfterFunc(w.Patience/4, func() {
+		w.sayf("  this is taking long, and may end in %q", what)
+		w.sayProblems()
+	}).Stop()
 	err := do(ctx)
 	if err != nil {
 		w.violate(p, "%s: %v", what, err)
-		for name, status := range w.status() {
-			w.sayf("  %s reports %q", name, status.GetProblems())
-		}
+		w.sayProblems()
 	}
 	return err == nil
+}
+
+func (w *workload) sayProblems() {
+	for name, status := range w.status(5 * time.Second) {
+		w.sayf("  %s reports %q", name, status.GetProblems())
+	}
 }
 
 // retry calls f until it succeeds, fails for good, or ctx ends.
@@ -61,8 +70,9 @@ func (w *workload) probe(when string) bool {
 }
 
 // settle brings a healed cluster to where it can lose any one node: all are up,
-// and each log has a new segment. Half the time the metadata leader is made the
-// sequencer, which is the worst machine to lose.
+// the metadata store has all its voters, and each log has a new segment. Repairs
+// may still be under way. Half the time the metadata leader is made the sequencer,
+// which is the worst machine to lose.
 func (w *workload) settle(rng *rand.Rand) bool {
 	return w.patiently(history.ServiceResumes, "the healed cluster did not settle", func(ctx context.Context) error {
 		if err := errors.Join(w.cluster.WaitReady(ctx), retry(ctx, w.allUp)); err != nil {
@@ -84,7 +94,7 @@ func (w *workload) settle(rng *rand.Rand) bool {
 }
 
 func (w *workload) allUp() error {
-	all := w.status()
+	all := w.status(atOnce)
 	for _, g := range w.gateways {
 		if all[g.name] == nil {
 			return fmt.Errorf("%s does not answer", g.name)
@@ -92,6 +102,11 @@ func (w *workload) allUp() error {
 		for _, node := range all[g.name].GetNodes() {
 			if node.GetState() != "up" {
 				return fmt.Errorf("%s takes %s to be %s", g.name, node.GetName(), node.GetState())
+			}
+		}
+		for _, problem := range all[g.name].GetProblems() {
+			if strings.Contains(problem, " vote, not ") {
+				return fmt.Errorf("%s reports that %s", g.name, problem)
 			}
 		}
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	Protocols []string
 	// Faults names the kinds to inject, of those in FaultKinds. It may be empty.
 	Faults []string
+	// Secure turns on TLS and access control.
+	Secure bool
 	// Progress gets a line for each fault.
 	Progress io.Writer
 }
@@ -135,6 +137,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		Binary:       r.Binary,
 		Dir:          r.Dir,
 		Nodes:        r.Nodes,
+		Secure:       r.Secure,
 		NoEtcdLoglet: !slices.Contains(r.Protocols, "etcd"),
 		// Copies are replaced while a fault still lasts, and scrubbed while they are being moved.
 		NodeArgs: []string{"--repair-after", "1s", "--scrub-every", "10s"},

@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -124,19 +123,22 @@ func (w *workload) anyTarget(rng *rand.Rand) *target {
 
 func (w *workload) connect() error {
 	endpoints := w.cluster.Endpoints()
+	credentials, err := w.cluster.DialOptions()
+	if err != nil {
+		return err
+	}
 	for i, p := range w.cluster.Nodes() {
-		conn, err := grpc.NewClient(p.Endpoint,
-			grpc.WithTransportCredentials(insecure.NewCredentials()),
+		conn, err := grpc.NewClient(p.Endpoint, append(credentials,
 			grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(api.MaxMessageBytes)),
 			// A node that has just started is the likeliest to answer wrongly.
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1, MaxDelay: 10 * time.Millisecond},
 				MinConnectTimeout: 5 * time.Second,
-			}))
+			}))...)
 		if err != nil {
 			return err
 		}
-		c, err := client.Dial(slices.Concat(endpoints[i:], endpoints[:i]), client.InOrder())
+		c, err := client.Dial(slices.Concat(endpoints[i:], endpoints[:i]), append(w.cluster.ClientOptions(), client.InOrder())...)
 		if err != nil {
 			return errors.Join(err, conn.Close())
 		}
