@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 )
@@ -75,12 +76,14 @@ func TestSendsThatPileUpShareAToken(t *testing.T) {
 	f := startFake(t, 1)
 	l := newLedger(t, f.dial(t))
 	f.nodes[0].holding.shut()
+	began := time.Now()
 	l.send(5000)
 	f.nodes[0].holding.open()
+	gaps := uint64(time.Since(began) / requestGap)
 	l.wantAllLanded(f)
 	tokens := uint64(f.nodes[0].landed.Load())
-	if tokens > manyRequests+1 {
-		t.Errorf("used %d tokens", tokens)
+	if tokens > min(fewRequests+gaps, manyRequests)+1 {
+		t.Errorf("used %d tokens in the time of %d gaps", tokens, gaps)
 	}
 
 	l.send(1)

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -163,19 +166,23 @@ func TestAPolicyReachesAnIdleLog(t *testing.T) {
 func TestTrimmingFreesTheOpenSegment(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
-	log := c.createLog(t, "orders", nil, slices.Repeat([]string{strings.Repeat("x", 500_000)}, 4)...)
-	held := func() (bytes int64) {
+	// One batch is in one segment however often the log rolls, and this one is worth freeing.
+	entry := bytes.Repeat([]byte("x"), api.MaxBatchBytes/4)
+	log := c.createLog(t, "orders", nil)
+	_, err := log.Append(bounded(t), entry, entry, entry, entry)
+	require.NoError(t, err)
+	var held string
+	await(t, "n1 has the entries", func() bool {
 		for _, file := range copies(t, c.Node("n1")) {
-			if info, err := os.Stat(file); err == nil {
-				bytes += info.Size()
+			if data, _ := os.ReadFile(file); bytes.Count(data, entry[:1]) >= 4*len(entry) {
+				held = file
 			}
 		}
-		return bytes
-	}
-	await(t, "n1 has the entries", func() bool { return held() > 2_000_000 })
-	_, err := log.Trim(bounded(t), 4)
+		return held != ""
+	})
+	_, err = log.Trim(bounded(t), 4)
 	require.NoError(t, err)
-	await(t, "less than a segment worth rolling is left", func() bool { return held() < 1_200_000 })
+	await(t, "the file is gone", func() bool { _, err := os.Stat(held); return errors.Is(err, fs.ErrNotExist) })
 	requireAppend(t, log, "next", 4)
 }
 

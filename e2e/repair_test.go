@@ -237,7 +237,14 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 	require.Contains(t, cmd.ok("log", "accept-loss", "orders", "--from", "0"), losses)
 	require.EqualValues(t, 8, chain(t, log)[1].GetEnd(), "a dry run changed the chain")
 	require.Equal(t, strings.ReplaceAll(losses, "would be", "are"), cmd.ok("log", "accept-loss", "orders", "--from", "0", "--yes"))
-	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "after", resumption) // Every earlier writer has expired.
+
+	// The log has forgotten its writers. A client says so once if it had to send again, and goes on.
+	if position, err := log.Append(bounded(t), []byte("after")); err != nil {
+		requireError(t, api.Error_EXPIRED, err)
+		requireAppend(t, log, "after", resumption)
+	} else {
+		require.EqualValues(t, resumption, position)
+	}
 
 	var got []string
 	for _, from := range []uint64{0, 8, resumption} {

@@ -72,7 +72,15 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 		}
 		require.Equal(t, []string{"sealed", "open"}, read)
 		require.Greater(t, resumed, highest)
-		require.GreaterOrEqual(t, position, resumed) // The append that timed out may have landed since.
+
+		// The append that timed out may have landed since, once, and nothing else has.
+		read = nil
+		for entry, err := range log.Read(bounded(t), client.From(resumed)) {
+			require.NoError(t, err)
+			read = append(read, string(entry.Data))
+		}
+		require.Contains(t, [][]string{{"after the restore"}, {"too soon", "after the restore"}, {"after the restore", "too soon"}}, read)
+		require.Equal(t, resumed+uint64(slices.Index(read, "after the restore")), position)
 		highest = position
 		c.awaitAllHealthy(t)
 	}
