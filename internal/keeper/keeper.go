@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/peers"
@@ -72,6 +73,8 @@ type ward struct {
 	trimSeen batch.Position
 	// setbacks are the segments on which this node's last step did not finish the work, by number.
 	setbacks map[uint64]*setback
+	// aims are where the goal and the policy sent segments when those setbacks were met.
+	aims [2]chain.Destination
 }
 
 // New starts a node's keeper.
@@ -117,6 +120,9 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 			k.wards[log] = w
 		}
 		w.changed = k.Now()
+		if aims := [2]chain.Destination{log.Chain.Goal.Destination, log.Chain.Policy.Archive}; aims != w.aims {
+			w.aims, w.setbacks = aims, nil
+		}
 		k.review(w)
 	}
 	if k.view.retiring {

@@ -126,7 +126,7 @@ func (l *lane) pick(t *loop.Task, w *ward) (jobs []job, wait time.Duration) {
 }
 
 // A setback keeps a node from trying the same step on a segment over and over.
-// All are forgotten when the view changes.
+// All are forgotten when the view changes, or where the log's segments are sent.
 type setback struct {
 	edition int
 	// filled is set once a fill has done what it can. The rest waits for a node, which

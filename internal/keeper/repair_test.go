@@ -271,6 +271,27 @@ func TestAQuietClusterLeavesTheStoreAloneWhateverGarbageWaits(t *testing.T) {
 	})
 }
 
+func TestACorrectedGoalDoesNotWaitOutTheBackoffOfTheWrongOne(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{})
+		r.grow(3, 2)
+		send := func(protocol string) {
+			_, err := r.home().Keeper.Send(r.Task, r.log(), chain.Destination{Protocol: protocol}, r.tail)
+			require.NoError(t, err)
+		}
+		send("pigeon")
+		r.Sleep(5 * time.Minute)
+		require.NotEmpty(t, r.home().Problems(r.Task))
+
+		send("striped")
+		r.Sleep(2 * time.Second)
+		progress, err := r.home().Keeper.Sending(r.Task, r.log())
+		require.NoError(t, err)
+		require.Equal(t, keeper.Progress{Done: true}, progress)
+		r.requireReadable()
+	})
+}
+
 func TestARetirementWaitsForTheMetadataMember(t *testing.T) {
 	story(t, keeper.Options{}, nodes(4), func(r *rig) {
 		r.create(chain.Layout{}, "n4", "n3", "n2")
