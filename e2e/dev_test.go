@@ -63,3 +63,21 @@ func TestDevOutlivesANodeStopsItsChildrenAndResumes(t *testing.T) {
 	require.Equal(t, "kept\n", sy.ok("read", "orders"))
 	require.Zero(t, dev.interrupt(), &dev.stderr)
 }
+
+func TestDevResumesWithoutANodeThatHasRetired(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	dev, cluster := startDev(t, dir, "--nodes", "4", "--port", fmt.Sprint(localtest.Ports(t)))
+	sy := command{t: t, endpoints: cluster.Endpoints}
+	sy.ok("log", "create", "orders")
+	sy.with("kept\n").ok("append", "orders")
+	require.NoError(t, syscall.Kill(cluster.Nodes[0].PID, syscall.SIGKILL))
+	require.Zero(t, sy.start("node", "retire", "n1", "--wait").wait())
+	require.Zero(t, dev.interrupt(), &dev.stderr)
+	require.NoFileExists(t, filepath.Join(dir, "cluster.json"), "a script would take it for that of the next start")
+
+	dev, resumed := startDev(t, dir)
+	require.Equal(t, cluster.Endpoints[1:], resumed.Endpoints)
+	require.Equal(t, "kept\n", sy.ok("read", "orders"))
+	require.Zero(t, dev.interrupt(), &dev.stderr)
+}

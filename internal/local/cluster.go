@@ -5,7 +5,7 @@
 //	NAME/, NAME.log   each process's data and output
 //	certs/, admin.token   if it is secure
 //	shape.json        what a later start must keep, since nodes remember their peers' addresses
-//	cluster.json      how to reach and restart each node; written once all are ready
+//	cluster.json      how to reach and restart each node; there from when all are ready until they stop
 //
 //	+0, +10, ...      nodes n1, n2, ..., of which the first three are founders
 //	+190, +192, +194  e1 to e3, the etcd loglet's own cluster
@@ -72,7 +72,9 @@ type Cluster struct {
 	lock   *flock.Flock
 	ports  *Ports // nil if the range was not ours to choose
 	nodes  []*Process
-	etcd   []*Process
+	// slots is how many nodes have been given ports, retired ones too.
+	slots int
+	etcd  []*Process
 	// nodeArgs end the command of every node that knows the founders.
 	nodeArgs []string
 	// asNode is n1's certificate, if the cluster is secure.
@@ -119,8 +121,12 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 			return err
 		}
 	}
-	if err := awaitReady(ctx, c.Processes()); err != nil {
-		return err
+	// A node that retired in an earlier start ends by itself, and is left out.
+	for err := awaitReady(ctx, c.Processes()); err != nil; err = awaitReady(ctx, c.Processes()) {
+		before := len(c.nodes)
+		if c.nodes = slices.DeleteFunc(c.nodes, (*Process).retired); len(c.nodes) == before {
+			return err
+		}
 	}
 	if shape.Secure {
 		if err := c.makeAdminToken(ctx); err != nil {
@@ -212,7 +218,7 @@ func (c *Cluster) plan(config Config, s shape) {
 // StartGuest starts one more node, without waiting for it, or returns nil if there
 // is no room for one. It is the caller's to end, before the next guest is started.
 func (c *Cluster) StartGuest(name string) (*Process, error) {
-	if len(c.nodes) >= maxNodes || c.shape.Secure {
+	if c.slots >= maxNodes || c.shape.Secure {
 		return nil, nil
 	}
 	p := c.nextNode(name)
@@ -235,7 +241,7 @@ func (c *Cluster) newProcess(verb, name string, port, ports int) *Process {
 
 // nextNode plans a node at the first ports that none has.
 func (c *Cluster) nextNode(name string) *Process {
-	p := c.newProcess("node", name, c.shape.Port+len(c.nodes)*nodeSpacing, portsPerNode)
+	p := c.newProcess("node", name, c.shape.Port+c.slots*nodeSpacing, portsPerNode)
 	if p.HTTP = "http://" + loopback(p.port+1); c.shape.Secure {
 		p.HTTP = "https://" + loopback(p.port+1)
 	}
@@ -244,13 +250,13 @@ func (c *Cluster) nextNode(name string) *Process {
 }
 
 func (c *Cluster) addNode() (p *Process, advertised string) {
-	p = c.nextNode(fmt.Sprint("n", len(c.nodes)+1))
+	p = c.nextNode(fmt.Sprint("n", c.slots+1))
 	advertised = p.Endpoint
 	if c.config.Advertise != nil {
 		advertised = loopback(c.config.Advertise(p.Name, p.port))
 		p.Command = append(p.Command, "--advertise", advertised)
 	}
-	c.nodes = append(c.nodes, p)
+	c.nodes, c.slots = append(c.nodes, p), c.slots+1
 	return p, advertised
 }
 
@@ -300,6 +306,9 @@ func (c *Cluster) Kill() { together(c.Processes(), (*Process).Kill) }
 
 // Stop ends every process, and gives up the folder and the ports. The data stays.
 func (c *Cluster) Stop() {
+	if c.lock != nil && c.lock.Locked() {
+		_ = os.Remove(filepath.Join(c.dir, ManifestFile)) // or the next start does
+	}
 	together(c.Processes(), (*Process).Stop)
 	if c.ports != nil {
 		c.ports.Release()

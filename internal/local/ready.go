@@ -69,6 +69,11 @@ func (p *Process) WaitReady(ctx context.Context) error {
 	}
 }
 
+// retired reports whether the process has ended by saying that its node is retired.
+func (p *Process) retired() bool {
+	return !p.Running() && strings.Contains(lastLine(p.Log), p.Name+" has been retired")
+}
+
 // probeEtcd makes a linearizable read, which needs a leader.
 func probeEtcd(ctx context.Context, endpoint string, secure *tls.Config) error {
 	transport := insecure.NewCredentials()
