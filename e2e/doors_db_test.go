@@ -71,3 +71,35 @@ func testDatabaseDoor(t *testing.T, c *secureCluster, strangers map[string]acces
 	assert.Equal(t, 1, db.wait(), "a replica that cannot hear of revocations stops")
 	assert.Contains(t, db.stderr.String(), "revoked")
 }
+
+func TestADatabaseFollowsTheAccessTokensThroughARestore(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	c.createLog(t, "config", nil)
+	run, authority, backup := c.command(t), filepath.Dir(c.Manifest().CA), filepath.Join(t.TempDir(), "backup")
+	run.ok("certs", "--dir", authority, "--server-only", "db1=127.0.0.1")
+	own, endpoint := c.issue(t, "db", "admin:config"), fmt.Sprint("127.0.0.1:", localtest.Ports(t))
+	early := c.issue(t, "app", "read:config")
+	run.ok("metadata", "backup", backup, "--as-node", c.Node("n1").Certs)
+	var late accessToken
+	for range 30 { // The restored store's revisions will be below these.
+		late = c.issue(t, "app", "read:config")
+	}
+	run.start("db", "--log", "config", "--dir", t.TempDir(), "--listen", endpoint, "--certs", filepath.Join(authority, "db1"), "--access-token", own.text)
+	awaitAnswer := func(what string, token accessToken, want codes.Code) {
+		await(t, what, func() bool {
+			conn := dialTLS(t, endpoint, c.trust)
+			defer conn.Close()
+			_, err := pb.NewKVClient(conn).Range(token.on(bounded(t)), &pb.RangeRequest{Key: []byte("k"), Serializable: true})
+			return status.Code(err) == want
+		})
+	}
+	awaitAnswer("the database listens", late, codes.OK)
+
+	c.restore(t, c.Nodes(), backup)
+	awaitAnswer("a token that the backup lacks, and nobody can revoke, is refused", late, codes.Unauthenticated)
+	awaitAnswer("one that it has is still good", early, codes.OK)
+	c.revoke(t, early)
+	awaitAnswer("its revocation is heard", early, codes.Unauthenticated)
+	awaitAnswer("a new one is good", c.issue(t, "app", "read:config"), codes.OK)
+}

@@ -41,9 +41,17 @@ var DatabaseRules = map[string]Need{
 func (k *Keyring) Refresh(ctx context.Context, cluster *client.Client, log string) error {
 	k.mu.RLock()
 	request := &api.MirrorAccessTokensRequest{Log: log, After: k.revision}
+	known := k.cluster
 	k.mu.RUnlock()
 	return cluster.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		response, err := api.NewAccessClient(conn).MirrorAccessTokens(ctx, request)
+		if err == nil && request.After > 0 && response.Cluster != known {
+			// A restore has made another cluster, whose revisions start again.
+			response, err = api.NewAccessClient(conn).MirrorAccessTokens(ctx, &api.MirrorAccessTokensRequest{Log: log})
+			if err == nil {
+				k.startOver(response.AccessTokens)
+			}
+		}
 		if err == nil {
 			k.Update(response.Cluster, response.Revision, response.AccessTokens)
 		}

@@ -79,6 +79,24 @@ func (k *Keyring) Update(cluster string, revision int64, tokens []*api.AccessTok
 	k.cluster, k.revision = cluster, max(k.revision, revision)
 }
 
+// startOver prepares for the first update from another cluster, which has those
+// tokens. The rest lapse, since nobody could revoke them now.
+func (k *Keyring) startOver(tokens []*api.AccessToken) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	kept := map[string]key{}
+	for _, token := range tokens {
+		if found, ok := k.keys[token.Digest]; ok {
+			kept[token.Digest] = found
+			delete(k.keys, token.Digest)
+		}
+	}
+	for _, lost := range k.keys {
+		lost.lapse(errOtherCluster)
+	}
+	k.keys, k.revision = kept, 0
+}
+
 func newKey(token *api.AccessToken) key {
 	valid, lapse := context.WithCancelCause(context.Background())
 	k := key{Caller: &Caller{token.Principal, token.Grants, valid}, lapse: lapse}
