@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -130,7 +131,7 @@ func change[T any](ctx context.Context, c *Client, call func(context.Context, *c
 	for first := true; ; first = false {
 		to, err := c.nodes.acquire()
 		if err != nil {
-			if !first {
+			if !first && !errors.Is(err, ErrUnauthenticated) { // Then no node has had the request.
 				err = inDoubt(err)
 			}
 			return none, err

@@ -43,6 +43,7 @@ type Option func(*options)
 type options struct {
 	dial    []grpc.DialOption
 	tls     *tls.Config
+	trust   *trust // nil in the clear
 	bearer  bearer
 	inOrder bool
 	timing  timing

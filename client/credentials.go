@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/switchyard-log/switchyard/api"
 )
 
 // WithTLS encrypts every connection. Set config.RootCAs to the cluster's ca.crt.
-// A node whose certificate is refused counts as down, and errors say why.
+// A node whose certificate is refused counts as down, and errors say why. If all
+// are refused before any was accepted, calls fail with [ErrUnauthenticated].
 func WithTLS(config *tls.Config) Option {
 	return func(o *options) { o.tls = config }
 }
@@ -62,7 +62,8 @@ func WithAccessTokenFile(path string) Option {
 // secure adds the credentials to the options for gRPC.
 func (o *options) secure() error {
 	if o.tls != nil || o.bearer != nil {
-		o.dial = append(o.dial, grpc.WithTransportCredentials(credentials.NewTLS(o.tls)))
+		o.trust = newTrust(o.tls)
+		o.dial = append(o.dial, grpc.WithTransportCredentials(o.trust))
 	}
 	if o.bearer == nil {
 		return nil

@@ -22,7 +22,8 @@ var (
 // nodes chooses which node to talk to. It keeps a connection to the current
 // one, and to any other only while a call is using it.
 type nodes struct {
-	dial []grpc.DialOption
+	dial  []grpc.DialOption
+	trust *trust
 	timing
 	all []*node
 
@@ -50,7 +51,7 @@ type conn struct {
 }
 
 func newNodes(endpoints []string, o options) *nodes {
-	ns := &nodes{dial: o.dial, timing: o.timing, open: map[*conn]struct{}{}}
+	ns := &nodes{dial: o.dial, trust: o.trust, timing: o.timing, open: map[*conn]struct{}{}}
 	for _, endpoint := range endpoints {
 		ns.all = append(ns.all, &node{endpoint: endpoint})
 	}
@@ -61,6 +62,9 @@ func newNodes(endpoints []string, o options) *nodes {
 // acquire returns a connection to the best node but for the given ones, which
 // must leave at least one. It does not wait for the network.
 func (ns *nodes) acquire(except ...*node) (*conn, error) {
+	if err := ns.trust.verdict(ns.all); err != nil {
+		return nil, err
+	}
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
 	return ns.connect(ns.best(except))

@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/tls"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -69,6 +70,35 @@ func TestAClusterMovesToANewAuthority(t *testing.T) {
 	thief := must(certs.Load(stolen, nil))(t).Config()
 	thief.RootCAs = c.trust.RootCAs
 	require.Contains(t, exchange(t, port(c.Node("n1"), 2), thief, "x"), "unknown certificate authority")
+}
+
+func TestAWrongAuthorityIsReportedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	run, other := c.command(t).with("entry\n"), t.TempDir()
+	run.ok("certs", "--dir", other, "n1=127.0.0.1")
+	for _, args := range [][]string{{"status"}, {"log", "create", "a"}, {"append", "a"}, {"read", "a"}, {"tail", "a"}} {
+		line := run.fails(append(args, "--ca", filepath.Join(other, "ca.crt"), "--timeout", "1h")...)
+		require.Regexp(t, "unknown authority.*--ca", line)
+	}
+}
+
+func TestANodeGoesByTheNamesInItsCertificate(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	node, token := c.Node("n1"), c.issue(t, "root", "cluster")
+	ask := func(host string) int {
+		request := must(http.NewRequestWithContext(bounded(t), "GET", node.HTTP+"/v1/logs", nil))(t)
+		request.Host = host
+		request.Header.Set("Authorization", "Bearer "+token.text)
+		response := must((&http.Transport{TLSClientConfig: c.trust, DisableKeepAlives: true}).RoundTrip(request))(t)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	require.Equal(t, http.StatusForbidden, ask("logs.example:7401"))
+	c.command(t).ok("certs", "--dir", filepath.Dir(node.Certs), "n1=127.0.0.1,logs.example")
+	await(t, "the new name is served", func() bool { return ask("logs.example:7401") == http.StatusOK })
+	require.Equal(t, http.StatusForbidden, ask("other.example:7401"))
 }
 
 func TestAnOperatorsEtcdHasAnAuthorityOfItsOwn(t *testing.T) {

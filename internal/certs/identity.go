@@ -147,6 +147,11 @@ func (id *Identity) current() *files {
 // Expires is when the certificate does.
 func (id *Identity) Expires() time.Time { return id.current().pair.Leaf.NotAfter }
 
+// Covers reports whether the certificate is good for a host.
+func (id *Identity) Covers(host string) bool {
+	return id != nil && id.current().pair.Leaf.VerifyHostname(host) == nil
+}
+
 // Paths names the files, for code that must read them itself.
 func (id *Identity) Paths() (authorities, certificate, key string) {
 	return filepath.Join(id.dir, AuthorityFile), filepath.Join(id.dir, certificateFile), filepath.Join(id.dir, keyFile)

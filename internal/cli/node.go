@@ -74,7 +74,7 @@ replaced by another node. Every founder must be up for the first start.`,
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", keeper.Defaults.ScrubEvery, "how often to read and check all that this node holds")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&format, "log-format", "text", "text or json")
-	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one")
+	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one and those in the certificate")
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	takeSettings(cmd)

@@ -75,7 +75,7 @@ var crossOrigin http.CrossOriginProtection
 func (s *Site) checkOrigin(r *http.Request) error {
 	host := (&url.URL{Host: r.Host}).Hostname()
 	known := func(name string) bool { return strings.EqualFold(name, host) }
-	if _, err := netip.ParseAddr(host); err != nil && !known("localhost") && !slices.ContainsFunc(s.config.Hosts, known) {
+	if _, err := netip.ParseAddr(host); err != nil && !known("localhost") && !slices.ContainsFunc(s.config.Hosts, known) && !s.config.Identity.Covers(host) {
 		return api.Errorf(api.Error_FORBIDDEN, "this node does not go by the name %.200q: use its address, or list the name in --http-hosts", host)
 	}
 	if crossOrigin.Check(r) != nil {

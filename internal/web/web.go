@@ -41,7 +41,7 @@ var dashboard embed.FS
 
 // Config is what a site is made from.
 type Config struct {
-	// Hosts are the names by which the node may be asked, besides localhost and any IP address.
+	// Hosts are the names by which the node may be asked, besides localhost, any IP address and those in its certificate.
 	Hosts []string
 	// Identity and Keyring are set if the node has TLS and access control.
 	Identity *certs.Identity
