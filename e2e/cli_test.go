@@ -63,6 +63,8 @@ func TestTheCommandsThroughALogsLife(t *testing.T) {
 	require.Regexp(t, `trim.*\b2\b`, sy.fails("read", "orders", "--from", "0"))
 	require.Regexp(t, `tail.*\b4\b`, sy.fails("trim", "orders", "--before", "9"))
 	require.Contains(t, sy.fails("swap", "orders", "--to", "pigeon"), "pigeon")
+	require.Contains(t, sy.ok("--json", "tail", "orders"), `"tail": 4`)
+	require.Contains(t, sy.ok("--json", "log", "list"), `"name": "orders"`)
 
 	completions, _, _ := sy.run([]string{"__complete", "read", "--timeout", "1m", "or"})
 	require.Equal(t, "orders\n:4\n", completions)

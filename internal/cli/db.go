@@ -92,10 +92,10 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	config.Replica.Log, config.Replica.Logger = cluster.Log(f.log), logger
 
 	// Catching up takes as long as it takes, but a wrong address should not.
-	reach, cancel := context.WithTimeout(ctx, f.timeout)
+	reach, cancel := context.WithTimeoutCause(ctx, f.timeout, errNoProgress)
 	defer cancel()
 	if _, err := config.Replica.Log.Tail(reach); err != nil {
-		return err
+		return f.explain(reach, err)
 	}
 	failed := make(chan error, 2)
 	var guard []grpc.ServerOption

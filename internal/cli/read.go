@@ -29,7 +29,7 @@ a newline.`,
 		Args: takes("LOG"),
 	}
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to read (default: the trim point)")
-	to := cmd.Flags().Uint64("to", 0, "stop before this `position` (default: the tail)")
+	to := cmd.Flags().Uint64("to", 0, "stop before this `position`, or without --follow at the tail if that comes first")
 	follow := cmd.Flags().BoolP("follow", "f", false, "wait at the tail for more, until interrupted")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -73,7 +73,20 @@ func newRootCommand(version string) *cobra.Command {
 	}
 	root.SetFlagErrorFunc(withHelpHint)
 	root.AddCommand(commands()...)
+	passJSONFlag(root)
 	return root
+}
+
+// passJSONFlag lets --json come before a command's name. Cobra takes a flag that
+// it does not know yet for one with a value, and would skip the name.
+func passJSONFlag(cmd *cobra.Command) {
+	if cmd.HasSubCommands() {
+		cmd.Flags().Bool("json", false, "")
+		must(cmd.Flags().MarkHidden("json"))
+	}
+	for _, sub := range cmd.Commands() {
+		passJSONFlag(sub)
+	}
 }
 
 func withHelpHint(cmd *cobra.Command, err error) error {
