@@ -42,11 +42,11 @@ func (r *run) serveGRPC() error {
 		}),
 	)...)
 	r.onClose(r.grpc.Stop)
-	go func() {
+	r.serving.Go(func() {
 		if err := r.grpc.Serve(r.server.Counted(listener)); err != nil {
 			r.cancel(err)
 		}
-	}()
+	})
 	return nil
 }
 

@@ -21,7 +21,7 @@ func (r *run) serveHTTP() error {
 	httpServer := r.site.Server()
 	httpServer.ConnContext = withConn
 	r.onClose(func() { httpServer.Close() })
-	go func() { r.cancel(httpServer.Serve(r.identity.ForHTTP(listener))) }()
+	r.serving.Go(func() { r.cancel(httpServer.Serve(r.identity.ForHTTP(listener))) })
 	return nil
 }
 

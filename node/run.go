@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -53,7 +54,8 @@ type run struct {
 	ctx     context.Context // ends with the reason why the run did
 	cancel  context.CancelCauseFunc
 	ready   chan struct{}
-	closers []func() // run last to first
+	closers []func()       // run last to first
+	serving sync.WaitGroup // the servers, which the closers stop
 }
 
 // openRun does all that needs no other node.
@@ -119,6 +121,7 @@ func (r *run) close() {
 	for _, release := range slices.Backward(r.closers) {
 		release()
 	}
+	r.serving.Wait()
 }
 
 func (r *run) onClose(release func()) { r.closers = append(r.closers, release) }
