@@ -92,9 +92,6 @@ func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 // Err is nil until Done is closed.
 func (n *Node) Err() error { return context.Cause(n.ctx) }
 
-// Endpoint is where clients reach the node.
-func (n *Node) Endpoint() string { return n.config.Advertise }
-
 // Shutdown hands the node's work to others, and then closes it.
 func (n *Node) Shutdown(ctx context.Context) {
 	n.mu.Lock()
