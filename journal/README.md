@@ -25,6 +25,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The data path](data-path.md) | Where an append's time goes |
 | [Crowds](crowds.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
+| [Separate machines](separate-machines.md) | What changes when links cost something, and power really goes |
 
 | Around the log | |
 |---|---|
