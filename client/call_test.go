@@ -161,3 +161,28 @@ func TestWatchdogCountsAPauseAsOneTick(t *testing.T) {
 		wantError(t, context.Cause(ctx), errSilent)
 	})
 }
+
+func TestSendTailAnswersEveryCallerOnce(t *testing.T) {
+	f := startFake(t, 1)
+	f.fill(3)
+	c := f.dial(t)
+	var answered sync.WaitGroup
+	for range 1000 {
+		answered.Add(1)
+		must(t, c.Log("log").SendTail(func(tail uint64, err error) {
+			defer answered.Done()
+			if tail != 3 || err != nil {
+				t.Errorf("got tail %d, %v", tail, err)
+			}
+		}))
+	}
+	answered.Wait()
+
+	f.nodes[0].frozen.shut()
+	failed := make(chan error, 1)
+	must(t, c.Log("log").SendTail(func(_ uint64, err error) { failed <- err }))
+	c.Close()
+	if err := <-failed; err == nil {
+		t.Error("a frozen node answered")
+	}
+}

@@ -23,6 +23,8 @@ type tailCheck struct {
 	ctx     context.Context // ends when the last caller leaves
 	cancel  context.CancelFunc
 	callers int
+	// callbacks are callers that never leave.
+	callbacks []func(uint64, error)
 
 	done     chan struct{}
 	response *api.TailResponse
@@ -46,12 +48,20 @@ func (l *Log) Bounds(ctx context.Context) (*api.TailResponse, error) {
 	return &api.TailResponse{Tail: shared.Tail, TrimPoint: shared.TrimPoint, Fence: shared.Fence}, nil
 }
 
-func (l *Log) checkTail(ctx context.Context) (*api.TailResponse, error) {
+// SendTail is [Log.Tail] without a goroutine to wait in, for a caller with tens of
+// thousands of checks a second. Unless it returns an error it calls done once, from
+// a goroutine of the client's that must not be kept long. Only Close makes it give up.
+func (l *Log) SendTail(done func(tail uint64, err error)) error {
+	_, err := l.joinTailCheck(done)
+	return err
+}
+
+func (l *Log) joinTailCheck(done func(uint64, error)) (*tailCheck, error) {
 	t := &l.checks
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.running < maxTailChecks {
 		if !l.client.spawn(l.runTailChecks) {
-			t.mu.Unlock()
 			return nil, ErrClosed
 		}
 		t.running++
@@ -60,10 +70,18 @@ func (l *Log) checkTail(ctx context.Context) (*api.TailResponse, error) {
 		t.next = &tailCheck{done: make(chan struct{})}
 		t.next.ctx, t.next.cancel = context.WithCancel(context.Background())
 	}
-	check := t.next
-	check.callers++
-	t.mu.Unlock()
+	if t.next.callers++; done != nil {
+		t.next.callbacks = append(t.next.callbacks, done)
+	}
+	return t.next, nil
+}
 
+func (l *Log) checkTail(ctx context.Context) (*api.TailResponse, error) {
+	t := &l.checks
+	check, err := l.joinTailCheck(nil)
+	if err != nil {
+		return nil, err
+	}
 	select {
 	case <-check.done:
 		return check.response, check.err
@@ -98,5 +116,8 @@ func (l *Log) runTailChecks() {
 		})
 		check.cancel()
 		close(check.done)
+		for _, done := range check.callbacks {
+			done(check.response.GetTail(), check.err)
+		}
 	}
 }

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -139,19 +138,20 @@ const maxTailChecks = 50_000
 
 // checkTails checks that each tail covers what was acknowledged before its check began.
 func (l *Load) checkTails(ctx context.Context) error {
-	var checks sync.WaitGroup
-	defer checks.Wait()
-	room := make(chan struct{}, maxTailChecks)
-	n := 0
-	return schedule{rate: l.config.TailRate, end: l.end}.pace(ctx, l.meter, func(due time.Duration) {
+	var (
+		unanswered atomic.Int64
+		n          int
+	)
+	err := schedule{rate: l.config.TailRate, end: l.end}.pace(ctx, l.meter, func(due time.Duration) {
 		log := l.logs[n%len(l.logs)]
 		through := l.tailClients[n/len(l.logs)%len(l.tailClients)].Log(log.Name())
 		n++
-		room <- struct{}{}
-		checks.Go(func() {
-			defer func() { <-room }()
-			covered := log.covered.Load()
-			tail, err := through.Tail(ctx)
+		for unanswered.Load() >= maxTailChecks && sleep.For(ctx, time.Millisecond) {
+		}
+		unanswered.Add(1)
+		covered := log.covered.Load()
+		answered := func(tail uint64, err error) {
+			defer unanswered.Add(-1)
 			if err != nil {
 				return
 			}
@@ -159,6 +159,12 @@ func (l *Load) checkTails(ctx context.Context) error {
 			if tail < covered {
 				l.found.add(1, "%s: a tail check gave %d after position %d was acknowledged", log.Name(), tail, covered-1)
 			}
-		})
+		}
+		if err := through.SendTail(answered); err != nil {
+			answered(0, err)
+		}
 	})
+	for unanswered.Load() > 0 && sleep.For(ctx, time.Millisecond) {
+	}
+	return err
 }
