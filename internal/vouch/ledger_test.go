@@ -266,6 +266,7 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 		awake, blind := map[string]bool{"b": true, "c": true}, map[string]bool{}
 		var (
 			old          *image
+			met          *Ledger // a's last run that reached a witness
 			worked, lost bool
 			story        []string
 			seenBy       = map[string]bool{} // since old was taken
@@ -305,6 +306,9 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 				} else if !w.linked(witness, "a") {
 					blind[witness] = blind[witness] || awake[witness]
 				}
+				if w.linked(witness, "a") {
+					met = w.nodes["a"].ledger
+				}
 				if old != nil && old.id == w.nodes["a"].disk.id && !lost && w.linked(witness, "a") && w.verdict("a").Vouched {
 					worked, seenBy[witness], awake[witness], blind[witness] = true, true, true, false
 				}
@@ -319,6 +323,7 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 				w.nodes["a"].disk.id, lost = w.newID(), false
 				w.start("a")
 			case lost && v.Vouched:
+				require.True(t, met == w.nodes["a"].ledger, "it vouches for itself: %q", story)
 				for _, witness := range []string{"b", "c"} {
 					if w.linked(witness, "a") {
 						require.False(t, seenBy[witness] || blind[witness], "%s knew better: %q", witness, story)
