@@ -46,6 +46,8 @@ than repair did, and that needs a quiet machine. A third run, at a load average 
 
 ## What the tests found
 
+- Resting starved repair on a saturated machine: about 20 MiB/s for the whole cluster, whatever `--repair-rate` said, and `verify`
+  ran out of patience. A copy now rests only down to a quarter of that rate. At the default, chunks that take under 12 ms rest as before.
 - Counting the open segment's copies truthfully showed that a cluster with no spare node never let a restarted replica back
   in. The controller held its failure against it anew at every look.
 - A copy on a stalled disk was found unfillable, and then never replaced: the lane that replaces was not told.

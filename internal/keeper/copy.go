@@ -18,10 +18,18 @@ const (
 	// chunkBytes is how much is copied at a time, and so how long it can delay a sync.
 	chunkBytes = 1 << 20
 	// After each chunk a copy rests restFactor times as long as that took, up to maxRest.
-	// So it slows down by itself when appends keep the disks and links busy.
-	restFactor = 4
-	maxRest    = 100 * time.Millisecond
+	// So it slows down by itself when appends keep the disks and links busy, but
+	// resting never makes it more than maxSlowdown times as slow as the node's rate.
+	restFactor  = 4
+	maxRest     = 100 * time.Millisecond
+	maxSlowdown = 4
 )
+
+// restAfter returns how long to rest after a chunk that took some time.
+func restAfter(took time.Duration, rate uint64) time.Duration {
+	slowest := time.Duration(maxSlowdown * chunkBytes * uint64(time.Second) / rate)
+	return max(0, min(restFactor*took, maxRest, slowest-took))
+}
 
 // errUnreadable means that a copy failed for want of its source.
 var errUnreadable = errors.New("no copy that answers has")
@@ -80,7 +88,7 @@ func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
 			return nil, fmt.Errorf("batch %d does not match the segment's checksum", from)
 		}
 		last = batches[len(batches)-1].End()
-		t.Sleep(max(min(restFactor*t.Since(resumed), maxRest), k.spend(last.Bytes-batches[0].Start().Bytes)))
+		t.Sleep(max(restAfter(t.Since(resumed), k.options.Rate), k.spend(last.Bytes-batches[0].Start().Bytes)))
 		resumed = t.Now()
 		return raw(batches), nil
 	}
