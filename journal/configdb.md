@@ -50,7 +50,37 @@ No run saw a stale read or a missed event, and in those that ran to the end the 
   sum the full story with single puts needs some 44 cores, so its writers send ten puts to a transaction unless told otherwise.
 - **The last row was held back by something else.** Other work took half the cores. Also, a quarter of a replica's CPU went to touching fresh memory,
   and memory grew in a straight line, at about 0.65 GB/s over all twelve, which is near what this virtual machine hands out. The
-  story now fills history at a fifth of the peak before it rises. That has not been run at full size.
-- **Beside etcd 3.7.5**, at a tenth of full size for one second each, which is a check of the tool and little more: with 409 callers,
-  35,500 puts/s on 12.1 cores against 64,700 on 14.0. Both were limited by the number of callers. A put was visible on three replicas in 4.3 to 6.0 ms at p99,
-  from 100 to 15,000 a second.
+  story now fills history at a fifth of the peak before it rises.
+
+## The whole story at full size
+
+One run of `make kestrel`, while a simulator took 12 of the 32 cores at the lowest priority. **It carried 107,000 puts a second of the 150,000
+offered**, ten to a request, and 75,000 in its last chapters. The nodes, replicas and clients took 16 cores between them; what held
+it there was not traced. It swapped from `etcd`, killed and retired a node, and stopped, trimmed past and brought back a replica. None of 1,011,650 reads was
+stale, none of 2,253,541 events was missed, and the twelve checksums agreed. No replica held more than 1.9 GB, for a log of 9.8 GB.
+
+The same load then ran twice on 25 virtual machines of 8 cores with tunnelled links: 7 nodes, 12 replicas, and 6 that each ran
+`kestrel load --scale 0.16667`, for 60,000 services in all.
+
+| Run | Puts a second | Put wait, p50 | Visible on all 12, p50 and p99 |
+|---|---|---|---|
+| Calm, 50 s | 111,000 to 131,000 | 1 to 5.5 s, all backlog | 0.4 to 0.9 s, 0.6 to 1.1 s |
+| Again: the first 10 s | 149,000 | 28 ms | 39 ms, 197 ms |
+| Then a node killed, and a replica stopped and started: 20 s | 123,000 to 147,000 | 0.8 to 1.7 s | 0.5 to 0.6 s, 0.7 to 0.9 s |
+
+So the peak is about all that these machines carry, and they do not always. The likely limit is their links: twelve readers of the
+whole log are 1.8 GB/s from seven nodes. Neither run had a stale read or a missed event, and the checksums agreed. Five of 5,009 watches
+that moved were told that their history was compacted. The swap, the retirement and trimming past a replica were not repeated here.
+
+## Beside etcd 3.7.5
+
+One run of `make compare-etcd ARGS='--phase 4s'` on the same busy machine: the same client, single puts of 1 KB, synced on two of three.
+
+| | etcd | Switchyard | Target |
+|---|---|---|---|
+| Most puts a second, three servers | 42,057 on 9.3 cores | 138,083 on 9.6 cores | 3 times: **3.3** |
+| Linearizable reads a second, servers of one core | 36,264 on 3 | 35,319 on 1; 78,506 on 3; 127,152 on 6; 159,377 on 12 | They grow |
+| Visible on all, p99, at 1,000 puts a second | 101 ms on 3 | 7.4 ms on 12 | 10 ms: met |
+| At 10,000 | 16 ms | 9.3 ms | Met |
+| At 50,000 | | 78 ms | **Missed** |
+| At 150,000 | | 1,024 ms; 115,597 carried | **Missed** |
