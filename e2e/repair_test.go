@@ -134,16 +134,27 @@ func TestDamageIsRepaired(t *testing.T) {
 			t.Parallel()
 			c := start(t, local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: args})
 			log := c.createLog(t, "orders", on())
-			var files []string
-			for _, node := range c.Nodes() {
-				await(t, "the copy is made", func() bool { return len(copies(t, node)) == 1 })
-				files = append(files, copies(t, node)[0])
-			}
 			want := grow(t, log, grow(t, log, nil, on()), on())
 			intact := func(file string) bool {
 				data, err := os.ReadFile(file)
 				require.NoError(t, err)
 				return bytes.Contains(data, []byte(want[0]))
+			}
+			// The entry is not in the first segment if that was replaced while it was empty.
+			c.awaitHealthy(t)
+			c.awaitTidy(t, log)
+			var files []string
+			for _, node := range c.Nodes() {
+				await(t, node.Name+" has the entry in one copy", func() bool {
+					holding := slices.DeleteFunc(copies(t, node), func(file string) bool {
+						data, _ := os.ReadFile(file) // An empty copy may be deleted meanwhile.
+						return !bytes.Contains(data, []byte(want[0]))
+					})
+					if len(holding) == 1 {
+						files = append(files, holding[0])
+					}
+					return len(holding) == 1
+				})
 			}
 			for i, node := range c.Nodes() {
 				c.awaitHealthy(t)
