@@ -57,7 +57,7 @@ fuzz: ## Fuzz each decoder for FUZZTIME. The seeds, and whatever once failed, ru
 	done
 
 spec: ## Check the models of the handover with Spin, and that they catch planted mistakes.
-	spec/check.sh
+	JOBS=$${JOBS:-$$(( $(PACKAGES) + 1 ))} spec/check.sh
 
 python: build ## Check the Python client, against real clusters.
 	python/check.sh

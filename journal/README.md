@@ -44,4 +44,5 @@ One page for each decision: the problem, what was tried, and what failed.
 | [`verify`](verify.md) | The promises, checked from outside on real processes |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
 | [The review](review.md) | Reading what the checks reach least |
+| [The suite](suite.md) | Few clusters at once, and what a starved machine exposed |
 | [The documents](documents.md) | Their commands are run by the tests |
