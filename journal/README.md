@@ -46,3 +46,4 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The review](review.md) | Reading what the checks reach least |
 | [The suite](suite.md) | Few clusters at once, and what a starved machine exposed |
 | [The documents](documents.md) | Their commands are run by the tests |
+| [First use](first-use.md) | Where a newcomer stumbled, on one machine and on five |
