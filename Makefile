@@ -34,6 +34,8 @@ CORES    ?= $(shell tools/cores.sh)
 PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 
+# No test has an account with AWS, so none should go looking for this machine's.
+unit: export AWS_EC2_METADATA_DISABLED = true
 unit:
 	@tools/install.sh gcc libc6-dev chromium curl jq
 	go build -race ./...
