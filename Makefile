@@ -2,7 +2,7 @@ TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD   := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 
-.PHONY: build release demo test python lint unit sim planted fuzz spec kestrel compare-etcd generate clean
+.PHONY: build release demo test python lint unit sim planted fuzz spec bench kestrel compare-etcd generate clean
 
 build: ## Build bin/switchyard.
 	$(BUILD) -o bin/switchyard ./cmd/switchyard
@@ -63,6 +63,9 @@ spec: ## Check the models of the handover with Spin, and that they catch planted
 
 python: build ## Check the Python client, against real clusters.
 	python/check.sh
+
+bench: build ## Measure every case, into out/ with plots and a table. Try ARGS='-scale 0.25 swaps'.
+	go run ./benchmarks -out out $(ARGS)
 
 kestrel: build ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
 	go run ./internal/kestrel story $(ARGS)

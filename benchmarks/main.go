@@ -10,19 +10,18 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"math"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
 )
 
 var (
 	binary    = flag.String("binary", "bin/switchyard", "the build to measure")
-	out       = flag.String("out", "", "a folder for each case's figures and timeline, as JSON")
+	out       = flag.String("out", "", "a folder for each case's figures and timeline as JSON, their plots, and a table")
+	drawOnly  = flag.Bool("draw", false, "run nothing, and only draw what is already in the -out folder")
 	scale     = flag.Float64("scale", 1, "multiplies each case's length, or its number of faults")
 	rate      = flag.Float64("peak", 150_000, "appends a second at peak")
 	secure    = flag.Bool("secure", false, "use TLS everywhere, and access tokens")
@@ -52,10 +51,13 @@ func main() {
 	var failures error
 	for run := range *runs {
 		for _, c := range cases {
-			if flag.NArg() == 0 || slices.Contains(flag.Args(), c.name) {
+			if !*drawOnly && (flag.NArg() == 0 || slices.Contains(flag.Args(), c.name)) {
 				failures = errors.Join(failures, measure(ctx, c, run))
 			}
 		}
+	}
+	if *out != "" {
+		failures = errors.Join(failures, drawAll(*out))
 	}
 	if failures != nil {
 		log.Fatal(failures)
@@ -71,7 +73,7 @@ func measure(ctx context.Context, c benchmark, run int) error {
 	r.close(err != nil)
 	var line []string
 	for _, f := range r.report.Figures {
-		line = append(line, fmt.Sprintf("%s=%s", f.Name, strconv.FormatFloat(math.Round(f.Value*100)/100, 'f', -1, 64)))
+		line = append(line, f.Name+"="+f.rounded())
 	}
 	fmt.Printf("%s: %s\n", c.name, strings.Join(line, " "))
 	if err != nil {

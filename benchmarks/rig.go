@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -36,6 +38,10 @@ type report struct {
 type figure struct {
 	Name  string  `json:"name"`
 	Value float64 `json:"value"`
+}
+
+func (f figure) rounded() string {
+	return strconv.FormatFloat(math.Round(f.Value*100)/100, 'f', -1, 64)
 }
 
 // An event is a swap or a fault, in seconds from the start of the load.
