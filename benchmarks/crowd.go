@@ -40,7 +40,7 @@ func (r *rig) startCrowd(clients int) (*crowd, error) {
 			"--clients", fmt.Sprint(clients/crowdProcesses), "--rate", fmt.Sprint(*rate/crowdProcesses), "--skew", "0.7",
 			"--warmup", (2 * warmup).String(), "--retain", (3 * retain).String())
 		output := new(bytes.Buffer)
-		cmd.Stdout = output
+		cmd.Stdout, cmd.Stderr = output, os.Stderr
 		if err := cmd.Start(); err != nil {
 			return nil, err
 		}

@@ -21,6 +21,9 @@ import (
 
 // drawAll turns the reports in a folder into a plot for each run, and one table of them all.
 func drawAll(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
 	table := "| Case | Figure | Each run |\n|---|---|---|\n"
 	for _, c := range cases {
 		paths, err := filepath.Glob(filepath.Join(dir, c.name+"-[0-9]*.json"))

@@ -24,6 +24,9 @@ One page for each decision: the problem, what was tried, and what failed.
 |---|---|
 | [The data path](data-path.md) | Where an append's time goes |
 | [Crowds](crowds.md) | What is harmless for twelve clients and ruins 60,000 |
+| [The baseline](baseline.md) | The first whole version, and its figures |
+| [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |
+| [Filling early](early-fill.md) | A swap could be 2 ms shorter, but would leak data |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
 | [Separate machines](separate-machines.md) | What changes when links cost something, and power really goes |
 

@@ -52,3 +52,12 @@ every consumer could write. So a reader owns the cursors that are named after it
 
 That shows no large cost in CPU at an eighth of peak, and says nothing reliable about the tail. Two things to suspect at peak: Go's TLS makes
 a system call for each 16 KiB record, where the mesh otherwise gathers a whole queue into one, and the mesh's direct write of small frames is off.
+
+At peak, on an otherwise idle machine (`7470e1a`, one run each):
+
+| | Nodes' cores at 150,000/s, 5 s | Median wait | p99 | Flat out, 6 s |
+|---|---|---|---|---|
+| In the clear | 2.22 | 2.9 ms | 4.4 ms | not run at this length |
+| `-secure` | 3.42 | 3.6 ms | 6.0 ms | 678,000/s on 8.4 cores |
+
+So TLS costs about half as much CPU again, and 0.7 ms. Earlier builds in the clear ran flat out at 581,000 to 772,000/s on 4 to 6 cores.
