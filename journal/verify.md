@@ -14,7 +14,7 @@ A search for a linearization cannot follow 150,000 appends a second. A log needs
 - Ten million appends check in 1.5 s. A real history of 15 million, with 139 million entries read, saved as 519 MB, and loaded
   and checked in 5.8 s.
 - Porcupine shares none of this reasoning. It gets the first 20,000 calls of the log with conditions. If it runs out of time it
-  gives no verdict, and the report's count of cross-checked calls is 0.
+  gives no verdict, and the report says `NOT CHECKED`.
 
 Wrong at first: positions were tracked only up to the number of entries sent, so a duplicate was reported as a gap.
 
@@ -46,7 +46,7 @@ Twice was too near a miss. A busy sequencer seems to learn from its own failing 
 undone as soon as a successor served. With an almost idle third log, and faults held a little longer, the count rose to 37.
 
 The first two misses were missed again after that, and are holes. From the code: without the repair the last batches are on one disk,
-which shows only when that disk is lost for good, and no fault does that yet. A replica that forgot its seal still refuses any batch
+which shows only when that disk is lost for good, and no fault did that then. A replica that forgot its seal still refuses any batch
 but the first, so it takes a majority restarting under a cut-off sequencer. The third is probably harmless: such a round began before
 the close, and the mark that it reports is final.
 
@@ -69,3 +69,74 @@ seed 6, long holds from seed 10, `cut-metadata` from seed 12.
 So only 4.5 of the minutes were at the peak rate, and at 1 KB the cluster did not keep up: it averaged 127,000 a second, with seconds
 of backlog. The machine was shared and overloaded throughout, and all traffic between nodes crosses the proxy, so the waits in these
 runs say nothing about the product's speed.
+
+## A second pair of eyes
+
+Someone who wrote none of the code listed the promises again, and ran the finished system against them. The machine had 32 cores
+and one disk, and was shared with the test suite, at load averages of 50 to 220.
+
+**No run got a wrong answer. Two runs of 23 broke *service resumes*, and that is not shown to be fixed.** The other 21 had 52 minutes
+of faults, 36 of them at 150,000 appends/s asked: 324 million appends, 1,832 faults of all 19 kinds, 5,421 swaps, and 11,205 seals,
+6,094 of them with appends in flight. Only 84 s of that were at 1 KB, where the cluster took under 90,000 a second.
+
+The last three are the check after the last fix, on **`f5a4526`**, with five nodes and 180 s each:
+
+| Seed | Load | Appends | Faults | Swaps | Seals, and with appends in flight | Calls that porcupine checked | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 4 | 5,000/s of 256 B | 966,639 | 108 | 514 | 854, 444 | 18,060 | 0 |
+| 41 | 150,000/s of 64 B | 27,067,305 | 130 | 408 | 807, 405 | 17,614 | 0 |
+| 42 | 150,000/s of 32 B, `--secure`, no `etcd` | 27,242,536 | 124 | 500 | 889, 452 | 18,280 | 0 |
+
+The rest were on builds of the half hour before. They have five nodes and every fault unless it says otherwise. Those at the peak
+rate leave out the `etcd` protocol, but for seeds 22, 29 and 34.
+
+| Seeds | Load | Seconds | Millions of appends | |
+|---|---|---|---|---|
+| 4, 35 | 5,000/s | 47, 181 | 0.2, 1.0 | 35: three nodes |
+| 21, 32 | 5,000/s | 63, 240 | 0.3, 1.2 | `--secure` |
+| 1 | 5,000/s | 241 | 1.2 | wipes, rollbacks, kills, freezes and cuts |
+| 1, 4, 22, 24 | 150,000/s of 64 B | 182, 182, 182, 144 | 26.9, 26.9, 27.1, 21.4 | 24: `--secure` |
+| 25, 27, 28, 33, 34 | 150,000/s of 32 B | 62, 207, 200, 120, 180 | 9.3, 31.2, 30.1, 18.1, 27.1 | 28: seven nodes |
+| 26, 29 | 150,000/s of 32 B | 59, 200 | 8.9, 30.0 | three nodes |
+| 30, 31 | 150,000/s of 1 KB | 44, 40 | 3.8, 3.6 | `quorum`; no lost disks, moves or retirement |
+| **23, twice** | 150,000/s of 1 KB | 139, 125 | 6.8, 9.9 | **failed** |
+
+Seeds 24 to 26 were cut short because seed 23 was filling the disk.
+
+### Seed 23: repair on a saturated machine
+
+After a wipe, 2.6 GiB were to be copied, and 1.7 were left when the 60 s of patience ran out. The cluster was taking about 50,000 of
+the 150,000 appends/s. Repair was not stuck but yielding, at 20 MiB/s in all, and `--repair-rate` could not have raised that: a copy
+rested up to 100 ms after each MiB. It now rests only down to a quarter of that rate.
+
+The same run then failed again. The checker's trims had fallen behind, so the wipe left 5.5 GiB to copy, and the disk filled before
+it was done. It was not tried a third time. Whether the new floor is enough needs a machine with more room.
+
+### Seed 4: two voters
+
+An earlier run of seed 4 had no service for 60 s while one node was cut off. A metadata member had been away for 1.3 s, with
+`--repair-after 1s`, and was removed 50 ms before its process started again. It was still a learner when the checker cut off one of the two voters.
+
+The promise is for a healthy cluster, and the checker had asked only that all nodes be up. It now also waits for a full set of voters,
+and fails if they do not come. Its seeds, limits and other conditions are the same. The system had a gap too: only the store's leader
+reported a missing voter, so a status that missed its answer said *healthy*. Now every member does.
+
+Adding the learner first would close the window, but with a silent member it leaves the store without a margin for 24 s instead of one
+([members](metadata-members.md)). The window is stated with the promise.
+
+One run had once been seen to stay unhealthy for 45 s. The checker now prints what the nodes report during any long wait. Each such wait
+for health here was a repair under way, and a repeat of that run had none, so slow repair is a guess at the cause.
+
+### Tests that had been changed after failing
+
+| Test | Found | Now |
+|---|---|---|
+| `TestTrimmingFreesTheOpenSegment` | Weaker: half the bytes could stay | The file that holds them must go |
+| `TestOnlyAnOperatorAcceptsALoss` | Weaker: it no longer used the old client | That client must go on, after one `EXPIRED` at most |
+| `TestARestoredLogGivesNoPositionTwice` | Loose: anything could follow the gap | Only the two appends sent, once each |
+| `TestSendsThatPileUpShareAToken` | 17 tokens allowed for 3, after a change of design | Also bound by the time that the sends took |
+| The vouching twin | Caught three of four planted bugs, but not a disk that vouches for itself with no witness | Catches that too |
+| `TestTheLastMemberIsBackedUpAfterARestart` | Asks for less, rightly: one member may lack the latest change | The limit is in the guarantees |
+| `TestARollingRestartUnderLoad` | Rules out a lost seat, which it had assumed | Kept; `verify` covers lost seats |
+| A request of 4,097 batches | Another answer, but as exact: the batches before the limit land, as before any bad one | Kept |
+| `awaitMembers`, bad requests, `TestDamageIsRepaired`, waiting for health before a story begins | As strict, or more | Kept |
