@@ -1,4 +1,4 @@
-// Package docs tests the documents: it runs their commands.
+// Package docs tests the documents: it runs their commands, and follows their links.
 //
 // A block that is marked "console" is run. A line that starts with "$ " is a command,
 // indented lines go on with it, and the rest is what the block must print. There "..."
@@ -73,6 +73,20 @@ func TestManifestsUseRealFlags(t *testing.T) {
 		require.NotEmpty(t, flags)
 		for _, flag := range flags {
 			assert.Contains(t, string(help), " --"+strings.ToLower(strings.ReplaceAll(flag[1], "_", "-"))+" ", manifest)
+		}
+	}
+}
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	link := regexp.MustCompile(`\]\(([^)#:]+)(#[^)]*)?\)`)
+	for _, pattern := range []string{"../*.md", "../*/*.md"} {
+		documents, err := filepath.Glob(pattern)
+		require.NoError(t, err)
+		for _, document := range documents {
+			for _, match := range link.FindAllStringSubmatch(read(t, document), -1) {
+				_, err := os.Stat(filepath.Join(filepath.Dir(document), match[1]))
+				assert.NoError(t, err, "a link in %s", document)
+			}
 		}
 	}
 }
