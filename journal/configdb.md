@@ -3,8 +3,7 @@
 The problem: every replica applies every put, 150,000 a second of 1 KB, on one goroutine. That leaves 6.7 µs for each, beside
 5,000 watches and a snapshot.
 
-**Every figure here is from a shared 32-core machine while other work ran**, with a load average of 50 to 150 unless it says
-otherwise. They compare options. They do not say what the database can do; `make kestrel` and `make compare-etcd` on a quiet machine do.
+**Unless it says otherwise, every figure here is from a shared 32-core machine while other work ran**, with a load average of 50 to 150. They compare options. They do not say what the database can do; `make kestrel` and `make compare-etcd` on a quiet machine do.
 
 ## The store
 
@@ -54,8 +53,13 @@ No run saw a stale read or a missed event, and in those that ran to the end the 
 
 ## The whole story at full size
 
-One run of `make kestrel`, while a simulator took 12 of the 32 cores at the lowest priority. **It carried 107,000 puts a second of the 150,000
-offered**, ten to a request, and 75,000 in its last chapters. The nodes, replicas and clients took 16 cores between them; what held
+**On an idle 32-core machine `make kestrel` carried the whole peak**: 149,790 puts a second, ten to a request, with none shed, through the
+node's retirement and the replica's return. It was one run, on 24 cores. At peak a put waited 9 ms at the median and 78 ms at p99, and was
+visible on all twelve replicas in 10 and 86 ms. None of 891,819 reads was stale, none of 2,660,778 events was missed, the checksums agreed,
+and no replica held more than 1.9 GB for a log of 11.6 GB. The worst wait, 1.8 s, came in the first chapter, and was not traced.
+
+An earlier run, while a simulator took 12 of the 32 cores at the lowest priority, carried 107,000 puts a second of the 150,000
+offered, ten to a request, and 75,000 in its last chapters. The nodes, replicas and clients took 16 cores between them; what held
 it there was not traced. It swapped from `etcd`, killed and retired a node, and stopped, trimmed past and brought back a replica. None of 1,011,650 reads was
 stale, none of 2,253,541 events was missed, and the twelve checksums agreed. No replica held more than 1.9 GB, for a log of 9.8 GB.
 
