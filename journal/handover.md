@@ -38,7 +38,7 @@ An independent reading against the model found these before any test did.
 
 ## A successor that was not warm
 
-Timers around each step of 60 swaps at peak showed five in which the new sequencer replayed for 70 ms or more *after* the chain had
+Timers around each step of 60 swaps at peak showed at least four in which the new sequencer replayed for 70 ms or more *after* the chain had
 moved. A node that was not the standby began by reading the open segment from its start, so it had a table and did not fetch one,
 and it then caught up to a mark that was by then old. It now fetches the table, and catches up to fresh marks until that takes no time.
 The other long waits of that run were writes and syncs that took 12 to 126 ms on all three replicas at once: they share one disk.
