@@ -86,7 +86,7 @@ groups:
           summary: "{{ $labels.instance }} keeps refusing appends."
 
       - alert: SwitchyardFlapping
-        expr: sum(increase(switchyard_handover_pause_seconds_count{reason="failure"}[15m])) > 5 * count(max by (log) (switchyard_log_tail))
+        expr: sum(increase(switchyard_handover_pause_seconds_count{reason=~"takeover|failure"}[15m])) > 5 * count(max by (log) (switchyard_log_tail))
         labels: {severity: warning}
         annotations:
           summary: Logs keep being handed over for failures. switchyard chain LOG gives the reasons.

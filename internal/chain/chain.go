@@ -106,17 +106,6 @@ type Segment struct {
 	Origin Origin `json:"origin"`
 }
 
-// An Origin is the history of a handover. No position or entry depends on it.
-type Origin struct {
-	Time   time.Time `json:"time"`
-	Reason string    `json:"reason"`
-	By     string    `json:"by"`
-	// Wish is the ID of the wish that the segment fulfilled.
-	Wish uint64 `json:"wish,omitempty"`
-	// Pause is how long appends waited for the segment.
-	Pause time.Duration `json:"pause,omitempty"`
-}
-
 // Open returns the open segment.
 func (c *Chain) Open() *Segment { return c.Segments[len(c.Segments)-1] }
 

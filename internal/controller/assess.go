@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,11 +27,10 @@ const (
 
 // A cause is why the open segment should be replaced.
 type cause struct {
+	Kind   chain.Kind
 	Reason string
 	// Since is when appends began to wait, if they already do.
 	Since time.Time
-	// Full is set if the segment has reached its size.
-	Full bool
 	// Doubtful is set if the fault may be this node's own.
 	Doubtful bool
 }
@@ -61,63 +59,62 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 		if s.Since(own.Stopped) < sealGrace && s.stuck == nil {
 			return nil
 		}
-		return &cause{Reason: "a handover was left half done", Since: own.Stopped}
+		return &cause{Kind: chain.ForFailure, Reason: "a handover was left half done", Since: own.Stopped}
 	case own.Err != nil:
 		if s.Since(s.log.Opened) < minLifetime {
 			return nil
 		}
-		return &cause{Reason: "the loglet failed", Since: own.Stopped}
+		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
 	case own.Stalled() > stallLimit:
-		return &cause{Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
+		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
 	case own.Started.IsZero():
 		return nil
+	case c.Wish != nil && c.Wish.Reason == "":
+		return &cause{Kind: chain.ForSwap, Reason: "swap"}
 	case c.Wish != nil:
-		return &cause{Reason: cmp.Or(c.Wish.Reason, "swap")}
+		return &cause{Kind: chain.ForUpkeep, Reason: c.Wish.Reason}
 	case own.Full():
-		return &cause{Reason: "the segment was full", Full: true}
+		return &cause{Kind: chain.ForFull, Reason: "the segment was full"}
 	case s.Since(s.log.Opened) < minLifetime:
 		return nil
 	}
-	if reason := s.improvement(own); reason != "" {
-		return &cause{Reason: reason}
-	}
-	return nil
+	return s.improvement(own)
 }
 
 // improvement names a fault of the open segment's nodes that a new segment would not have.
-func (s *steward) improvement(own *sequencer.Sequencer) string {
+func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 	open := own.Segment
 	spare := func(taken ...string) bool {
 		return slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool {
 			return !slices.Contains(taken, p.Name) && s.fitness(p.Name) == fit
 		})
 	}
-	if why := s.unwell(s.Name); why != "" && spare(s.Name) {
+	if why := s.unwell(s.Name); why != nil && spare(s.Name) {
 		return why
 	}
 	var (
 		sound []string
-		fault string
+		fault *cause
 	)
 	for _, m := range open.Placement.AllMembers() {
-		if why := s.unwell(m.Node); why != "" {
+		if why := s.unwell(m.Node); why != nil {
 			fault = why
 		} else if m.Run == 0 || s.peers.Lost(m.Node, m.Run, s.log.Opened) {
-			fault = fmt.Sprintf("replica %s was lost", m.Node)
+			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s was lost", m.Node)}
 		} else if slices.Contains(own.Failing(), m.Node) {
-			fault = fmt.Sprintf("replica %s dropped out", m.Node)
+			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s dropped out", m.Node)}
 		} else {
 			sound = append(sound, m.Node)
 		}
 	}
 	slices.Sort(sound)
-	if sound = slices.Compact(sound); fault != "" && (len(sound) >= s.log.Chain.Layout.Replicas || spare(sound...)) {
+	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || spare(sound...)) {
 		return fault
 	}
 	if (open.Standby == "" || s.peers.Get(open.Standby).Down) && len(open.Placement.AllMembers()) == 0 && spare(s.Name) {
-		return "the standby was lost"
+		return &cause{Kind: chain.ForFailure, Reason: "the standby was lost"}
 	}
-	return ""
+	return nil
 }
 
 func (s *steward) assessOther() *cause {
@@ -125,7 +122,7 @@ func (s *steward) assessOther() *cause {
 	if !s.peers.Lost(open.Sequencer, open.Run, s.log.Opened) {
 		s.lostSince = time.Time{}
 		if troubled := s.log.Troubled(); troubled > troubleLimit {
-			return &cause{Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
+			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
 		}
 		return nil
 	}
@@ -153,7 +150,7 @@ func (s *steward) assessOther() *cause {
 	if lost.Down && s.Since(lost.Asked) < time.Second {
 		since = lost.Asked
 	}
-	return &cause{Reason: lostReason(open), Since: since}
+	return &cause{Kind: chain.ForTakeover, Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since}
 }
 
 // damping is how much longer a takeover waits because the log has just been taken
@@ -162,18 +159,14 @@ func damping(c *chain.Chain) time.Duration {
 	const first, most, recently = 100 * time.Millisecond, 1600 * time.Millisecond, 3 * time.Second
 	var wait time.Duration
 	for i := len(c.Segments) - 1; i >= 2 && wait < most; i-- {
-		this, last := c.Segments[i], c.Segments[i-1]
-		if !takenOver(this, last) || !takenOver(last, c.Segments[i-2]) || this.Origin.Time.Sub(last.Origin.Time) > recently {
+		this, last := c.Segments[i].Origin, c.Segments[i-1].Origin
+		if this.Kind != chain.ForTakeover || last.Kind != chain.ForTakeover || this.Time.Sub(last.Time) > recently {
 			break
 		}
 		wait = max(2*wait, first)
 	}
 	return wait
 }
-
-func takenOver(s, before *chain.Segment) bool { return s.Origin.Reason == lostReason(before) }
-
-func lostReason(s *chain.Segment) string { return fmt.Sprintf("sequencer %s was lost", s.Sequencer) }
 
 // successors lists the nodes in the order in which they take over: the standby,
 // the replicas, and then anyone.

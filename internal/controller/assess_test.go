@@ -15,7 +15,7 @@ func TestTakeoversInQuickSuccessionAreDamped(t *testing.T) {
 		last := c.Open()
 		c.Segments = append(c.Segments, &chain.Segment{
 			Sequencer: map[string]string{"a": "b", "b": "a"}[last.Sequencer],
-			Origin:    chain.Origin{Reason: lostReason(last), Time: last.Origin.Time.Add(after)},
+			Origin:    chain.Origin{Kind: chain.ForTakeover, Time: last.Origin.Time.Add(after)},
 		})
 		return damping(c)
 	}

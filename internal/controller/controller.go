@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
@@ -38,8 +39,8 @@ type Controller struct {
 	// shunned is when each node last let a segment down.
 	shunned map[string]time.Time
 
-	// OnHandover, if set, is told of each handover that this node wins, and its [Kind].
-	OnHandover func(kind string, pause time.Duration)
+	// OnHandover, if set, is told of each handover that this node wins.
+	OnHandover func(kind chain.Kind, pause time.Duration)
 }
 
 // A steward is the controller's state for one log.

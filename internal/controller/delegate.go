@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -15,8 +16,8 @@ var takeOverMethod = rpc.Method[takeOverRequest, rpc.Nothing]{Name: "controller.
 type takeOverRequest struct {
 	Log     string
 	Segment uint64
+	Kind    chain.Kind
 	Reason  string
-	Full    bool
 }
 
 // nextSequencer names the node that should drive the handover. Only a working
@@ -32,9 +33,9 @@ func (s *steward) nextSequencer(cause *cause) string {
 		}
 	}
 	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
-	leave, free := s.unwell(s.Name) != "", s.peers.Get(s.Name).Free
+	leave, free := s.unwell(s.Name) != nil, s.peers.Get(s.Name).Free
 	for _, c := range s.Candidates(own.Segment.Standby) {
-		if c.Fit() && !s.declined[c.Node] && (leave || cause.Full && c.Free/2 > free) {
+		if c.Fit() && !s.declined[c.Node] && (leave || cause.Kind == chain.ForFull && c.Free/2 > free) {
 			return c.Node
 		}
 	}
@@ -43,7 +44,7 @@ func (s *steward) nextSequencer(cause *cause) string {
 
 func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
 	s.peers.Watch(to)
-	request := &takeOverRequest{s.log.Name(), s.segment, cause.Reason, cause.Full}
+	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason}
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
 		return takeOverMethod.Call(t, s.Endpoint, to, request, delegateTimeout)
 	})
@@ -69,7 +70,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, _ string, req *takeOverRequest)
 		return nil, err
 	}
 	if s := c.byLog[log]; s != nil && s.segment == req.Segment && !s.handover.Running() {
-		s.begin(func() *cause { return &cause{Reason: req.Reason, Full: req.Full} }, func(failure error) {
+		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason} }, func(failure error) {
 			err = failure
 			log.Changed.Broadcast()
 		})

@@ -44,7 +44,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 	old := s.log.Chain.Open()
 
 	// 1. Do all that can be done while appends still flow.
-	layout, origin, preferred := s.log.Chain.Layout, chain.Origin{Reason: cause.Reason, By: s.Name}, []string{s.Name}
+	layout, origin, preferred := s.log.Chain.Layout, chain.Origin{Kind: cause.Kind, Reason: cause.Reason, By: s.Name}, []string{s.Name}
 	if wish != nil {
 		layout, origin.Wish, origin.By, preferred = wish.Layout, wish.ID, wish.By, append(preferred, wish.Nodes...)
 	}
@@ -56,7 +56,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 	if err != nil {
 		return err
 	}
-	next.Placement.Busy = cause.Full || old.Placement.Busy && s.Since(s.log.Opened) < time.Minute
+	next.Placement.Busy = cause.Kind == chain.ForFull || old.Placement.Busy && s.Since(s.log.Opened) < time.Minute
 	defer s.sequencers.Keep(s.log)()
 	proposed := false
 	defer func() {
@@ -138,7 +138,7 @@ func (s *steward) record(t *loop.Task, segment uint64, since time.Time) {
 	s.logger.Info("handed over", "log", s.log.Name(), "segment", own.Segment.Number, "start", own.Segment.Start,
 		"protocol", own.Segment.Placement.Protocol, "reason", own.Segment.Origin.Reason, "pause", pause)
 	if s.OnHandover != nil {
-		s.OnHandover(Kind(own.Segment.Origin), pause)
+		s.OnHandover(own.Segment.Origin.Kind, pause)
 	}
 	_ = t.Within(5*time.Second, func(t *loop.Task) error { // It is only history.
 		return s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) {

@@ -31,7 +31,7 @@ func (c *Controller) fitness(name string) fitness {
 	switch p := c.peers.Get(name); {
 	case !p.Up:
 		return down
-	case c.unwell(name) != "":
+	case c.unwell(name) != nil:
 		return unwell
 	case p.Returned && c.Since(p.Since) < probation || c.Since(c.shunned[name]) < probation:
 		return onProbation
@@ -40,17 +40,17 @@ func (c *Controller) fitness(name string) fitness {
 }
 
 // unwell says why a node that answers should be relieved, if it should.
-func (c *Controller) unwell(name string) string {
+func (c *Controller) unwell(name string) *cause {
 	node, _ := c.logs.Store.Node(name)
 	switch p := c.peers.Get(name); {
 	case node.State != metastore.Serving:
-		return name + " was retiring"
+		return &cause{Kind: chain.ForRetiring, Reason: name + " was retiring"}
 	case p.Up && p.Draining:
-		return name + " was stopping"
+		return &cause{Kind: chain.ForStopping, Reason: name + " was stopping"}
 	case p.Up && p.Sick != "":
-		return fmt.Sprintf("the disk of %s failed: %s", name, p.Sick)
+		return &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("the disk of %s failed: %s", name, p.Sick)}
 	}
-	return ""
+	return nil
 }
 
 // A Candidate is a node that a segment might be placed on.

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
-	"github.com/switchyard-log/switchyard/internal/controller"
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 )
 
@@ -64,8 +64,8 @@ func newPauses() *prometheus.HistogramVec {
 		Help:    "How long appends paused in each handover that this node won.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 	}, []string{"reason"})
-	for _, kind := range controller.Kinds {
-		pauses.WithLabelValues(kind) // or increase() would miss the first of each
+	for _, kind := range chain.Kinds {
+		pauses.WithLabelValues(string(kind)) // or increase() would miss the first of each
 	}
 	return pauses
 }

@@ -45,8 +45,8 @@ type Monitor struct {
 func Start(ctx context.Context, s *server.Server, metadataRequests func() uint64) (*Monitor, error) {
 	m := &Monitor{server: s, metadataRequests: metadataRequests, pauses: newPauses()}
 	return m, s.Loop.Do(ctx, func(t *loop.Task) error {
-		s.Engine.Controller.OnHandover = func(kind string, pause time.Duration) {
-			m.pauses.WithLabelValues(kind).Observe(pause.Seconds())
+		s.Engine.Controller.OnHandover = func(kind chain.Kind, pause time.Duration) {
+			m.pauses.WithLabelValues(string(kind)).Observe(pause.Seconds())
 		}
 		activityMethod.Handle(s.Engine.Endpoint, m.serveActivity)
 		t.Every(time.Second, m.review)

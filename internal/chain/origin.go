@@ -1,0 +1,32 @@
+package chain
+
+import "time"
+
+// An Origin is the history of a handover. No position or entry depends on it.
+type Origin struct {
+	Time time.Time `json:"time"`
+	// Kind is for programs, and Reason for people. A log's first segment has no kind.
+	Kind   Kind   `json:"kind,omitempty"`
+	Reason string `json:"reason"`
+	By     string `json:"by"`
+	// Wish is the ID of the wish that the segment fulfilled.
+	Wish uint64 `json:"wish,omitempty"`
+	// Pause is how long appends waited for the segment.
+	Pause time.Duration `json:"pause,omitempty"`
+}
+
+// A Kind is a class of handover.
+type Kind string
+
+const (
+	ForSwap     Kind = "swap"
+	ForUpkeep   Kind = "upkeep" // wished for, but not as a swap
+	ForFull     Kind = "full"
+	ForStopping Kind = "stopping"
+	ForRetiring Kind = "retiring"
+	ForTakeover Kind = "takeover" // the sequencer was lost
+	ForFailure  Kind = "failure"  // anything else went wrong
+)
+
+// Kinds lists every kind.
+var Kinds = []Kind{ForSwap, ForUpkeep, ForFull, ForStopping, ForRetiring, ForTakeover, ForFailure}
