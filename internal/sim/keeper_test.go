@@ -47,7 +47,7 @@ func TestAReaderFindsASegmentThatHasMoved(t *testing.T) {
 		follower := s.follow(s.n4)
 		s.moveAll(s.n1, archiveName)
 		s.soon(time.Second, "the old copies are deleted", func() bool {
-			return s.chain().Segments[0].Placement.Protocol == archiveName && len(s.store.read("dead/", 0)) == 0
+			return s.chain().Segments[0].Placement.Protocol == archiveName && len(s.store.Pairs("dead/", 0)) == 0
 		})
 
 		arrive()

@@ -64,7 +64,7 @@ type world struct {
 
 func newWorld(p plan, random *rand.Rand, trace tracer) *world {
 	w := &world{dice: dice{random}, tracer: trace, plan: p, result: Result{Reached: map[Mark]int{}}}
-	w.net, w.store, w.central = newNetwork(w), newStore(w), newCentral(w)
+	w.net, w.store, w.central = newNetwork(w), &store{w: w}, newCentral(w)
 	w.outside = w.newProcess("outside")
 	w.audit = newAuditor(w)
 	for range p.Nodes {

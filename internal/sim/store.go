@@ -1,11 +1,10 @@
 package sim
 
 import (
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/metastore/metastoretest"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -20,62 +19,27 @@ const (
 // So its outages, its lagging and broken watches, and the transactions that win
 // after their callers have given up are all the network's doing.
 type store struct {
-	w     *world
-	pairs []metastore.Pair   // in order of key
-	log   [][]metastore.Pair // the transaction of revision r is log[r-1]
+	metastoretest.Store
+	w *world
 	// parked are the watches that wait for the next transaction.
 	parked []func()
 	// observe sees each transaction at the instant at which it commits.
 	observe func([]metastore.Pair)
 }
 
-func newStore(w *world) *store { return &store{w: w} }
-
-func (s *store) revision() metastore.Revision { return metastore.Revision(len(s.log)) }
-
-func (s *store) find(key string) (int, bool) {
-	return slices.BinarySearchFunc(s.pairs, key, func(p metastore.Pair, key string) int { return strings.Compare(p.Key, key) })
-}
-
-func (s *store) read(prefix string, since metastore.Revision) (pairs []metastore.Pair) {
-	for i, _ := s.find(prefix); i < len(s.pairs) && strings.HasPrefix(s.pairs[i].Key, prefix); i++ {
-		if s.pairs[i].Revision > since {
-			pairs = append(pairs, s.pairs[i])
-		}
-	}
-	return pairs
-}
-
 func (s *store) commit(txn metastore.Txn) metastore.Revision {
-	for _, condition := range txn.If {
-		var revision metastore.Revision
-		if i, ok := s.find(condition.Key); ok {
-			revision = s.pairs[i].Revision
-		}
-		if revision != condition.Revision {
-			s.w.reach(SwapLost)
-			return 0
-		}
+	revision := s.Apply(txn)
+	if revision == 0 {
+		s.w.reach(SwapLost)
+		return 0
 	}
-	pairs := slices.Clone(txn.Then)
-	for j := range pairs {
-		pairs[j].Revision = s.revision() + 1
-		i, ok := s.find(pairs[j].Key)
-		if ok {
-			s.pairs = slices.Delete(s.pairs, i, i+1)
-		}
-		if pairs[j].Value != nil {
-			s.pairs = slices.Insert(s.pairs, i, pairs[j])
-		}
-	}
-	s.log = append(s.log, pairs)
-	s.observe(pairs)
+	s.observe(s.History[revision-1])
 	parked := s.parked
 	s.parked = nil
 	for _, wake := range parked {
 		wake()
 	}
-	return s.revision()
+	return revision
 }
 
 // A storeClient is one process's [metastore.KV].
@@ -90,7 +54,7 @@ func (c storeClient) Range(t *loop.Task, prefix string, since metastore.Revision
 		revision metastore.Revision
 	}
 	a, err := call(t, c.p, storeName, "store.range", storeTimeout, func() (answer, error) {
-		return answer{c.read(prefix, since), c.revision()}, nil
+		return answer{c.Pairs(prefix, since), c.Revision()}, nil
 	})
 	return a.pairs, a.revision, err
 }
@@ -112,7 +76,7 @@ func (c storeClient) Watch(t *loop.Task, since metastore.Revision, apply func([]
 		revision, err := loop.Await(t, func(done func(metastore.Revision, error)) {
 			known := since
 			request(c.p, storeName, "store.watch", watchHold+storeTimeout, func(reply func(metastore.Revision, error)) {
-				c.onceBeyond(known, func() { reply(c.revision(), nil) })
+				c.onceBeyond(known, func() { reply(c.Revision(), nil) })
 			}, done)
 		})
 		if err != nil {
@@ -120,14 +84,14 @@ func (c storeClient) Watch(t *loop.Task, since metastore.Revision, apply func([]
 			return err
 		}
 		for ; since < revision; since++ {
-			apply(c.log[since])
+			apply(c.History[since])
 		}
 	}
 }
 
 // onceBeyond calls f when the store has passed a revision, or after watchHold.
 func (s *store) onceBeyond(revision metastore.Revision, f func()) {
-	if s.revision() > revision {
+	if s.Revision() > revision {
 		f()
 		return
 	}
@@ -144,7 +108,7 @@ func (s *store) onceBeyond(revision metastore.Revision, f func()) {
 type omniscient struct{ *store }
 
 func (o omniscient) Range(_ *loop.Task, prefix string, since metastore.Revision) ([]metastore.Pair, metastore.Revision, error) {
-	return o.read(prefix, since), o.revision(), nil
+	return o.Pairs(prefix, since), o.Revision(), nil
 }
 
 func (o omniscient) Commit(_ *loop.Task, txn metastore.Txn) (metastore.Revision, error) {

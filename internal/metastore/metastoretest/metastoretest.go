@@ -1,8 +1,8 @@
-// Package metastoretest is a metadata store in memory, for nodes that share one loop.
+// Package metastoretest is a metadata store in memory. Its clients are for nodes that
+// share one loop.
 package metastoretest
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -19,32 +19,61 @@ type Store struct {
 	// History has the pairs that each transaction wrote. The first has revision 1.
 	History [][]metastore.Pair
 
-	keys    map[string]metastore.Pair
+	pairs   []metastore.Pair // in order of key
 	changed loop.Signal
+}
+
+// Revision is that of the latest transaction.
+func (s *Store) Revision() metastore.Revision { return metastore.Revision(len(s.History)) }
+
+func (s *Store) find(key string) (int, bool) {
+	return slices.BinarySearchFunc(s.pairs, key, func(p metastore.Pair, key string) int { return strings.Compare(p.Key, key) })
+}
+
+// Pairs is [metastore.KV.Range], at once.
+func (s *Store) Pairs(prefix string, since metastore.Revision) (pairs []metastore.Pair) {
+	for i, _ := s.find(prefix); i < len(s.pairs) && strings.HasPrefix(s.pairs[i].Key, prefix); i++ {
+		if s.pairs[i].Revision > since {
+			pairs = append(pairs, s.pairs[i])
+		}
+	}
+	return pairs
 }
 
 // Apply is [metastore.KV.Commit], at once.
 func (s *Store) Apply(txn metastore.Txn) metastore.Revision {
-	if slices.ContainsFunc(txn.If, func(p metastore.Pair) bool { return s.keys[p.Key].Revision != p.Revision }) {
-		return 0
+	for _, condition := range txn.If {
+		var revision metastore.Revision
+		if i, ok := s.find(condition.Key); ok {
+			revision = s.pairs[i].Revision
+		}
+		if revision != condition.Revision {
+			return 0
+		}
 	}
-	if s.keys == nil {
-		s.keys = map[string]metastore.Pair{}
-	}
-	written, revision := slices.Clone(txn.Then), metastore.Revision(len(s.History)+1)
-	for i, p := range written {
-		written[i].Revision = revision
-		if s.keys[p.Key] = written[i]; p.Value == nil {
-			delete(s.keys, p.Key)
+	written := slices.Clone(txn.Then)
+	for j := range written {
+		written[j].Revision = s.Revision() + 1
+		i, ok := s.find(written[j].Key)
+		if ok {
+			s.pairs = slices.Delete(s.pairs, i, i+1)
+		}
+		if written[j].Value != nil {
+			s.pairs = slices.Insert(s.pairs, i, written[j])
 		}
 	}
 	s.History = append(s.History, written)
 	s.changed.Broadcast()
-	return revision
+	return s.Revision()
 }
 
 // Keys lists the keys, in order.
-func (s *Store) Keys() []string { return slices.Sorted(maps.Keys(s.keys)) }
+func (s *Store) Keys() (keys []string) {
+	for _, p := range s.pairs {
+		keys = append(keys, p.Key)
+	}
+	return keys
+}
 
 // A Client is one node's [metastore.KV].
 type Client struct {
@@ -58,14 +87,9 @@ type Client struct {
 }
 
 // Range implements [metastore.KV].
-func (c *Client) Range(t *loop.Task, prefix string, since metastore.Revision) (pairs []metastore.Pair, _ metastore.Revision, _ error) {
+func (c *Client) Range(t *loop.Task, prefix string, since metastore.Revision) ([]metastore.Pair, metastore.Revision, error) {
 	t.Sleep(latency)
-	for _, key := range c.Keys() {
-		if p := c.keys[key]; strings.HasPrefix(key, prefix) && p.Revision > since {
-			pairs = append(pairs, p)
-		}
-	}
-	revision := metastore.Revision(len(c.History))
+	pairs, revision := c.Pairs(prefix, since), c.Revision()
 	c.Read += len(pairs)
 	t.Sleep(latency)
 	return pairs, revision, nil
@@ -88,7 +112,7 @@ func (c *Client) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, er
 // Watch implements [metastore.KV].
 func (c *Client) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair)) error {
 	for ; ; since++ {
-		for int(since) >= len(c.History) {
+		for since >= c.Revision() {
 			c.changed.Wait(t)
 		}
 		for t.Sleep(2 * latency); c.Deaf; {
