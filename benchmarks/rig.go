@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
@@ -160,41 +158,19 @@ func (r *rig) steady(config bench.Config, d time.Duration) (*bench.Result, error
 
 // meter returns a function that gives the cores used since now: by all the nodes, and by the busiest.
 func (r *rig) meter() func() (all, busiest float64) {
-	read := func() map[int]float64 {
-		seconds := map[int]float64{}
-		r.eachProcess(func(p procfs.Proc) {
-			if stat, err := p.Stat(); err == nil {
-				seconds[p.PID] = stat.CPUTime()
-			}
-		})
-		return seconds
-	}
-	before, began := read(), time.Now()
+	cpu, began := local.CPUMeter{}, time.Now()
+	cpu.Used(local.PIDs(r.cluster.Nodes()))
 	return func() (all, busiest float64) {
-		for pid, seconds := range read() {
-			cores := (seconds - before[pid]) / time.Since(began).Seconds()
-			all, busiest = all+cores, max(busiest, cores)
-		}
-		return all, busiest
+		all, busiest = cpu.Used(local.PIDs(r.cluster.Nodes()))
+		seconds := time.Since(began).Seconds()
+		return all / seconds, busiest / seconds
 	}
 }
 
 // peakMemory is the most that any running node has ever held, in MiB.
-func (r *rig) peakMemory() (most float64) {
-	r.eachProcess(func(p procfs.Proc) {
-		if status, err := p.NewStatus(); err == nil {
-			most = max(most, float64(status.VmHWM>>20))
-		}
-	})
-	return most
-}
-
-func (r *rig) eachProcess(f func(procfs.Proc)) {
-	for _, node := range r.cluster.Nodes() {
-		if p, err := procfs.NewProc(node.PID()); err == nil && node.Running() {
-			f(p)
-		}
-	}
+func (r *rig) peakMemory() float64 {
+	_, ever := local.Memory(local.PIDs(r.cluster.Nodes()))
+	return float64(ever >> 20)
 }
 
 func (r *rig) openSegment() (*api.Segment, error) {

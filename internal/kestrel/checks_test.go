@@ -13,7 +13,7 @@ import (
 )
 
 func newTestWorker() *Worker {
-	return &Worker{meter: newMeter(), keys: [][]byte{[]byte("k")}, modified: make([]atomic.Int64, 1)}
+	return &Worker{keys: [][]byte{[]byte("k")}, modified: make([]atomic.Int64, 1)}
 }
 
 // scripted is a watch that reports some versions of a key, and ends.

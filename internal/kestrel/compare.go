@@ -189,17 +189,18 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 			return err
 		}
 
-		everyone, cpu, pids := slices.Concat(workers, prober), cpuMeter{}, pidsOf(t.site.servers)
+		everyone, cpu, pids := slices.Concat(workers, prober), local.CPUMeter{}, local.PIDs(t.site.servers)
 		if t.site.cluster != nil {
-			pids = append(pids, pidsOf(t.site.cluster.Processes())...)
+			pids = append(pids, local.PIDs(t.site.cluster.Processes())...)
 		}
 		warmup, warmupErr := everyone.take()
 		began := time.Now()
-		cpu.used(pids)
+		cpu.Used(pids)
 		sleepErr := pause(ctx, t.phase)
 		result.Sample, err = everyone.take()
 		result.to = time.Since(began).Seconds()
-		cores := cpu.used(pids) / result.to
+		used, _ := cpu.Used(pids)
+		memory, _ := local.Memory(local.PIDs(servers))
 
 		waits, visible, count := result.Puts, "", fmt.Sprint(len(servers))
 		waits.add(result.Reads)
@@ -210,7 +211,7 @@ func (t *trial) measure(servers []*local.Process, title string, load Load) (resu
 			count += fmt.Sprintf(" x %d cores", t.cores)
 		}
 		t.rows = append(t.rows, fmt.Sprintf("%s\t%s\t%s\t%.0f\t%s\t%s\t%.1f\t%d MB",
-			t.system, count, title, result.perSecond(waits.count()), waits, visible, cores, largestMemory(pidsOf(servers))/1e6))
+			t.system, count, title, result.perSecond(waits.count()), waits, visible, used/result.to, memory/1e6))
 		log.Print(t.rows[len(t.rows)-1])
 		return errors.Join(warmupErr, sleepErr, err, warmup.broken(), result.broken(), everyone.drain())
 	})

@@ -75,5 +75,5 @@ func (p *prober) probe(time.Time) {
 	for len(p.reached) > 0 && slices.Min(slices.Collect(maps.Values(p.reached))) < resp.Header.Revision {
 		p.changed.Wait()
 	}
-	p.meter.since(p.meter.probes, sent, 1)
+	p.meter.since(&p.meter.sample.Probes, sent, 1)
 }

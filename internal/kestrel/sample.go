@@ -37,39 +37,38 @@ func (s *Sample) add(other Sample) {
 	s.Violations = append(s.Violations, other.Violations[:min(len(other.Violations), 10-len(s.Violations))]...)
 }
 
-// Waits is a histogram of microseconds, in a form that can be sent. Its zero value is empty.
-type Waits struct{ Counts []int64 }
+// Waits is a histogram of microseconds that can be sent. Its zero value is empty.
+type Waits struct{ h *hdrhistogram.Histogram }
 
 const longestWait = 10 * time.Minute
 
-func newHistogram() *hdrhistogram.Histogram {
-	return hdrhistogram.New(1, longestWait.Microseconds(), 2)
+func (w *Waits) histogram() *hdrhistogram.Histogram {
+	if w.h == nil {
+		w.h = hdrhistogram.New(1, longestWait.Microseconds(), 2)
+	}
+	return w.h
+}
+
+func (w Waits) MarshalBinary() ([]byte, error) {
+	return w.histogram().Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+func (w *Waits) UnmarshalBinary(encoded []byte) (err error) {
+	w.h, err = hdrhistogram.Decode(encoded)
+	return err
 }
 
 func (w *Waits) add(other Waits) {
-	if w.Counts == nil && other.Counts != nil {
-		w.Counts = make([]int64, len(other.Counts))
-	}
-	for i, n := range other.Counts {
-		w.Counts[i] += n
+	if other.h != nil {
+		w.histogram().Merge(other.h)
 	}
 }
 
-func (w Waits) count() (total int64) {
-	for _, n := range w.Counts {
-		total += n
-	}
-	return total
-}
+func (w Waits) count() int64 { return w.histogram().TotalCount() }
 
 // at is a percentile in milliseconds.
 func (w Waits) at(percentile float64) float64 {
-	if w.count() == 0 {
-		return 0
-	}
-	snapshot := newHistogram().Export()
-	snapshot.Counts = w.Counts
-	return float64(hdrhistogram.Import(snapshot).ValueAtPercentile(percentile)) / 1000
+	return float64(w.histogram().ValueAtPercentile(percentile)) / 1000
 }
 
 func (w Waits) String() string {
@@ -78,20 +77,16 @@ func (w Waits) String() string {
 
 // A meter gathers a sample.
 type meter struct {
-	mu                  sync.Mutex
-	sample              Sample
-	puts, reads, probes *hdrhistogram.Histogram
+	mu     sync.Mutex
+	sample Sample
 }
 
-func newMeter() *meter {
-	return &meter{puts: newHistogram(), reads: newHistogram(), probes: newHistogram()}
-}
-
-func (m *meter) since(h *hdrhistogram.Histogram, due time.Time, count int) {
+// since records, in one of the sample's Waits, count requests that were due then.
+func (m *meter) since(waits *Waits, due time.Time, count int) {
 	wait := min(time.Since(due), longestWait)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	h.RecordValues(wait.Microseconds(), int64(count))
+	waits.histogram().RecordValues(wait.Microseconds(), int64(count))
 }
 
 func (m *meter) add(s Sample) {
@@ -104,9 +99,5 @@ func (m *meter) take() (s Sample) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s, m.sample = m.sample, Sample{}
-	for waits, h := range map[*Waits]*hdrhistogram.Histogram{&s.Puts: m.puts, &s.Reads: m.reads, &s.Probes: m.probes} {
-		waits.Counts = h.Export().Counts
-		h.Reset()
-	}
 	return s
 }

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/local"
@@ -133,47 +131,6 @@ func limitCores(cores int, processes []*local.Process) {
 		}
 		p.Command = append([]string{"env", fmt.Sprint("GOMAXPROCS=", min(cores, runtime.NumCPU()))}, p.Command...)
 	}
-}
-
-func pidsOf(processes []*local.Process) (pids []int) {
-	for _, p := range processes {
-		if p.Running() {
-			pids = append(pids, p.PID())
-		}
-	}
-	return pids
-}
-
-// A cpuMeter has the CPU time of each process when it was last asked about.
-// Without /proc, it and largestMemory find nothing.
-type cpuMeter map[int]float64
-
-// used is the CPU time in seconds that the processes have used since the last call.
-func (m cpuMeter) used(pids []int) (seconds float64) {
-	for _, pid := range pids {
-		if stat, err := statOf(pid); err == nil {
-			seconds += stat.CPUTime() - m[pid]
-			m[pid] = stat.CPUTime()
-		}
-	}
-	return seconds
-}
-
-func largestMemory(pids []int) (bytes int) {
-	for _, pid := range pids {
-		if stat, err := statOf(pid); err == nil {
-			bytes = max(bytes, stat.ResidentMemory())
-		}
-	}
-	return bytes
-}
-
-func statOf(pid int) (procfs.ProcStat, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return procfs.ProcStat{}, err
-	}
-	return process.Stat()
 }
 
 // pause fails if ctx cuts it short.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/local"
 )
 
 const tickInterval = 500 * time.Millisecond
@@ -16,7 +18,7 @@ type stretch struct {
 	// CPU seconds.
 	nodeTime, replicaTime, loadTime float64
 	// memory is the most that any replica had resident.
-	memory int
+	memory uint64
 }
 
 func (s *stretch) extend(next stretch) {
@@ -37,14 +39,14 @@ type timeline struct {
 	ticker  sync.WaitGroup
 
 	mu              sync.Mutex
-	cpu             cpuMeter
+	cpu             local.CPUMeter
 	ticks, chapters []stretch
 	tick, chapter   stretch // under way
 	err             error
 }
 
 func startTimeline(s *story) *timeline {
-	t := &timeline{story: s, started: time.Now(), stop: make(chan struct{}), cpu: cpuMeter{}}
+	t := &timeline{story: s, started: time.Now(), stop: make(chan struct{}), cpu: local.CPUMeter{}}
 	t.ticker.Go(func() {
 		for {
 			select {
@@ -72,14 +74,11 @@ func (t *timeline) cut(current *stretch, finished *[]stretch, title string) erro
 	defer t.mu.Unlock()
 	s := t.story
 	sample, err := s.everyone().take()
-	latest := stretch{
-		to:          time.Since(t.started).Seconds(),
-		Sample:      sample,
-		nodeTime:    t.cpu.used(pidsOf(s.cluster.Processes())),
-		replicaTime: t.cpu.used(pidsOf(s.servers)),
-		loadTime:    t.cpu.used(s.everyone().pids()),
-		memory:      largestMemory(pidsOf(s.servers)),
-	}
+	latest := stretch{to: time.Since(t.started).Seconds(), Sample: sample}
+	latest.nodeTime, _ = t.cpu.Used(local.PIDs(s.cluster.Processes()))
+	latest.replicaTime, _ = t.cpu.Used(local.PIDs(s.servers))
+	latest.loadTime, _ = t.cpu.Used(s.everyone().pids())
+	latest.memory, _ = local.Memory(local.PIDs(s.servers))
 	t.tick.extend(latest)
 	t.chapter.extend(latest)
 	*finished, *current = append(*finished, *current), stretch{title: title, from: latest.to, to: latest.to}

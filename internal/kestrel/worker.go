@@ -51,7 +51,7 @@ type Load struct {
 // A Worker is a process that makes load. The director calls its exported methods.
 type Worker struct {
 	job      Job
-	meter    *meter
+	meter    meter
 	keys     [][]byte
 	value    []byte
 	conns    []*grpc.ClientConn
@@ -76,7 +76,7 @@ type pipes struct {
 func serveWorker() error {
 	debug.SetGCPercent(300) // The load's own pauses would count as the database's.
 	runtime.GOMAXPROCS(min(runtime.NumCPU(), coresPerProcess))
-	if err := rpc.Register(&Worker{meter: newMeter(), stopCallers: func() {}}); err != nil {
+	if err := rpc.Register(&Worker{stopCallers: func() {}}); err != nil {
 		return err
 	}
 	rpc.ServeConn(pipes{os.Stdin, os.Stdout})
@@ -110,7 +110,7 @@ func (w *Worker) Start(job Job, _ *bool) error {
 	if job.Probe {
 		put = w.startProber().probe
 	}
-	w.puts, w.reads = startPacer(w.meter, job.Batch, put), startPacer(w.meter, 1, w.read)
+	w.puts, w.reads = startPacer(&w.meter, job.Batch, put), startPacer(&w.meter, 1, w.read)
 	return w.startServices()
 }
 
@@ -178,7 +178,7 @@ func (w *Worker) put(due time.Time) {
 	for i := range ops {
 		w.saw(first+i, resp.GetHeader().Revision)
 	}
-	w.meter.since(w.meter.puts, due, len(ops))
+	w.meter.since(&w.meter.sample.Puts, due, len(ops))
 }
 
 // read reads on behalf of a service, if the worker has any.
@@ -188,12 +188,12 @@ func (w *Worker) read(due time.Time) {
 		s := w.services[rand.N(len(w.services))]
 		key = s.key
 		if _, err := w.get(s.conn.Load(), key); err == nil {
-			w.meter.since(w.meter.reads, due, 1)
+			w.meter.since(&w.meter.sample.Reads, due, 1)
 			return
 		}
 	}
 	w.getAnywhere(key)
-	w.meter.since(w.meter.reads, due, 1)
+	w.meter.since(&w.meter.sample.Reads, due, 1)
 }
 
 // A reading is a key as it was at a revision.
