@@ -32,7 +32,7 @@ func TestTheCommandsThroughALogsLife(t *testing.T) {
 	require.Equal(t, "a\n\nc\n\xff\n", sy.ok("read", "orders"))
 	require.Equal(t, "\nc\n", sy.ok("read", "orders", "--from", "1", "--to", "3"))
 	require.Empty(t, sy.ok("read", "orders", "--to", "0"))
-	require.Equal(t, `{"position":2,"data":"c"}`+"\n"+`{"position":3,"data_base64":"/w=="}`+"\n", sy.ok("read", "orders", "--from", "2", "--json"))
+	require.Equal(t, `{"position":2,"text":"c"}`+"\n"+`{"position":3,"base64":"/w=="}`+"\n", sy.ok("read", "orders", "--from", "2", "--json"))
 
 	segments := sy.json("chain", "orders")["segments"].([]any)
 	require.Subset(t, segments[0], map[string]any{"start": 0.0, "protocol": "etcd"})
@@ -129,7 +129,7 @@ func TestTheAppendCommand(t *testing.T) {
 	run("fence", func(t *testing.T, sy command, log string) {
 		require.Equal(t, "0\n", sy.with("old").ok("append", log, "--fence", "1"))
 		require.Empty(t, sy.ok("append", log, "--fence", "2", "--atomic"))
-		sy.ok("swap", log)
+		require.Contains(t, sy.json("swap", log)["segment"], "start")
 		require.Contains(t, sy.with("deposed").fails("append", log, "--fence", "1"), "fence")
 		require.Equal(t, "1\n", sy.with("new").ok("append", log, "--fence", "2"))
 	})

@@ -24,6 +24,7 @@ import (
 const (
 	folderFormat = 3
 
+	lockFile    = "lock"
 	memoryFile  = "node.json"
 	counterFile = "counter"
 	segmentsDir = "segments"
@@ -88,7 +89,7 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	f := &folder{dir: dir, lock: flock.New(filepath.Join(dir, "lock")), process: newID()}
+	f := &folder{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), process: newID()}
 	if locked, err := f.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {

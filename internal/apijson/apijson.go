@@ -3,6 +3,8 @@
 package apijson
 
 import (
+	"encoding/json"
+	"io"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +12,13 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 )
+
+// NewEncoder returns an encoder that does not escape HTML.
+func NewEncoder(w io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder
+}
 
 // Message returns what encoding/json should make of a message: every field
 // under its name in the .proto, zero or not, and null if it is optional and

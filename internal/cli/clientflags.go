@@ -13,9 +13,9 @@ const devEndpoints = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420,127.0.0.1:743
 
 // clientFlags are the flags of every command that talks to a cluster.
 type clientFlags struct {
+	*output
 	endpoints   []string
 	timeout     time.Duration
-	json        bool
 	credentials credentialFlags
 }
 
@@ -24,16 +24,9 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	if fromEnvironment := os.Getenv(environmentName("endpoints")); fromEnvironment != "" {
 		endpoints = fromEnvironment
 	}
-	f := addJSONFlag(cmd)
+	f := &clientFlags{output: addJSONFlag(cmd)}
+	f.credentials.add(cmd.Flags())
 	cmd.Flags().StringSliceVar(&f.endpoints, "endpoints", strings.Split(endpoints, ","), "`host:port` of some nodes, separated by commas; also SWITCHYARD_ENDPOINTS")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to keep trying without progress")
-	return f
-}
-
-// addJSONFlag is for a command that prints like the others, but needs no cluster.
-func addJSONFlag(cmd *cobra.Command) *clientFlags {
-	f := new(clientFlags)
-	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
-	f.credentials.add(cmd.Flags())
 	return f
 }

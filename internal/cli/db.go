@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
@@ -27,12 +26,12 @@ import (
 type dbFlags struct {
 	*clientFlags
 	log, dir, listen, snapshots, certs string
-	history, snapshotEvery             string
+	history, snapshotEvery             byteSize
 	insecure                           bool
 }
 
 func newDBCommand() *cobra.Command {
-	var f dbFlags
+	f := dbFlags{history: configdb.DefaultHistoryBytes, snapshotEvery: 1 << 30}
 	cmd := &cobra.Command{
 		Use:   "db",
 		Short: "Run one replica of the config database, which speaks etcd's v3 API",
@@ -56,8 +55,8 @@ as well to write. The replica's own needs admin on it.`,
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` for this replica's own snapshots; unused with --snapshots")
 	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:2379", "the `host:port` for etcd's clients")
 	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
-	cmd.Flags().StringVar(&f.snapshotEvery, "snapshot-every", "1GiB", "the `size` of the writes between two snapshots")
-	cmd.Flags().StringVar(&f.history, "history", humanize.IBytes(configdb.DefaultHistoryBytes), "the `size` of the past revisions to keep")
+	cmd.Flags().Var(&f.snapshotEvery, "snapshot-every", "the `size` of the writes between two snapshots")
+	cmd.Flags().Var(&f.history, "history", "the `size` of the past revisions to keep")
 	cmd.Flags().StringVar(&f.certs, "certs", "", certsUsage)
 	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	f.clientFlags = addClientFlags(cmd)
@@ -149,17 +148,9 @@ func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *c
 }
 
 func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {
-	history, err := humanize.ParseBytes(f.history)
-	if err != nil {
-		return config, fmt.Errorf("--history: %w", err)
-	}
-	snapshotEvery, err := humanize.ParseBytes(f.snapshotEvery)
-	if err != nil {
-		return config, fmt.Errorf("--snapshot-every: %w", err)
-	}
 	host, _ := os.Hostname()
-	config.HistoryBytes = int64(history)
-	config.Replica = replica.Config{Name: host + "/" + f.listen, SnapshotBytes: int64(snapshotEvery)}
+	config.HistoryBytes = int64(f.history)
+	config.Replica = replica.Config{Name: host + "/" + f.listen, SnapshotBytes: int64(f.snapshotEvery)}
 
 	switch {
 	case f.snapshots != "":

@@ -3,21 +3,19 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
+	"github.com/switchyard-log/switchyard/internal/apijson"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/node"
 )
 
 func newInspectCommand() *cobra.Command {
@@ -34,24 +32,25 @@ may end in entries that were never committed and whose positions went to others.
   switchyard inspect /var/lib/switchyard --dump 5f0c2a9e41d7b3a1`,
 		Args: takes("DIR"),
 	}
-	flags := addJSONFlag(cmd)
+	out := addJSONFlag(cmd)
 	dump := cmd.Flags().String("dump", "", "print the entries of this `copy`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		lock := flock.New(filepath.Join(args[0], "lock"), flock.SetFlag(os.O_RDONLY))
-		if locked, err := lock.TryRLock(); err != nil {
-			return fmt.Errorf("%s is not a node's folder: %w", args[0], err)
-		} else if !locked {
-			return fmt.Errorf("a node is using %s: stop it first", args[0])
-		}
-		defer lock.Close()
-		if *dump != "" {
-			return dumpCopy(cmd, args[0], *dump, flags.json)
-		}
-		folder, err := inspectFolder(cmd, args[0])
+		folder, err := node.OpenStopped(args[0])
 		if err != nil {
 			return err
 		}
-		return cmp.Or(flags.print(cmd, folder, folder.print), firstDamage(folder.Copies))
+		defer folder.Close()
+		if *dump != "" {
+			return dumpCopy(cmd, folder, *dump, out.json)
+		}
+		var f inspectedFolder
+		if f.Node, f.Cluster, f.Format, err = folder.Owner(); err != nil {
+			return fmt.Errorf("cannot tell whose folder this is: %w", err)
+		}
+		if f.Copies, err = inspectCopies(cmd, folder, 0, func(batch.Batch) {}); err != nil {
+			return err
+		}
+		return cmp.Or(out.print(cmd, f, f.print), firstDamage(f.Copies))
 	}
 	return cmd
 }
@@ -61,19 +60,6 @@ type inspectedFolder struct {
 	Cluster string          `json:"cluster"`
 	Format  int             `json:"format"`
 	Copies  []inspectedCopy `json:"copies"`
-}
-
-func inspectFolder(cmd *cobra.Command, dir string) (*inspectedFolder, error) {
-	f := new(inspectedFolder)
-	text, err := os.ReadFile(filepath.Join(dir, "node.json"))
-	if err == nil {
-		err = json.Unmarshal(text, f)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot tell whose folder this is: %w", err)
-	}
-	f.Copies, err = inspectCopies(cmd, dir, 0, func(batch.Batch) {})
-	return f, err
 }
 
 type inspectedCopy struct {
@@ -99,9 +85,9 @@ func (c *inspectedCopy) add(b batch.Batch) {
 	c.Entries += uint64(c.End - b.Start().Position)
 }
 
-func inspectCopies(cmd *cobra.Command, dir string, only uint64, visit func(batch.Batch)) ([]inspectedCopy, error) {
+func inspectCopies(cmd *cobra.Command, folder *node.StoppedFolder, only uint64, visit func(batch.Batch)) ([]inspectedCopy, error) {
 	var c inspectedCopy
-	reports, err := disk.Check(filepath.Join(dir, "segments"), disk.CheckOptions{Only: only, Visit: func(offset loglet.Offset, raw []byte) {
+	reports, err := disk.Check(folder.Segments(), disk.CheckOptions{Only: only, Visit: func(offset loglet.Offset, raw []byte) {
 		if b, err := batch.Intact(raw); err != nil {
 			c.Damage = fmt.Sprintf("at offset %d, %v", offset, err)
 		} else {
@@ -155,25 +141,24 @@ func (f *inspectedFolder) print(w io.Writer) {
 }
 
 type dumpedEntry struct {
-	Position batch.Position `json:"position"`
-	Time     time.Time      `json:"time"`
-	Writer   string         `json:"writer"`
-	Sequence uint64         `json:"sequence"`
-	Base64   []byte         `json:"base64"`
+	apijson.Entry
+	Time     time.Time `json:"time"`
+	Writer   string    `json:"writer"`
+	Sequence uint64    `json:"sequence"`
 }
 
-func dumpCopy(cmd *cobra.Command, dir, name string, asJSON bool) error {
+func dumpCopy(cmd *cobra.Command, folder *node.StoppedFolder, name string, asJSON bool) error {
 	id, err := strconv.ParseUint(name, 16, 64)
 	if err != nil || id == 0 {
 		return fmt.Errorf("%q does not name a copy: take one from the COPY column", name)
 	}
 	out := bufio.NewWriter(cmd.OutOrStdout()) // It keeps its first error for Flush.
-	copies, err := inspectCopies(cmd, dir, id, func(b batch.Batch) {
+	copies, err := inspectCopies(cmd, folder, id, func(b batch.Batch) {
 		position := b.Start().Position
 		for r := range b.Records() {
 			for entry := range r.Entries.All() {
 				if asJSON {
-					_ = json.NewEncoder(out).Encode(dumpedEntry{position, b.Time(), fmt.Sprintf("%x", r.Writer), r.Sequence, entry})
+					_ = apijson.NewEncoder(out).Encode(dumpedEntry{apijson.NewEntry(uint64(position), entry), b.Time(), fmt.Sprintf("%x", r.Writer), r.Sequence})
 				} else {
 					fmt.Fprintf(out, "%d\t%q\n", position, entry)
 				}

@@ -48,6 +48,12 @@ func TestInspectListsDumpsAndFindsAFlippedBit(t *testing.T) {
 	out, err = inspect("--dump", only.Copy)
 	require.NoError(t, err)
 	assert.Equal(t, "0\t\"first\"\n1\t\"second\"\n2\t\"\\xff\\n\"\n", out)
+	out, err = inspect("--dump", only.Copy, "--json")
+	require.NoError(t, err)
+	assert.Contains(t, out, `{"position":1,"text":"second",`)
+	assert.Contains(t, out, `{"position":2,"base64":"/wo=",`)
+	_, err = inspect("--access-token", "unused")
+	assert.ErrorContains(t, err, "unknown flag")
 
 	files, _ := filepath.Glob(filepath.Join(dir, "segments", only.Copy+"*.copy"))
 	require.Len(t, files, 1)

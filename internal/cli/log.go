@@ -10,7 +10,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/apijson"
 )
 
 func newLogCommand() *cobra.Command {
@@ -61,7 +60,7 @@ func newLogListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.print(cmd, map[string]any{"logs": apijson.List(logs)}, func(w io.Writer) { printLogs(w, logs) })
+			return flags.print(cmd, &api.ListLogsResponse{Logs: logs}, func(w io.Writer) { printLogs(w, logs) })
 		})
 	}
 	return cmd

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
@@ -14,11 +13,20 @@ import (
 	"github.com/switchyard-log/switchyard/internal/apijson"
 )
 
+// An output is how a command prints: for people, or as JSON.
+type output struct{ json bool }
+
+func addJSONFlag(cmd *cobra.Command) *output {
+	o := new(output)
+	cmd.Flags().BoolVar(&o.json, "json", false, "print JSON")
+	return o
+}
+
 // print writes a command's result: value if --json is set, and otherwise what
 // forPeople writes, with the columns that it separates by tabs aligned. The value
 // may be a message of the API.
-func (f *clientFlags) print(cmd *cobra.Command, value any, forPeople func(w io.Writer)) error {
-	if !f.json {
+func (o *output) print(cmd *cobra.Command, value any, forPeople func(w io.Writer)) error {
+	if !o.json {
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		forPeople(table)
 		return table.Flush()
@@ -26,9 +34,8 @@ func (f *clientFlags) print(cmd *cobra.Command, value any, forPeople func(w io.W
 	if message, ok := value.(proto.Message); ok {
 		value = apijson.Message(message)
 	}
-	encoder := json.NewEncoder(cmd.OutOrStdout())
+	encoder := apijson.NewEncoder(cmd.OutOrStdout())
 	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
 }
 

@@ -3,14 +3,12 @@ package cli
 import (
 	"bufio"
 	"context"
-	"encoding/json"
-	"io"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/apijson"
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
@@ -20,9 +18,8 @@ func newReadCommand() *cobra.Command {
 		Short: "Print a log's entries, one to a line",
 		Long: `Print a log's entries, one to a line, by default from the trim point to the tail.
 
-With --json each line is an object with the entry's position and its data, which
-is in data_base64 instead if it is not UTF-8. Use that for entries that may hold
-a newline.`,
+With --json each line is an object with the entry's position and its text, or
+base64 instead if it is not UTF-8. Use that for entries that may hold a newline.`,
 		Example: `  switchyard read orders
   switchyard read orders --from 100 --to 110 --json
   switchyard read orders --from $(switchyard tail orders) --follow`,
@@ -97,27 +94,11 @@ func cancelWhenUnreachable(ctx context.Context, log *client.Log, timeout time.Du
 func printChunk(out *bufio.Writer, chunk client.Chunk, asJSON bool) error {
 	for i, data := range chunk.Entries {
 		if asJSON {
-			printJSONEntry(out, chunk.Position+uint64(i), data)
+			_ = apijson.NewEncoder(out).Encode(apijson.NewEntry(chunk.Position+uint64(i), data))
 		} else {
 			out.Write(data)
 			out.WriteByte('\n')
 		}
 	}
 	return out.Flush() // which reports the failure of any write above
-}
-
-func printJSONEntry(out io.Writer, position uint64, data []byte) {
-	entry := struct {
-		Position uint64  `json:"position"`
-		Text     *string `json:"data,omitempty"`
-		Binary   []byte  `json:"data_base64,omitempty"`
-	}{Position: position}
-	if utf8.Valid(data) {
-		entry.Text = new(string(data))
-	} else {
-		entry.Binary = data
-	}
-	encoder := json.NewEncoder(out)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(entry)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -31,7 +32,7 @@ none is lost. The cluster finishes a swap even if this command is interrupted.`,
 			if err != nil {
 				return err
 			}
-			return flags.print(cmd, segment, func(w io.Writer) {
+			return flags.print(cmd, &api.SwapResponse{Segment: segment}, func(w io.Writer) {
 				fmt.Fprintf(w, "%s uses %s from position %d, with sequencer %s", args[0], segment.GetProtocol(), segment.GetStart(), segment.GetSequencer())
 				if nodes := segment.GetNodes(); len(nodes) > 0 {
 					fmt.Fprint(w, " and nodes ", strings.Join(nodes, ","))

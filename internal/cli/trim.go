@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -28,7 +29,7 @@ the rest of it follows as the cursor moves.`,
 			if err != nil {
 				return err
 			}
-			return flags.print(cmd, map[string]any{"trim_point": trimPoint}, func(w io.Writer) {
+			return flags.print(cmd, &api.TrimResponse{TrimPoint: trimPoint}, func(w io.Writer) {
 				fmt.Fprintf(w, "%s now starts at %d\n", args[0], trimPoint)
 				if trimPoint < *before {
 					fmt.Fprintf(w, "a cursor holds back the rest; see 'switchyard chain %s'\n", args[0])

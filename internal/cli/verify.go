@@ -20,7 +20,7 @@ import (
 func newVerifyCommand() *cobra.Command {
 	var (
 		config                verify.Config
-		output                clientFlags
+		out                   *output
 		check, save, timeline string
 	)
 	cmd := &cobra.Command{
@@ -53,7 +53,7 @@ and its timeline. An interrupt ends the faults early.`,
 			keep := func(save, timeline string) error {
 				return errors.Join(writeIfNamed(save, h.Save), writeIfNamed(timeline, func(w io.Writer) error { return verify.WriteTimeline(w, h, result) }))
 			}
-			err = errors.Join(output.print(cmd, result, func(w io.Writer) { printVerdict(w, result) }), keep(save, timeline))
+			err = errors.Join(out.print(cmd, result, func(w io.Writer) { printVerdict(w, result) }), keep(save, timeline))
 			switch {
 			case result.Violations > 0 && check != "":
 				return errors.Join(fmt.Errorf("%d violations", result.Violations), err)
@@ -80,7 +80,7 @@ and its timeline. An interrupt ends the faults early.`,
 	flags.StringVar(&save, "save", "", "save the history in this `file`")
 	flags.StringVar(&check, "check", "", "check the history in this `file` instead of making one")
 	flags.StringVar(&timeline, "timeline", "", "draw the waits and faults in this HTML `file`")
-	flags.BoolVar(&output.json, "json", false, "print JSON")
+	out = addJSONFlag(cmd)
 	return cmd
 }
 

@@ -10,10 +10,10 @@ import (
 
 func newVersionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "version", Short: "Print this binary's version", Args: takes(), ValidArgsFunction: cobra.NoFileCompletions}
-	flags := addJSONFlag(cmd)
+	out := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		version, platform := cmd.Root().Version, runtime.GOOS+"/"+runtime.GOARCH
-		return flags.print(cmd, map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(w io.Writer) {
+		return out.print(cmd, map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(w io.Writer) {
 			fmt.Fprintf(w, "switchyard %s (%s, %s)\n", version, runtime.Version(), platform)
 		})
 	}

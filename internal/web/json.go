@@ -2,7 +2,6 @@ package web
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -110,16 +109,10 @@ func (r *chargedReader) Read(p []byte) (int, error) {
 
 func (r *chargedReader) refund() { r.total.Add(-r.own) }
 
-func newEncoder(w io.Writer) *json.Encoder {
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false)
-	return encoder
-}
-
 func reply(w http.ResponseWriter, status int, value any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = newEncoder(w).Encode(value) // It fails only if the client has gone.
+	_ = apijson.NewEncoder(w).Encode(value) // It fails only if the client has gone.
 }
 
 type failure struct {

@@ -6,22 +6,15 @@ import (
 	"net/url"
 	"strconv"
 	"time"
-	"unicode/utf8"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/access"
+	"github.com/switchyard-log/switchyard/internal/apijson"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 )
 
 // keepAlive is how often an idle follower gets an empty line, so that proxies keep its connection.
 const keepAlive = 5 * time.Second
-
-// An entryLine has Text if the entry is UTF-8, and otherwise Base64.
-type entryLine struct {
-	Position uint64  `json:"position"`
-	Text     *string `json:"text,omitempty"`
-	Base64   []byte  `json:"base64,omitempty"`
-}
 
 // readEntries answers with one line of JSON for each entry. An error after the
 // first is the last line, and the connection is then cut, so that a client which
@@ -37,7 +30,7 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var wrote time.Time
-	controller, encoder := http.NewResponseController(w), newEncoder(w)
+	controller, encoder := http.NewResponseController(w), apijson.NewEncoder(w)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	err = n.ReadChunks(r.Context(), req, func(chunk *gateway.Chunk) error {
 		if err := cmp.Or(r.Context().Err(), controller.SetWriteDeadline(time.Now().Add(writePatience))); err != nil {
@@ -52,11 +45,7 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 		position := uint64(chunk.Position)
 		for _, piece := range chunk.Pieces {
 			for entry := range piece.All() {
-				line := entryLine{Position: position, Base64: entry}
-				if utf8.Valid(entry) {
-					line.Text, line.Base64 = new(string(entry)), nil
-				}
-				if err := encoder.Encode(line); err != nil {
+				if err := encoder.Encode(apijson.NewEntry(position, entry)); err != nil {
 					return err
 				}
 				position++
