@@ -2,14 +2,12 @@ package node
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -165,13 +163,4 @@ func (r *run) rememberGaps() error {
 		})
 		return nil
 	})
-}
-
-// remember updates the folder from the loop, and pauses if that fails.
-func (r *run) remember(t *loop.Task, edit func(*memory)) {
-	err := t.Block(time.Minute, func(context.Context) error { return r.folder.update(edit) })
-	if err != nil {
-		r.config.Logger.Warn("cannot write "+memoryFile, "error", err)
-		t.Sleep(10 * time.Second)
-	}
 }

@@ -188,7 +188,7 @@ func (c *Cluster) plan(config Config, s shape) {
 	if !config.NoEtcdLoglet {
 		var members []string
 		for i := range etcdMembers {
-			p := c.newProcess("etcd", fmt.Sprint("e", i+1), s.Port+etcdOffset+i*portsPerEtcd, portsPerEtcd)
+			p := c.planProcess("etcd", fmt.Sprint("e", i+1), s.Port+etcdOffset+i*portsPerEtcd, portsPerEtcd)
 			p.probe = func(ctx context.Context) error { return probeEtcd(ctx, p.Endpoint, c.asNode) }
 			members = append(members, p.Name+"="+p.Endpoint)
 			c.etcd = append(c.etcd, p)
@@ -226,22 +226,15 @@ func (c *Cluster) StartGuest(name string) (*Process, error) {
 	return p, p.Start()
 }
 
-func (c *Cluster) newProcess(verb, name string, port, ports int) *Process {
-	p := &Process{
-		Name:     name,
-		Endpoint: loopback(port),
-		Dir:      filepath.Join(c.dir, name),
-		Log:      filepath.Join(c.dir, name+".log"),
-		port:     port,
-		ports:    ports,
-	}
+func (c *Cluster) planProcess(verb, name string, port, ports int) *Process {
+	p := newProcess(name, c.dir, port, ports)
 	p.Command = []string{c.config.Binary, verb, "--name", name, "--dir", p.Dir, "--listen", p.Endpoint}
 	return p
 }
 
 // nextNode plans a node at the first ports that none has.
 func (c *Cluster) nextNode(name string) *Process {
-	p := c.newProcess("node", name, c.shape.Port+c.slots*nodeSpacing, portsPerNode)
+	p := c.planProcess("node", name, c.shape.Port+c.slots*nodeSpacing, portsPerNode)
 	if p.HTTP = "http://" + loopback(p.port+1); c.shape.Secure {
 		p.HTTP = "https://" + loopback(p.port+1)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"syscall"
@@ -35,6 +36,10 @@ type Process struct {
 
 	mu  sync.Mutex
 	run *run // the latest, or nil before the first
+}
+
+func newProcess(name, dir string, port, ports int) *Process {
+	return &Process{Name: name, Endpoint: loopback(port), Dir: filepath.Join(dir, name), Log: filepath.Join(dir, name+".log"), port: port, ports: ports}
 }
 
 // A run is one life of a Process.

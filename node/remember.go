@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/mesh"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// remember updates the folder from the loop, and pauses if that fails.
+func (r *run) remember(t *loop.Task, edit func(*memory)) {
+	err := t.Block(time.Minute, func(context.Context) error { return r.folder.update(edit) })
+	if err != nil {
+		r.config.Logger.Warn("cannot write "+memoryFile, "error", err)
+		t.Sleep(10 * time.Second)
+	}
+}
+
+// followNodes starts from the nodes that the folder remembers, and keeps it up to date.
+func (r *run) followNodes(transport *mesh.Mesh) {
+	nodes, store := maps.Collect(maps.All(r.folder.get().Nodes)), r.engine.Store
+	for name, address := range nodes {
+		transport.SetAddress(name, shift(address, meshPort))
+	}
+	r.engine.Peers.SetNodes(slices.Collect(maps.Keys(nodes)))
+
+	var changed loop.Signal
+	store.OnNodes(func() {
+		for _, n := range store.Nodes() {
+			nodes[n.Name] = n.Address
+			transport.SetAddress(n.Name, shift(n.Address, meshPort))
+		}
+		maps.DeleteFunc(nodes, func(name, _ string) bool {
+			n, _ := store.Node(name)
+			return n.State == metastore.Retired
+		})
+		if r.witness != nil {
+			r.witness.SetNodes(slices.Collect(maps.Keys(nodes)))
+		}
+		changed.Broadcast()
+	})
+	r.loop.Go(func(t *loop.Task) {
+		for {
+			for maps.Equal(nodes, r.folder.get().Nodes) {
+				changed.Wait(t)
+			}
+			latest, registered := maps.Clone(nodes), r.isReady()
+			r.remember(t, func(m *memory) { m.Nodes = latest })
+			if address := latest[r.config.Name]; registered && address != "" && address != r.config.Advertise {
+				r.cancel(fmt.Errorf("the name %s has been taken by a process at %s", r.config.Name, address))
+			}
+		}
+	})
+}
