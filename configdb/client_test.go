@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -189,4 +190,17 @@ func limits(t *testing.T, a, _ *clientv3.Client) {
 	require.Equal(t, codes.Unimplemented, status.Code(err))
 	_, err = a.AuthEnable(ctx)
 	require.Equal(t, codes.Unimplemented, status.Code(err))
+}
+
+// A refusal carries the ID -1, which a client may also have given to a watch.
+func TestARefusedWatchLeavesTheOthersAlone(t *testing.T) {
+	ctx, c := testContext(t), connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{}))
+	stream := must(pb.NewWatchClient(c.ActiveConnection()).Watch(ctx))(t)
+	create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), WatchId: -1}}}
+	for _, refused := range []bool{false, true} {
+		require.NoError(t, stream.Send(create))
+		require.Equal(t, refused, must(stream.Recv())(t).Canceled)
+	}
+	must(c.Put(ctx, "k", "v"))(t)
+	require.Len(t, must(stream.Recv())(t).Events, 1)
 }

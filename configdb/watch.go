@@ -96,6 +96,10 @@ func (ss *session) handle(req *pb.WatchRequest) error {
 	case *pb.WatchRequest_CreateRequest:
 		create := req.CreateRequest
 		responses := ss.stream.Watch(create)
+		if refusal := responses[0]; refusal.Canceled { // Its ID may be that of another watch.
+			ss.db.sign(refusal)
+			return ss.client.Send(refusal)
+		}
 		ss.watches[responses[0].WatchId] = &watchOptions{start: create.StartRevision, progress: create.ProgressNotify, fragment: create.Fragment, quiet: true}
 		if create.ProgressNotify && ss.ticks == nil {
 			ss.ticks = time.Tick(ss.db.config.ProgressInterval)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -123,6 +124,14 @@ func TestWatchesMissNothing(t *testing.T) {
 		require.Empty(t, s.watches.busy)
 		require.Zero(t, s.watches.ranges.Len())
 	})
+}
+
+func TestAWatchFromTheLastRevisionCanEndBeforeItsFirstPoll(t *testing.T) {
+	s := New()
+	stream := s.NewStream()
+	stream.Watch(&pb.WatchCreateRequest{Key: []byte("k"), StartRevision: math.MaxInt64})
+	stream.Close()
+	require.Empty(t, s.watches.groups)
 }
 
 func TestPruningWaitsForAWatchOnlyUpToItsLimit(t *testing.T) {

@@ -28,7 +28,8 @@ type watch struct {
 	slot int
 }
 
-const idle = math.MaxInt64
+// idle is no revision that a watch may ask for.
+const idle = -1
 
 // A group is the watches of one span.
 type group struct {
@@ -127,7 +128,7 @@ func (ws *watches) wake(v *version) {
 func (ws *watches) oldestUnsent() int64 {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	oldest := int64(idle)
+	oldest := int64(math.MaxInt64)
 	for stream := range ws.busy {
 		for _, w := range stream.awake {
 			oldest = min(oldest, w.unsent)
