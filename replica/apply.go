@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // follow applies the log until the replica stops or cannot go on. It is the only
@@ -27,7 +28,7 @@ func (r *Replica[R]) follow() error {
 		}
 		if err != nil && r.ctx.Err() == nil {
 			r.config.Logger.Warn("cannot restore a snapshot; trying again", "error", err)
-			r.pause(time.Second)
+			sleep.For(r.ctx, time.Second)
 		}
 	}
 }

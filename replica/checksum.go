@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // window is for how many positions a replica remembers its checksum. A report
@@ -50,7 +51,7 @@ func (r *Replica[R]) compare(name string, position, checksum uint64) {
 // report appends the checksum whenever it has changed, so an idle log stays idle.
 func (r *Replica[R]) report() {
 	var reported uint64
-	for r.pause(r.config.ReportInterval) {
+	for sleep.For(r.ctx, r.config.ReportInterval) {
 		status := r.Status()
 		if status.Checksum == reported {
 			continue

@@ -186,13 +186,3 @@ func (r *Replica[R]) Status() Status {
 	defer r.mu.RUnlock()
 	return Status{Position: r.Position, Checksum: r.Checksum, Diverged: maps.Clone(r.checks.diverged), Restores: r.restores}
 }
-
-// pause waits for d, and reports whether the replica is still running.
-func (r *Replica[R]) pause(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-r.ctx.Done():
-		return false
-	}
-}

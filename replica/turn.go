@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // Replicas that share a store take turns to write snapshots. Each that finds one
@@ -31,7 +32,7 @@ func (t *turn) claimed(position uint64) {
 }
 
 func (r *Replica[R]) takeTurns() {
-	for r.pause(turnCheckInterval) {
+	for sleep.For(r.ctx, turnCheckInterval) {
 		r.mu.RLock()
 		due := r.turn.due(&r.config)
 		r.mu.RUnlock()
@@ -44,7 +45,7 @@ func (r *Replica[R]) takeTurns() {
 		}
 		if err != nil && r.ctx.Err() == nil {
 			r.config.Logger.Error("cannot take a snapshot; the log grows until one succeeds", "error", err)
-			r.pause(time.Second)
+			sleep.For(r.ctx, time.Second)
 		}
 	}
 }
