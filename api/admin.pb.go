@@ -1706,9 +1706,11 @@ func (x *Policy) GetArchiveAfter() *durationpb.Duration {
 }
 
 type SetPolicyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	Policy        *Policy                `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Policy *Policy                `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	// See Log.Identify.
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1759,13 @@ func (x *SetPolicyRequest) GetPolicy() *Policy {
 	return nil
 }
 
+func (x *SetPolicyRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 type SetPolicyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1798,8 +1807,11 @@ type AcceptLossRequest struct {
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// The segment's number.
 	Segment uint64 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
-	// Without this, nothing changes and the answer says what would be lost.
-	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// Without this, nothing changes and the answer says what would be lost. With it
+	// the call fails, and changes nothing, if any earlier position would be.
+	GiveUpFrom *uint64 `protobuf:"varint,4,opt,name=give_up_from,json=giveUpFrom,proto3,oneof" json:"give_up_from,omitempty"`
+	// See Log.Identify.
+	LogId         uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1848,11 +1860,18 @@ func (x *AcceptLossRequest) GetSegment() uint64 {
 	return 0
 }
 
-func (x *AcceptLossRequest) GetConfirm() bool {
-	if x != nil {
-		return x.Confirm
+func (x *AcceptLossRequest) GetGiveUpFrom() uint64 {
+	if x != nil && x.GiveUpFrom != nil {
+		return *x.GiveUpFrom
 	}
-	return false
+	return 0
+}
+
+func (x *AcceptLossRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
 }
 
 // The positions that are lost; none if the two are equal.
@@ -2042,15 +2061,19 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"cursor_age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tcursorAge\x12\x1d\n" +
 	"\n" +
 	"archive_to\x18\x05 \x01(\tR\tarchiveTo\x12>\n" +
-	"\rarchive_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\farchiveAfter\"S\n" +
+	"\rarchive_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\farchiveAfter\"j\n" +
 	"\x10SetPolicyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
-	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\"\x13\n" +
-	"\x11SetPolicyResponse\"Y\n" +
+	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x13\n" +
+	"\x11SetPolicyResponse\"\x94\x01\n" +
 	"\x11AcceptLossRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
-	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x18\n" +
-	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"8\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\x12%\n" +
+	"\fgive_up_from\x18\x04 \x01(\x04H\x00R\n" +
+	"giveUpFrom\x88\x01\x01\x12\x15\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x0f\n" +
+	"\r_give_up_fromJ\x04\b\x03\x10\x04\"8\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to2\x94\b\n" +
@@ -2180,6 +2203,7 @@ func file_switchyard_v1_admin_proto_init() {
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
+	file_switchyard_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

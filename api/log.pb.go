@@ -139,7 +139,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -585,7 +585,9 @@ type ReadRequest struct {
 	// The stream ends before this position, or at the tail if that comes first.
 	To *uint64 `protobuf:"varint,3,opt,name=to,proto3,oneof" json:"to,omitempty"`
 	// Wait at the tail for more instead of ending there.
-	Follow        bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	// To resume a read, the log_id of its first response.
+	LogId         uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,13 +650,22 @@ func (x *ReadRequest) GetFollow() bool {
 	return false
 }
 
+func (x *ReadRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the first response, which comes at once and says where reading
 	// starts, and in one sent every 250 ms while there is nothing else to send.
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The position of the first entry here, or of the next one to come.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// In the first response, what Identify would say.
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +710,13 @@ func (x *ReadResponse) GetEntries() [][]byte {
 func (x *ReadResponse) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
 	}
 	return 0
 }
@@ -809,17 +827,109 @@ func (x *TailResponse) GetFence() uint64 {
 	return 0
 }
 
-type TrimRequest struct {
+type IdentifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyRequest) Reset() {
+	*x = IdentifyRequest{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyRequest) ProtoMessage() {}
+
+func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
+func (*IdentifyRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *IdentifyRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+type IdentifyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A request that carries this gets NO_SUCH_LOG once the log is deleted. One
+	// that carries zero goes to whichever log has the name.
+	LogId         uint64 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyResponse) Reset() {
+	*x = IdentifyResponse{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyResponse) ProtoMessage() {}
+
+func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
+func (*IdentifyResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *IdentifyResponse) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+type TrimRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Before uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	// See Identify.
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +941,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +954,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -861,6 +971,13 @@ func (x *TrimRequest) GetBefore() uint64 {
 	return 0
 }
 
+func (x *TrimRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 type TrimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Below what was asked for if a cursor holds it back. The rest of the trim
@@ -872,7 +989,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1001,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1014,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -912,14 +1029,16 @@ type SetCursorRequest struct {
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The first position that the cursor's owner still needs.
-	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// See Identify.
+	LogId         uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1050,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1063,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -968,6 +1087,13 @@ func (x *SetCursorRequest) GetPosition() uint64 {
 	return 0
 }
 
+func (x *SetCursorRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 type SetCursorResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -976,7 +1102,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1114,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,20 +1127,22 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 type DeleteCursorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// See Identify.
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1154,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1167,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -1056,6 +1184,13 @@ func (x *DeleteCursorRequest) GetName() string {
 	return ""
 }
 
+func (x *DeleteCursorRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 type DeleteCursorResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1064,7 +1199,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1211,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1224,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -1104,7 +1239,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1251,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1264,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1186,38 +1321,47 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
-	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"u\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8c\x01\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x03 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x16\n" +
-	"\x06follow\x18\x04 \x01(\bR\x06followB\a\n" +
+	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x15\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\a\n" +
 	"\x05_fromB\x05\n" +
-	"\x03_to\"D\n" +
+	"\x03_to\"[\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x1f\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\"W\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
 	"trim_point\x18\x02 \x01(\x04R\ttrimPoint\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\"7\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\"#\n" +
+	"\x0fIdentifyRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\")\n" +
+	"\x10IdentifyResponse\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\"N\n" +
 	"\vTrimRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"-\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"-\n" +
 	"\fTrimResponse\x12\x1d\n" +
 	"\n" +
-	"trim_point\x18\x01 \x01(\x04R\ttrimPoint\"T\n" +
+	"trim_point\x18\x01 \x01(\x04R\ttrimPoint\"k\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x13\n" +
-	"\x11SetCursorResponse\";\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x15\n" +
+	"\x06log_id\x18\x04 \x01(\x04R\x05logId\"\x13\n" +
+	"\x11SetCursorResponse\"R\n" +
 	"\x13DeleteCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x16\n" +
 	"\x14DeleteCursorResponse\"\xc2\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
@@ -1249,12 +1393,13 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tFORBIDDEN\x10\x12\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x14\x12\b\n" +
-	"\x04LOST\x10\x132\x97\x04\n" +
+	"\x04LOST\x10\x132\xe4\x04\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
 	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12A\n" +
 	"\x04Read\x12\x1a.switchyard.v1.ReadRequest\x1a\x1b.switchyard.v1.ReadResponse0\x01\x12?\n" +
-	"\x04Tail\x12\x1a.switchyard.v1.TailRequest\x1a\x1b.switchyard.v1.TailResponse\x12?\n" +
+	"\x04Tail\x12\x1a.switchyard.v1.TailRequest\x1a\x1b.switchyard.v1.TailResponse\x12K\n" +
+	"\bIdentify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12?\n" +
 	"\x04Trim\x12\x1a.switchyard.v1.TrimRequest\x1a\x1b.switchyard.v1.TrimResponse\x12N\n" +
 	"\tSetCursor\x12\x1f.switchyard.v1.SetCursorRequest\x1a .switchyard.v1.SetCursorResponse\x12W\n" +
 	"\fDeleteCursor\x12\".switchyard.v1.DeleteCursorRequest\x1a#.switchyard.v1.DeleteCursorResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
@@ -1272,7 +1417,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),              // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),               // 1: switchyard.v1.Writer
@@ -1286,13 +1431,15 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*ReadResponse)(nil),         // 9: switchyard.v1.ReadResponse
 	(*TailRequest)(nil),          // 10: switchyard.v1.TailRequest
 	(*TailResponse)(nil),         // 11: switchyard.v1.TailResponse
-	(*TrimRequest)(nil),          // 12: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),         // 13: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),     // 14: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),    // 15: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),  // 16: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil), // 17: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                // 18: switchyard.v1.Error
+	(*IdentifyRequest)(nil),      // 12: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),     // 13: switchyard.v1.IdentifyResponse
+	(*TrimRequest)(nil),          // 14: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),         // 15: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),     // 16: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),    // 17: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),  // 18: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil), // 19: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                // 20: switchyard.v1.Error
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -1300,24 +1447,26 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 2: switchyard.v1.AppendStreamRequest.writer:type_name -> switchyard.v1.Writer
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	7,  // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
-	18, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	20, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
 	0,  // 6: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
 	3,  // 7: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
 	5,  // 8: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
 	8,  // 9: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
 	10, // 10: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	12, // 11: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	14, // 12: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	16, // 13: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 14: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 15: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 16: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	11, // 17: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	13, // 18: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	15, // 19: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	17, // 20: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	12, // 11: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	14, // 12: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	16, // 13: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	18, // 14: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	4,  // 15: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 16: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 17: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	11, // 18: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	13, // 19: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	15, // 20: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	17, // 21: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	19, // 22: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1337,7 +1486,7 @@ func file_switchyard_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Log_AppendStream_FullMethodName = "/switchyard.v1.Log/AppendStream"
 	Log_Read_FullMethodName         = "/switchyard.v1.Log/Read"
 	Log_Tail_FullMethodName         = "/switchyard.v1.Log/Tail"
+	Log_Identify_FullMethodName     = "/switchyard.v1.Log/Identify"
 	Log_Trim_FullMethodName         = "/switchyard.v1.Log/Trim"
 	Log_SetCursor_FullMethodName    = "/switchyard.v1.Log/SetCursor"
 	Log_DeleteCursor_FullMethodName = "/switchyard.v1.Log/DeleteCursor"
@@ -48,6 +49,10 @@ type LogClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
 	// Tail covers every append that was acknowledged before the call began.
 	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (*TailResponse, error)
+	// Identify tells the log from every other that has had, or will have, its name.
+	// Ask before a call that has a log_id, so that no retry of it can reach a log
+	// that was made under the name meanwhile.
+	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
 	// Trim discards the entries before a position, as far as cursors allow.
 	Trim(ctx context.Context, in *TrimRequest, opts ...grpc.CallOption) (*TrimResponse, error)
 	// SetCursor creates or moves a named cursor, which holds trimming back.
@@ -116,6 +121,16 @@ func (c *logClient) Tail(ctx context.Context, in *TailRequest, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *logClient) Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IdentifyResponse)
+	err := c.cc.Invoke(ctx, Log_Identify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) Trim(ctx context.Context, in *TrimRequest, opts ...grpc.CallOption) (*TrimResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TrimResponse)
@@ -166,6 +181,10 @@ type LogServer interface {
 	Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error
 	// Tail covers every append that was acknowledged before the call began.
 	Tail(context.Context, *TailRequest) (*TailResponse, error)
+	// Identify tells the log from every other that has had, or will have, its name.
+	// Ask before a call that has a log_id, so that no retry of it can reach a log
+	// that was made under the name meanwhile.
+	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
 	// Trim discards the entries before a position, as far as cursors allow.
 	Trim(context.Context, *TrimRequest) (*TrimResponse, error)
 	// SetCursor creates or moves a named cursor, which holds trimming back.
@@ -193,6 +212,9 @@ func (UnimplementedLogServer) Read(*ReadRequest, grpc.ServerStreamingServer[Read
 }
 func (UnimplementedLogServer) Tail(context.Context, *TailRequest) (*TailResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Tail not implemented")
+}
+func (UnimplementedLogServer) Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
 }
 func (UnimplementedLogServer) Trim(context.Context, *TrimRequest) (*TrimResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Trim not implemented")
@@ -278,6 +300,24 @@ func _Log_Tail_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_Identify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IdentifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).Identify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_Identify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).Identify(ctx, req.(*IdentifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_Trim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TrimRequest)
 	if err := dec(in); err != nil {
@@ -346,6 +386,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Tail",
 			Handler:    _Log_Tail_Handler,
+		},
+		{
+			MethodName: "Identify",
+			Handler:    _Log_Identify_Handler,
 		},
 		{
 			MethodName: "Trim",

@@ -39,7 +39,7 @@ const (
 	requestLog, requestWriter, requestBatches, requestSettled, requestPatient = 1, 2, 3, 4, 5
 	writerName, writerBirth                                                   = 1, 2
 	batchEntries, batchSequence, batchExpectTail, batchFence                  = 1, 2, 3, 4
-	responseEntries, responsePosition                                         = 1, 2
+	responseEntries, responsePosition, responseLogID                          = 1, 2, 3
 )
 
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
@@ -99,7 +99,8 @@ func encodeRequest(greeting []byte, batches []*batch, sequence, settled uint64, 
 // A readResponse is an api.ReadResponse whose entries lie in one buffer.
 type readResponse struct {
 	Chunk
-	borrow bool // each message overwrites the last
+	logID  uint64 // of the first message
+	borrow bool   // each message overwrites the last
 	buffer []byte
 }
 
@@ -129,6 +130,8 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			r.Entries = append(r.Entries, slices.Clip(entry))
 		case field == responsePosition && kind == protowire.VarintType:
 			r.Position, n = protowire.ConsumeVarint(rest)
+		case field == responseLogID && kind == protowire.VarintType:
+			r.logID, n = protowire.ConsumeVarint(rest)
 		default:
 			n = protowire.ConsumeFieldValue(field, kind, rest)
 		}

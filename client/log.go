@@ -26,28 +26,39 @@ func (l *Log) Append(ctx context.Context, entries ...[]byte) (uint64, error) {
 	return l.shared().Append(ctx, Batch{Entries: entries})
 }
 
+// changeLog is [change] for a call that must reach only the log that has the name now.
+func changeLog[T any](ctx context.Context, l *Log, call func(ctx context.Context, to *conn, id uint64) (T, error)) (T, error) {
+	identity, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.IdentifyResponse, error) {
+		return api.NewLogClient(to).Identify(ctx, &api.IdentifyRequest{Log: l.name})
+	})
+	if err != nil {
+		return *new(T), err
+	}
+	return change(ctx, l.client, func(ctx context.Context, to *conn) (T, error) { return call(ctx, to, identity.LogId) })
+}
+
 // Trim discards the entries before a position, and returns the trim point. That
 // is lower than asked if a cursor holds it back; the rest of the trim then
 // follows as the cursor moves.
 func (l *Log) Trim(ctx context.Context, before uint64) (trimPoint uint64, err error) {
-	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.TrimResponse, error) {
-		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, Before: before})
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.TrimResponse, error) {
+		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, LogId: id, Before: before})
 	})
 	return response.GetTrimPoint(), err
 }
 
 // SetCursor creates or moves a named cursor. No trim passes it.
 func (l *Log) SetCursor(ctx context.Context, name string, position uint64) error {
-	_, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.SetCursorResponse, error) {
-		return api.NewLogClient(to).SetCursor(ctx, &api.SetCursorRequest{Log: l.name, Name: name, Position: position})
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.SetCursorResponse, error) {
+		return api.NewLogClient(to).SetCursor(ctx, &api.SetCursorRequest{Log: l.name, LogId: id, Name: name, Position: position})
 	})
 	return err
 }
 
 // DeleteCursor removes a cursor, if it exists.
 func (l *Log) DeleteCursor(ctx context.Context, name string) error {
-	_, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.DeleteCursorResponse, error) {
-		return api.NewLogClient(to).DeleteCursor(ctx, &api.DeleteCursorRequest{Log: l.name, Name: name})
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.DeleteCursorResponse, error) {
+		return api.NewLogClient(to).DeleteCursor(ctx, &api.DeleteCursorRequest{Log: l.name, LogId: id, Name: name})
 	})
 	return err
 }

@@ -140,7 +140,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	dog := watchdog{cancel: cancel}
 	defer dog.stop()
 
-	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow}
+	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow, LogId: r.response.logID}
 	if r.placed {
 		request.From = new(r.next)
 	}

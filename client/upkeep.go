@@ -69,17 +69,27 @@ func (l *Log) Moving(ctx context.Context) (*api.Progress, error) {
 
 // SetPolicy replaces the log's policy, which [Log.Chain] shows.
 func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy) error {
-	_, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.SetPolicyResponse, error) {
-		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, Policy: policy})
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.SetPolicyResponse, error) {
+		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Policy: policy})
 	})
 	return err
 }
 
-// AcceptLoss returns the range of positions that cannot be read in the segment with
-// a number, which may be empty. With confirm it gives them up for good.
-func (l *Log) AcceptLoss(ctx context.Context, segment uint64, confirm bool) (from, to uint64, err error) {
-	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.AcceptLossResponse, error) {
-		return api.NewAdminClient(to).AcceptLoss(ctx, &api.AcceptLossRequest{Log: l.name, Segment: segment, Confirm: confirm})
+// Loss returns the range of positions that cannot be read in the segment with a
+// number, which may be empty. It changes nothing.
+func (l *Log) Loss(ctx context.Context, segment uint64) (from, to uint64, err error) {
+	return l.acceptLoss(ctx, segment, nil)
+}
+
+// AcceptLoss gives that range up for good, and returns it. It fails instead if the
+// range has grown, to start before giveUpFrom.
+func (l *Log) AcceptLoss(ctx context.Context, segment, giveUpFrom uint64) (from, to uint64, err error) {
+	return l.acceptLoss(ctx, segment, &giveUpFrom)
+}
+
+func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64) (from, to uint64, err error) {
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.AcceptLossResponse, error) {
+		return api.NewAdminClient(to).AcceptLoss(ctx, &api.AcceptLossRequest{Log: l.name, LogId: id, Segment: segment, GiveUpFrom: giveUpFrom})
 	})
 	return response.GetFrom(), response.GetTo(), err
 }

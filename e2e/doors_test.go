@@ -40,7 +40,7 @@ import (
 // that get through. A method that is not here must admit no other.
 var admitted = map[string]string{
 	"Append": "append:a admin:a", "AppendStream": "append:a admin:a",
-	"Read": "read:a admin:a", "GetChain": "read:a admin:a", "Tail": "read:a append:a admin:a",
+	"Read": "read:a admin:a", "GetChain": "read:a admin:a", "Tail": "read:a append:a admin:a", "Identify": "read:a append:a admin:a",
 	"SetCursor": "admin:a", "DeleteCursor": "admin:a", // of a cursor that is not the caller's
 	"Trim": "admin:a", "CreateLog": "admin:a", "DeleteLog": "admin:a", "Swap": "admin:a", "MirrorAccessTokens": "admin:a",
 	"MoveSegments": "admin:a", "SetPolicy": "admin:a", "GetProgress": "admin:a",

@@ -247,7 +247,11 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 	losses := "positions 4 to 8 would be lost\npositions 13 to " + strconv.Itoa(resumption) + " would be lost\n"
 	require.Contains(t, cmd.ok("log", "accept-loss", "orders", "--from", "0"), losses)
 	require.EqualValues(t, 8, chain(t, log)[1].GetEnd(), "a dry run changed the chain")
-	require.Equal(t, strings.ReplaceAll(losses, "would be", "are"), cmd.ok("log", "accept-loss", "orders", "--from", "0", "--yes"))
+	for _, loosely := range [][]string{{"--from", "0"}, {"--from", "4"}, {"--from", "5", "--to", "8"}, {"--from", "4", "--to", "7"}, {"--from", "12"}} {
+		require.Contains(t, cmd.fails(append([]string{"log", "accept-loss", "orders", "--yes"}, loosely...)...), "must name exactly")
+	}
+	require.Equal(t, strings.ReplaceAll(losses, "would be", "are"),
+		cmd.ok("log", "accept-loss", "orders", "--from", "4", "--to", "8", "--yes")+cmd.ok("log", "accept-loss", "orders", "--from", "13", "--yes"))
 
 	// The log has forgotten its writers. A client says so once if it had to send again, and goes on.
 	if position, err := log.Append(bounded(t), []byte("after")); err != nil {

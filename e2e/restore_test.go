@@ -56,7 +56,8 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 		requireError(t, api.Error_UNKNOWN, err)
 		require.NoError(t, c.client.DeleteLog(bounded(t), "scratch"))
 
-		cmd.ok("log", "accept-loss", "orders", "--from", "0", "--yes")
+		_, advice, _ := strings.Cut(cmd.ok("log", "accept-loss", "orders", "--from", "0"), "  switchyard ")
+		cmd.ok(strings.Fields(advice)...)
 		log = dial(t, c.Endpoints()).Log("orders")
 		position, err := log.Append(bounded(t), []byte("after the restore"))
 		require.NoError(t, err)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +21,8 @@ func newAcceptLossCommand() *cobra.Command {
 		Long: `Give up the entries of a range that cannot be read, acknowledged or not. This is the
 last resort: bringing a node back, even with a damaged disk, loses less. Without
 --yes it only says what would be lost. 'switchyard status' names the ranges.
+With --yes the range must be exactly one of those that were shown, so that a node or
+an archive which has failed since cannot add to the loss.
 
 Each segment of the range is cut where its readable entries end. A lost position is
 never used again, and a reader that comes to one gets an error with the position at
@@ -29,7 +33,7 @@ nodes that return.
 
 A log whose open segment is lost can be deleted only after this.`,
 		Example: `  switchyard log accept-loss orders --from 5000 --to 9000
-  switchyard log accept-loss orders --from 5000 --yes`,
+  switchyard log accept-loss orders --from 5200 --to 9000 --yes`,
 		Args: takes("LOG"),
 	}
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to consider")
@@ -46,45 +50,93 @@ A log whose open segment is lost can be deleted only after this.`,
 		if err != nil {
 			return err
 		}
-		lost := []*api.AcceptLossResponse{}
-		for _, s := range chain.Segments {
-			if s.End != nil && *s.End <= *from && s.Start < *from || cmd.Flags().Changed("to") && s.Start >= *to {
-				continue
-			}
-			err := flags.call(cmd, func(ctx context.Context, c *client.Client) error {
-				// An archive or an etcd that is down for a moment looks like one that is gone.
-				unnamed := s.End != nil && len(s.Nodes) == 0 && !cmd.Flags().Changed("to")
-				from, to, err := c.Log(args[0]).AcceptLoss(ctx, s.Number, *yes && !unnamed)
-				if *yes && unnamed && from < to {
-					return fmt.Errorf("positions %d to %d cannot be read from %s; if they are gone for good, name them with --from and --to", from, to, s.Protocol)
+		named := loss{from: *from, to: *to, open: !cmd.Flags().Changed("to")}
+		segments := slices.DeleteFunc(chain.Segments, func(s *api.Segment) bool {
+			return s.End != nil && *s.End <= named.from && s.Start < named.from || !named.open && s.Start >= named.to
+		})
+		survey := func(segments []*api.Segment, accept bool) (lost []loss, _ error) {
+			for _, s := range segments {
+				l := loss{open: s.End == nil, segments: []*api.Segment{s}}
+				err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
+					if accept {
+						l.from, l.to, err = c.Log(args[0]).AcceptLoss(ctx, s.Number, named.from)
+					} else {
+						l.from, l.to, err = c.Log(args[0]).Loss(ctx, s.Number)
+					}
+					return err
+				})
+				if err != nil {
+					return nil, fmt.Errorf("segment %d: %w", s.Number, err)
 				}
-				if n := len(lost) - 1; n >= 0 && lost[n].To == from {
-					lost[n].To = to
-				} else if from < to {
-					lost = append(lost, &api.AcceptLossResponse{From: from, To: to})
-				}
-				return err
-			})
-			if err != nil {
-				return fmt.Errorf("segment %d: %w", s.Number, err)
+				lost = addLoss(lost, l)
 			}
+			return lost, nil
 		}
-		return flags.print(cmd, map[string]any{"lost": apijson.List(lost), "accepted": *yes}, func(w io.Writer) { printLoss(w, lost, *yes) })
+		lost, err := survey(segments, false)
+		if err == nil && *yes && len(lost) > 0 {
+			if len(lost) > 1 || !named.names(lost[0]) {
+				return fmt.Errorf("--yes must name exactly what is lost:\n%s", strings.TrimSpace(describeLoss(args[0], lost, false)))
+			}
+			lost, err = survey(lost[0].segments, true)
+		}
+		if err != nil {
+			return err
+		}
+		ranges := []*api.AcceptLossResponse{}
+		for _, l := range lost {
+			ranges = append(ranges, &api.AcceptLossResponse{From: l.from, To: l.to})
+		}
+		return flags.print(cmd, map[string]any{"lost": apijson.List(ranges), "accepted": *yes}, func(w io.Writer) {
+			fmt.Fprint(w, describeLoss(args[0], lost, *yes))
+		})
 	}
 	return cmd
 }
 
-func printLoss(w io.Writer, lost []*api.AcceptLossResponse, accepted bool) {
+// A loss is consecutive positions that cannot be read.
+type loss struct {
+	from, to uint64
+	open     bool // it reaches into the open segment
+	segments []*api.Segment
+}
+
+func (l loss) names(found loss) bool {
+	return l.from == found.from && (l.open && found.open || !l.open && l.to == found.to)
+}
+
+func addLoss(lost []loss, next loss) []loss {
+	switch n := len(lost) - 1; {
+	case next.from == next.to:
+	case n >= 0 && lost[n].to == next.from:
+		lost[n].to, lost[n].open, lost[n].segments = next.to, next.open, append(lost[n].segments, next.segments...)
+	default:
+		lost = append(lost, next)
+	}
+	return lost
+}
+
+func describeLoss(log string, lost []loss, accepted bool) string {
+	if len(lost) == 0 {
+		return "nothing is lost: every entry of the range can be read\n"
+	}
 	verb := "would be"
 	if accepted {
 		verb = "are"
 	}
-	for _, r := range lost {
-		fmt.Fprintf(w, "positions %d to %d %s lost\n", r.From, r.To, verb)
+	var text strings.Builder
+	for _, l := range lost {
+		fmt.Fprintf(&text, "positions %d to %d %s lost\n", l.from, l.to, verb)
 	}
-	if len(lost) == 0 {
-		fmt.Fprintln(w, "nothing is lost: every entry of the range can be read")
-	} else if !accepted {
-		fmt.Fprintln(w, "nothing has changed; repeat this with --yes to give them up")
+	if accepted {
+		return text.String()
 	}
+	fmt.Fprintln(&text, "nothing has changed; to give them up:")
+	for _, l := range lost {
+		to := ""
+		if !l.open {
+			to = fmt.Sprint(" --to ", l.to)
+		}
+		fmt.Fprintf(&text, "  switchyard log accept-loss %s --from %d%s --yes\n", log, l.from, to)
+	}
+	return text.String()
 }

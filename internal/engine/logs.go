@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/controller"
@@ -43,9 +44,31 @@ func (e *Engine) Swap(t *loop.Task, name string, wish chain.Wish) (*chain.Segmen
 	return segment, err
 }
 
+// A Ref is a log's name and, unless that is zero, its ID.
+type Ref struct {
+	Name string
+	ID   uint64
+}
+
+// Check fails if the reference is to another log of the same name.
+func (r Ref) Check(log *virtuallog.Log) error {
+	if r.ID != 0 && r.ID != log.Chain.ID {
+		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", r.Name)
+	}
+	return nil
+}
+
+func (e *Engine) latest(t *loop.Task, ref Ref) (*virtuallog.Log, error) {
+	log, err := e.Logs.Latest(t, ref.Name)
+	if err != nil {
+		return nil, err
+	}
+	return log, ref.Check(log)
+}
+
 // Trim trims a log as far towards a position as its cursors allow, and returns the trim point.
-func (e *Engine) Trim(t *loop.Task, name string, before batch.Position) (batch.Position, error) {
-	log, err := e.Logs.Latest(t, name)
+func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Position, error) {
+	log, err := e.latest(t, ref)
 	if err == nil {
 		err = e.reached(t, log, before)
 	}
@@ -71,11 +94,11 @@ func (e *Engine) reached(t *loop.Task, log *virtuallog.Log, p batch.Position) er
 }
 
 // SetCursor makes or moves a cursor.
-func (e *Engine) SetCursor(t *loop.Task, name, cursor string, p batch.Position) error {
+func (e *Engine) SetCursor(t *loop.Task, ref Ref, cursor string, p batch.Position) error {
 	if err := controller.CheckName("cursor", cursor); err != nil {
 		return err
 	}
-	log, err := e.Logs.Latest(t, name)
+	log, err := e.latest(t, ref)
 	if err != nil {
 		return err
 	}
@@ -83,8 +106,8 @@ func (e *Engine) SetCursor(t *loop.Task, name, cursor string, p batch.Position) 
 }
 
 // DeleteCursor removes a cursor, if it exists.
-func (e *Engine) DeleteCursor(t *loop.Task, name, cursor string) error {
-	log, err := e.Logs.Latest(t, name)
+func (e *Engine) DeleteCursor(t *loop.Task, ref Ref, cursor string) error {
+	log, err := e.latest(t, ref)
 	if err != nil {
 		return err
 	}

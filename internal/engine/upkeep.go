@@ -61,11 +61,11 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 }
 
 // SetPolicy replaces a log's policy.
-func (e *Engine) SetPolicy(t *loop.Task, name string, policy chain.Policy) error {
+func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
 	if min(policy.Retain.Age, policy.Cursors.Age, policy.ArchiveAfter) < 0 {
 		return api.Errorf(api.Error_INVALID, "an age cannot be negative")
 	}
-	log, err := e.Logs.Latest(t, name)
+	log, err := e.latest(t, ref)
 	if err == nil && policy.Archive != (chain.Destination{}) {
 		err = e.Keeper.Check(log, policy.Archive)
 	}
@@ -77,8 +77,8 @@ func (e *Engine) SetPolicy(t *loop.Task, name string, policy chain.Policy) error
 
 // AcceptLoss is [keeper.Keeper.AcceptLoss] for the segment with a number. Nothing
 // is lost of one that has been trimmed away, or is open and works.
-func (e *Engine) AcceptLoss(t *loop.Task, name string, number uint64, confirm bool) (from, to batch.Position, err error) {
-	log, err := e.Logs.Latest(t, name)
+func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (from, to batch.Position, err error) {
+	log, err := e.latest(t, ref)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -89,7 +89,7 @@ func (e *Engine) AcceptLoss(t *loop.Task, name string, number uint64, confirm bo
 	if s == nil {
 		return 0, 0, nil
 	}
-	if from, to, err = e.Keeper.AcceptLoss(t, log, s, confirm); err == nil && confirm && s.End == nil {
+	if from, to, err = e.Keeper.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
 		e.works(t, log) // It may need more nodes first, which is for status to say.
 	}
 	return from, to, err

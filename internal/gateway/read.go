@@ -4,9 +4,12 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -26,10 +29,15 @@ type Chunk struct {
 	Pieces   []batch.Entries
 	Count    int
 	Bytes    int
+	// LogID is set in the first chunk of a read.
+	LogID uint64
 }
 
 // chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
 const chunkBytes = 1 << 20
+
+// confirmPatience outlasts a swap, so that readers do not then all turn to the store.
+const confirmPatience = 100 * time.Millisecond
 
 // Read yields a range of a log without gaps, after one empty chunk that says
 // where it starts. It ends after any error.
@@ -46,7 +54,7 @@ func (g *Gateway) Read(t *loop.Task, log *virtuallog.Log, r Range) iter.Seq2[Chu
 
 func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Chunk) bool) error {
 	from, to, err := g.resolve(t, log, r)
-	if err != nil || !yield(Chunk{Position: from}) || from >= to {
+	if err != nil || !yield(Chunk{Position: from, LogID: log.Chain.ID}) || from >= to {
 		return err
 	}
 	for {
@@ -101,6 +109,8 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 			return 0, 0, err
 		}
 		tail = checked.Mark.Position
+	} else if err := g.confirm(t, log); err != nil {
+		return 0, 0, err
 	}
 	from = log.Chain.Trim
 	if r.From != nil {
@@ -117,6 +127,26 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 		return 0, 0, PastTail(log, from, tail)
 	}
 	return from, min(to, tail), nil
+}
+
+// confirm fails if the log was deleted before now, which this node may not have
+// heard. A deletion seals first, so a tail check shows that it was not. So does the
+// store, and history stays readable while either answers.
+func (g *Gateway) confirm(t *loop.Task, log *virtuallog.Log) error {
+	checking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return g.Tail(t, log) })
+	defer checking.Cancel()
+	if checking.DoneWithin(t, confirmPatience) {
+		if _, err := checking.Wait(t); err == nil {
+			return nil
+		}
+	}
+	asking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return nil, log.Refresh(t) })
+	defer asking.Cancel()
+	_, err := loop.First(t, checking, asking)
+	if log.Deleted {
+		return metastore.NoSuchLog(log.Name())
+	}
+	return err
 }
 
 // PastTail is the error for a position that the log has not reached.

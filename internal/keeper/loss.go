@@ -22,9 +22,10 @@ const (
 )
 
 // AcceptLoss returns the positions that are lost if a segment ends where its
-// readable batches do, and with confirm makes it so. Only an operator calls it:
-// no node can tell a machine that is gone from one that is cut off.
-func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, confirm bool) (from, to batch.Position, err error) {
+// readable batches do. Given a position from which all may be given up, it makes
+// that so. Only an operator calls it: no node can tell a machine that is gone from
+// one that is cut off.
+func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (from, to batch.Position, err error) {
 	end := k.salvage(t, s)
 	if s.End == nil && s.Forfeit != nil {
 		end = *s.Forfeit
@@ -37,8 +38,11 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 	if err := k.sureOfLoss(s); err != nil {
 		return 0, 0, err
 	}
-	if !confirm {
+	if giveUp == nil {
 		return end.Position, to, nil
+	}
+	if end.Position < *giveUp {
+		return 0, 0, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", end.Position, *giveUp, s.Number)
 	}
 	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
 		switch now := c.Segment(s.Number); {

@@ -27,6 +27,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loglet/archive"
 	"github.com/switchyard-log/switchyard/loglet/quorum"
 	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
@@ -37,6 +38,8 @@ const (
 	repairAfter = 5 * time.Second
 	entryBytes  = 10 << 10
 )
+
+var theLog = engine.Ref{Name: "log"}
 
 // A rig is a cluster of engines on one simulated clock, with a log named "log".
 // Stories reach it through the first node, which they therefore never kill.
@@ -145,7 +148,7 @@ func (r *rig) start(name string) {
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			(&quorum.Replica{Run: e.Run, Disk: n.identity, Store: store}).Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
-			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast)}
+			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": archive.New(l)}
 		},
 	})
 	require.NoError(r.t, n.Join(r.Task))
@@ -205,7 +208,7 @@ func (r *rig) tryAppend() error {
 }
 
 func (r *rig) trim(before batch.Position) {
-	_, err := r.home().Trim(r.Task, "log", before)
+	_, err := r.home().Trim(r.Task, theLog, before)
 	require.NoError(r.t, err)
 }
 
@@ -278,4 +281,14 @@ func (n *node) copies() (ids []string) {
 
 func (r *rig) garbage() []string {
 	return slices.DeleteFunc(r.store.Keys(), func(key string) bool { return !strings.HasPrefix(key, "dead/") })
+}
+
+// damage flips a bit of each of the node's copies, about so many entries in.
+func (n *node) damage(entries int) {
+	files, _ := n.fs.List()
+	for _, f := range files {
+		if at := int64(entries * entryBytes); strings.HasSuffix(f.Name, ".copy") && at < f.Size {
+			n.fs.FlipBit(f.Name, 8*at)
+		}
+	}
 }

@@ -44,10 +44,10 @@ func TestTrimmingFreesDisksThatAreAllFull(t *testing.T) {
 func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing.T) {
 	story(t, keeper.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
-		require.NoError(t, r.home().SetCursor(r.Task, "log", "slow", 5))
+		require.NoError(t, r.home().SetCursor(r.Task, theLog, "slow", 5))
 		r.grow(10, 4)
 		trimPoint := func(policy chain.Policy) int {
-			require.NoError(t, r.home().SetPolicy(r.Task, "log", policy))
+			require.NoError(t, r.home().SetPolicy(r.Task, theLog, policy))
 			r.Sleep(5 * time.Second)
 			r.requireReadable()
 			return int(r.chain().Trim)
@@ -56,7 +56,7 @@ func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing
 		require.Equal(t, 0, trimPoint(chain.Policy{Cursors: cursors}), "a limit on cursors trimmed by itself")
 		require.Equal(t, 5, trimPoint(chain.Policy{Retain: retain}))
 		require.Equal(t, 16, trimPoint(chain.Policy{Retain: retain, Cursors: cursors}))
-		require.NoError(t, r.home().DeleteCursor(r.Task, "log", "slow"))
+		require.NoError(t, r.home().DeleteCursor(r.Task, theLog, "slow"))
 		require.Equal(t, 28, trimPoint(chain.Policy{Retain: retain}))
 		r.awaitTidy()
 	})
@@ -65,7 +65,7 @@ func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing
 func TestRetentionByAgeNeverTrimsEarlyAndLetsAnIdleLogRest(t *testing.T) {
 	story(t, keeper.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
-		require.NoError(t, r.home().SetPolicy(r.Task, "log", chain.Policy{Retain: chain.Limit{Age: time.Minute}}))
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Age: time.Minute}}))
 		r.append(3)
 		r.Sleep(59 * time.Second)
 		require.Zero(t, r.chain().Trim)

@@ -42,11 +42,16 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 const (
 	requestBatches   = 3
 	responsePosition = 2
+	responseLogID    = 3
 )
 
 // encodeChunk encodes an api.ReadResponse that shares the chunk's memory.
 func encodeChunk(c *gateway.Chunk) mem.BufferSlice {
-	position := protowire.AppendTag(nil, responsePosition, protowire.VarintType)
+	var id []byte
+	if c.LogID != 0 {
+		id = protowire.AppendVarint(protowire.AppendTag(nil, responseLogID, protowire.VarintType), c.LogID)
+	}
+	position := protowire.AppendTag(id, responsePosition, protowire.VarintType)
 	pieces := append(make(mem.BufferSlice, 0, 1+len(c.Pieces)), mem.SliceBuffer(protowire.AppendVarint(position, uint64(c.Position))))
 	for _, entries := range c.Pieces {
 		pieces = append(pieces, mem.SliceBuffer(entries))

@@ -67,14 +67,24 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 
 func (s *Server) read(t *loop.Task, req *api.ReadRequest, client string, deliver func(gateway.Chunk)) error {
 	log, err := s.find(t, req.Log)
+	if err == nil && ref(req).Check(log) != nil {
+		log, err = s.Engine.Logs.Latest(t, req.Log) // It may be this node that is behind.
+	}
+	if err == nil {
+		err = ref(req).Check(log)
+	}
 	if err != nil {
 		return err
 	}
 	wanted := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Follow: req.Follow, Client: client}
+	began := false
 	for chunk, err := range s.Engine.Gateway.Read(t, log, wanted) {
-		if err != nil {
+		if err != nil && !began && log.Deleted {
+			return s.read(t, req, client, deliver) // Another log may have had the name all along.
+		} else if err != nil {
 			return err
 		}
+		began = true
 		deliver(chunk)
 	}
 	return nil
@@ -96,10 +106,21 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 	})
 }
 
+// Identify implements [api.LogServer].
+func (s *Server) Identify(ctx context.Context, req *api.IdentifyRequest) (*api.IdentifyResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.IdentifyResponse, error) {
+		log, err := s.Engine.Logs.Latest(t, req.Log)
+		if err != nil {
+			return nil, err
+		}
+		return &api.IdentifyResponse{LogId: log.Chain.ID}, nil
+	})
+}
+
 // Trim implements [api.LogServer].
 func (s *Server) Trim(ctx context.Context, req *api.TrimRequest) (*api.TrimResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.TrimResponse, error) {
-		point, err := s.Engine.Trim(t, req.Log, batch.Position(req.Before))
+		point, err := s.Engine.Trim(t, ref(req), batch.Position(req.Before))
 		return &api.TrimResponse{TrimPoint: uint64(point)}, err
 	})
 }
@@ -110,7 +131,7 @@ func (s *Server) SetCursor(ctx context.Context, req *api.SetCursorRequest) (*api
 		return nil, err
 	}
 	return call(ctx, s, func(t *loop.Task) (*api.SetCursorResponse, error) {
-		return &api.SetCursorResponse{}, s.Engine.SetCursor(t, req.Log, req.Name, batch.Position(req.Position))
+		return &api.SetCursorResponse{}, s.Engine.SetCursor(t, ref(req), req.Name, batch.Position(req.Position))
 	})
 }
 
@@ -120,6 +141,6 @@ func (s *Server) DeleteCursor(ctx context.Context, req *api.DeleteCursorRequest)
 		return nil, err
 	}
 	return call(ctx, s, func(t *loop.Task) (*api.DeleteCursorResponse, error) {
-		return &api.DeleteCursorResponse{}, s.Engine.DeleteCursor(t, req.Log, req.Name)
+		return &api.DeleteCursorResponse{}, s.Engine.DeleteCursor(t, ref(req), req.Name)
 	})
 }

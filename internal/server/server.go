@@ -102,3 +102,11 @@ func (s *Server) find(t *loop.Task, name string) (*virtuallog.Log, error) {
 	}
 	return s.Engine.Logs.Find(t, name)
 }
+
+// A pinned request may say which log of a name it means.
+type pinned interface {
+	GetLog() string
+	GetLogId() uint64
+}
+
+func ref(req pinned) engine.Ref { return engine.Ref{Name: req.GetLog(), ID: req.GetLogId()} }

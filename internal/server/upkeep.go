@@ -64,7 +64,7 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		if err := s.mayArchive(ctx, t, req.Log, p.GetArchiveTo()); err != nil {
 			return nil, err
 		}
-		return &api.SetPolicyResponse{}, s.Engine.SetPolicy(t, req.Log, policy)
+		return &api.SetPolicyResponse{}, s.Engine.SetPolicy(t, ref(req), policy)
 	})
 }
 
@@ -79,7 +79,7 @@ func describePolicy(p chain.Policy) *api.Policy {
 // AcceptLoss implements [api.AdminServer].
 func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.AcceptLossResponse, error) {
-		from, to, err := s.Engine.AcceptLoss(t, req.Log, req.Segment, req.Confirm)
+		from, to, err := s.Engine.AcceptLoss(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom))
 		return &api.AcceptLossResponse{From: uint64(from), To: uint64(to)}, err
 	})
 }

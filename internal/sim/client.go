@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
@@ -158,7 +159,9 @@ func (c *client) swap(t *loop.Task, m *machine, wish chain.Wish, patience time.D
 
 func (c *client) trim(t *loop.Task, m *machine, before batch.Position, patience time.Duration) error {
 	c.record.BeginTrim(c.now, uint64(before))
-	_, err := ask(t, m, patience, func(t *loop.Task, n *node) (batch.Position, error) { return n.engine.Trim(t, c.name, before) })
+	_, err := ask(t, m, patience, func(t *loop.Task, n *node) (batch.Position, error) {
+		return n.engine.Trim(t, engine.Ref{Name: c.name}, before)
+	})
 	return err
 }
 

@@ -7,7 +7,10 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -117,4 +120,30 @@ func TestAParkedReaderStopsAskingADeadMachine(t *testing.T) {
 		s.soon(100*time.Millisecond, "the follower has the next entry", func() bool { return follower.next == 2 })
 		follower.task.Cancel()
 	})
+}
+
+func TestANodeThatHasNotHeardOfADeletionServesNothingOfTheOldLog(t *testing.T) {
+	for _, wanted := range []gateway.Range{{To: new(batch.Position(1))}, {Follow: true}} {
+		tell(t, setting{nodes: 4}, func(s *story) {
+			const name = "scratch"
+			c := s.newClient(name)
+			s.succeed(c.create(s.task, s.n1, chain.Wish{ID: 2, Nodes: []string{"n1", "n2", "n3"}}))
+			c.finish(s.task, s.machines, nil)
+			s.wait(time.Second)
+			s.hold(func(m *message) bool {
+				return m.to == "n4" && (m.method == "store.watch.reply" || m.method == "metastore.hint")
+			})
+			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, name, 1) })
+			s.succeed(err)
+			_, err = askLog(s.task, c, s.n4, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+				for chunk, err := range n.engine.Gateway.Read(t, log, wanted) {
+					if err != nil || chunk.Count > 0 {
+						return nil, err
+					}
+				}
+				return nil, nil
+			})
+			s.expect(errors.Is(err, metastore.NoSuchLog(name)), "the read gave %v", err)
+		})
+	}
 }

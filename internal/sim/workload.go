@@ -142,9 +142,9 @@ func (l *workload) trimSome(t *loop.Task) {
 	if cursor := l.tail; l.chance(0.2) {
 		l.operate(t, func(t *loop.Task, e *engine.Engine) error {
 			if l.chance(0.5) {
-				return e.DeleteCursor(t, l.name, "cursor")
+				return e.DeleteCursor(t, engine.Ref{Name: l.name}, "cursor")
 			}
-			return e.SetCursor(t, l.name, "cursor", cursor)
+			return e.SetCursor(t, engine.Ref{Name: l.name}, "cursor", cursor)
 		})
 	}
 	_ = l.trim(t, l.anyMachine(), l.tail-min(l.tail, batch.Position(pick(l.dice, 0, 1, 10, 50))), l.patience())

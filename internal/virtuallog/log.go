@@ -36,7 +36,11 @@ type Log struct {
 
 	// The open segment's sequencer has been failing this node between these times.
 	troubleFrom, troubleTo time.Time
-	refresh                *loop.Task
+
+	// The store has been asked about the log so many times, and last answered that one of them.
+	asked, answered uint64
+	refresh         *loop.Task
+	refreshed       loop.Signal
 }
 
 // Name is the log's name.
@@ -46,6 +50,17 @@ func (l *Log) Name() string { return l.Chain.Name }
 func (l *Log) Update(t *loop.Task, edit func(*chain.Chain) (*chain.Change, error)) error {
 	_, err := l.logs.Store.Update(t, l.Name(), l.Chain.ID, edit)
 	return err
+}
+
+// Refresh waits until the log is as the store had it at some time during the call.
+// However many wait, the node asks at most once in every staleAfter.
+func (l *Log) Refresh(t *loop.Task) error {
+	return t.Within(storePatience, func(t *loop.Task) error {
+		for needed := l.asked + 1; l.answered < needed && !l.Deleted; l.refreshed.Wait(t) {
+			l.doubtChain()
+		}
+		return nil
+	})
 }
 
 // Mark is the last edge of the open segment that this node knows to be committed.
@@ -85,8 +100,13 @@ func (l *Log) Troubled() time.Duration {
 func (l *Log) doubtChain() {
 	if !l.refresh.Running() {
 		l.refresh = l.logs.Go(func(t *loop.Task) {
-			_, _ = l.logs.Store.Refresh(t, l.Name()) // If the trouble lasts, so does the doubt.
+			l.asked++
+			if _, err := l.logs.Store.Refresh(t, l.Name()); err == nil { // If the trouble lasts, so does the doubt.
+				l.answered = l.asked
+				l.refreshed.Broadcast()
+			}
 			t.Sleep(staleAfter)
+			t.Soon(l.refreshed.Broadcast)
 		})
 	}
 }

@@ -140,18 +140,22 @@ class Log:
 
     async def trim(self, before: int) -> int:
         """Discards the entries before a position, and returns the trim point, which a cursor may hold lower."""
-        request = log_pb2.TrimRequest(log=self.name, before=before)
+        request = log_pb2.TrimRequest(log=self.name, log_id=await self._identify(), before=before)
         return (await _call(self._nodes, lambda node: node.log.Trim, request, changes=True)).trim_point
 
     async def set_cursor(self, name: str, position: int) -> None:
         """Creates or moves a named cursor, which holds trimming back."""
-        request = log_pb2.SetCursorRequest(log=self.name, name=name, position=position)
+        request = log_pb2.SetCursorRequest(log=self.name, log_id=await self._identify(), name=name, position=position)
         await _call(self._nodes, lambda node: node.log.SetCursor, request, changes=True)
 
     async def delete_cursor(self, name: str) -> None:
         """Removes a cursor, if it exists."""
-        request = log_pb2.DeleteCursorRequest(log=self.name, name=name)
+        request = log_pb2.DeleteCursorRequest(log=self.name, log_id=await self._identify(), name=name)
         await _call(self._nodes, lambda node: node.log.DeleteCursor, request, changes=True)
+
+    async def _identify(self) -> int:
+        """What keeps a retry from reaching a later log of the same name."""
+        return (await _call(self._nodes, lambda node: node.log.Identify, log_pb2.IdentifyRequest(log=self.name))).log_id
 
     async def swap(self, layout: admin_pb2.Layout) -> admin_pb2.Segment:
         """Opens a segment with this layout, and returns it once it takes appends."""

@@ -23,6 +23,7 @@ class Reader:
     def __init__(self, nodes: Nodes, log: str, start: int | None, stop: int | None, *, follow: bool) -> None:
         self._nodes, self._log, self._stop, self._follow = nodes, log, stop, follow
         self._next = start  # None until an entry has shown where the trim point is
+        self._log_id = 0  # until the first response
         self._retry = Retrier(nodes)
         self._tail = 0  # the highest that a check has shown
         self._progress = time.monotonic()
@@ -44,7 +45,7 @@ class Reader:
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
         """Reads from one node, and ends only when the read is over."""
         nodes = self._nodes
-        request = log_pb2.ReadRequest(log=self._log, to=self._stop, follow=self._follow)
+        request = log_pb2.ReadRequest(log=self._log, to=self._stop, follow=self._follow, log_id=self._log_id)
         if self._next is not None:
             setattr(request, "from", self._next)  # a keyword in Python
         stream = connection.log.Read(request, metadata=nodes.credentials.metadata())
@@ -60,6 +61,7 @@ class Reader:
                     return
                 if self._next not in (None, response.position):
                     raise errors.Unknown(f"the node sent position {response.position} instead of {self._next}")
+                self._log_id = self._log_id or response.log_id
                 position = response.position + len(response.entries)
                 if response.entries:
                     self._next = position

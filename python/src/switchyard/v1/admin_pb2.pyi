@@ -789,7 +789,10 @@ class SetPolicyRequest(_message.Message):
 
     LOG_FIELD_NUMBER: _builtins.int
     POLICY_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
     log: _builtins.str
+    log_id: _builtins.int
+    """See Log.Identify."""
     @_builtins.property
     def policy(self) -> Global___Policy: ...
     def __init__(
@@ -797,10 +800,11 @@ class SetPolicyRequest(_message.Message):
         *,
         log: _builtins.str = ...,
         policy: Global___Policy | None = ...,
+        log_id: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "policy", b"policy"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "log_id", b"log_id", "policy", b"policy"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -827,24 +831,32 @@ class AcceptLossRequest(_message.Message):
 
     LOG_FIELD_NUMBER: _builtins.int
     SEGMENT_FIELD_NUMBER: _builtins.int
-    CONFIRM_FIELD_NUMBER: _builtins.int
+    GIVE_UP_FROM_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     segment: _builtins.int
     """The segment's number."""
-    confirm: _builtins.bool
-    """Without this, nothing changes and the answer says what would be lost."""
+    give_up_from: _builtins.int
+    """Without this, nothing changes and the answer says what would be lost. With it
+    the call fails, and changes nothing, if any earlier position would be.
+    """
+    log_id: _builtins.int
+    """See Log.Identify."""
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
         segment: _builtins.int = ...,
-        confirm: _builtins.bool = ...,
+        give_up_from: _builtins.int | None = ...,
+        log_id: _builtins.int = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "give_up_from", b"give_up_from"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirm", b"confirm", "log", b"log", "segment", b"segment"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from", "give_up_from", b"give_up_from", "log", b"log", "log_id", b"log_id", "segment", b"segment"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__give_up_from: _TypeAlias = _typing.Literal["give_up_from"]  # noqa: Y015
+    _WhichOneofArgType__give_up_from: _TypeAlias = _typing.Literal["_give_up_from", b"_give_up_from"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__give_up_from) -> _WhichOneofReturnType__give_up_from | None: ...
 
 Global___AcceptLossRequest: _TypeAlias = AcceptLossRequest  # noqa: Y015
 

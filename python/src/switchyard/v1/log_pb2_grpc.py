@@ -58,6 +58,11 @@ class LogStub:
                 request_serializer=switchyard_dot_v1_dot_log__pb2.TailRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_log__pb2.TailResponse.FromString,
                 _registered_method=True)
+        self.Identify = channel.unary_unary(
+                '/switchyard.v1.Log/Identify',
+                request_serializer=switchyard_dot_v1_dot_log__pb2.IdentifyRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_log__pb2.IdentifyResponse.FromString,
+                _registered_method=True)
         self.Trim = channel.unary_unary(
                 '/switchyard.v1.Log/Trim',
                 request_serializer=switchyard_dot_v1_dot_log__pb2.TrimRequest.SerializeToString,
@@ -113,6 +118,15 @@ class LogServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Identify(self, request, context):
+        """Identify tells the log from every other that has had, or will have, its name.
+        Ask before a call that has a log_id, so that no retry of it can reach a log
+        that was made under the name meanwhile.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def Trim(self, request, context):
         """Trim discards the entries before a position, as far as cursors allow.
         """
@@ -156,6 +170,11 @@ def add_LogServicer_to_server(servicer, server):
                     servicer.Tail,
                     request_deserializer=switchyard_dot_v1_dot_log__pb2.TailRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_log__pb2.TailResponse.SerializeToString,
+            ),
+            'Identify': grpc.unary_unary_rpc_method_handler(
+                    servicer.Identify,
+                    request_deserializer=switchyard_dot_v1_dot_log__pb2.IdentifyRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_log__pb2.IdentifyResponse.SerializeToString,
             ),
             'Trim': grpc.unary_unary_rpc_method_handler(
                     servicer.Trim,
@@ -285,6 +304,33 @@ class Log:
             '/switchyard.v1.Log/Tail',
             switchyard_dot_v1_dot_log__pb2.TailRequest.SerializeToString,
             switchyard_dot_v1_dot_log__pb2.TailResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Identify(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Log/Identify',
+            switchyard_dot_v1_dot_log__pb2.IdentifyRequest.SerializeToString,
+            switchyard_dot_v1_dot_log__pb2.IdentifyResponse.FromString,
             options,
             channel_credentials,
             insecure,

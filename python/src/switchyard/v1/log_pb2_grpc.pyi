@@ -50,6 +50,11 @@ class LogStub:
     """Read streams entries in order, without gaps."""
     Tail: _grpc.UnaryUnaryMultiCallable[_log_pb2.TailRequest, _log_pb2.TailResponse]
     """Tail covers every append that was acknowledged before the call began."""
+    Identify: _grpc.UnaryUnaryMultiCallable[_log_pb2.IdentifyRequest, _log_pb2.IdentifyResponse]
+    """Identify tells the log from every other that has had, or will have, its name.
+    Ask before a call that has a log_id, so that no retry of it can reach a log
+    that was made under the name meanwhile.
+    """
     Trim: _grpc.UnaryUnaryMultiCallable[_log_pb2.TrimRequest, _log_pb2.TrimResponse]
     """Trim discards the entries before a position, as far as cursors allow."""
     SetCursor: _grpc.UnaryUnaryMultiCallable[_log_pb2.SetCursorRequest, _log_pb2.SetCursorResponse]
@@ -79,6 +84,11 @@ class LogAsyncStub(LogStub):
     """Read streams entries in order, without gaps."""
     Tail: _aio.UnaryUnaryMultiCallable[_log_pb2.TailRequest, _log_pb2.TailResponse]  # type: ignore[assignment]
     """Tail covers every append that was acknowledged before the call began."""
+    Identify: _aio.UnaryUnaryMultiCallable[_log_pb2.IdentifyRequest, _log_pb2.IdentifyResponse]  # type: ignore[assignment]
+    """Identify tells the log from every other that has had, or will have, its name.
+    Ask before a call that has a log_id, so that no retry of it can reach a log
+    that was made under the name meanwhile.
+    """
     Trim: _aio.UnaryUnaryMultiCallable[_log_pb2.TrimRequest, _log_pb2.TrimResponse]  # type: ignore[assignment]
     """Trim discards the entries before a position, as far as cursors allow."""
     SetCursor: _aio.UnaryUnaryMultiCallable[_log_pb2.SetCursorRequest, _log_pb2.SetCursorResponse]  # type: ignore[assignment]
@@ -129,6 +139,17 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_log_pb2.TailResponse, _abc.Awaitable[_log_pb2.TailResponse]]:
         """Tail covers every append that was acknowledged before the call began."""
+
+    @_abc_1.abstractmethod
+    def Identify(
+        self,
+        request: _log_pb2.IdentifyRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_log_pb2.IdentifyResponse, _abc.Awaitable[_log_pb2.IdentifyResponse]]:
+        """Identify tells the log from every other that has had, or will have, its name.
+        Ask before a call that has a log_id, so that no retry of it can reach a log
+        that was made under the name meanwhile.
+        """
 
     @_abc_1.abstractmethod
     def Trim(
