@@ -82,9 +82,6 @@ func (k *Keeper) mayRetire(t *loop.Task, name string) bool {
 }
 
 // Retirement says how far a node's retirement has got.
-//
-// A segment may land on the node between the last look and its being marked as
-// retired, though none can after. So it is done only if a later look finds nothing.
 func (k *Keeper) Retirement(t *loop.Task, name string) (Progress, error) {
 	if err := k.logs.Store.Sync(t); err != nil {
 		return Progress{}, err

@@ -111,11 +111,11 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 }
 
 func (s *Store) encodeChange(name string, c *chain.Chain, change *chain.Change) (*Txn, error) {
-	guards, err := s.guard(c, change)
+	txn, err := s.guard(c, change)
 	if err != nil {
 		return nil, err
 	}
-	pairs := []Pair{{Key: headKey(name), Value: encode(change.Head)}}
+	pairs := append(txn.Then, Pair{Key: headKey(name), Value: encode(change.Head)})
 	for _, segment := range change.Segments {
 		pairs = append(pairs, Pair{Key: segmentKey(name, change.Head.ID, segment.Number), Value: encode(segment)})
 	}
@@ -125,13 +125,14 @@ func (s *Store) encodeChange(name string, c *chain.Chain, change *chain.Change) 
 	for number := c.First; number < change.Head.First; number++ {
 		pairs = append(pairs, Pair{Key: segmentKey(name, c.ID, number)})
 	}
-	return &Txn{If: guards, Then: pairs}, nil
+	return &Txn{If: txn.If, Then: pairs}, nil
 }
 
 // guard makes a change depend on the records of the nodes that it brings into a
 // segment. So however stale a proposer's view, nothing lands on a retired node.
-func (s *Store) guard(c *chain.Chain, change *chain.Change) ([]Pair, error) {
-	var guards []Pair
+// It also rewrites the record of one that is retiring, so that whoever found that
+// node empty cannot mark it retired without looking again.
+func (s *Store) guard(c *chain.Chain, change *chain.Change) (txn Txn, _ error) {
 	for _, segment := range change.Segments {
 		var before []string
 		if old := c.Segment(segment.Number); old != nil {
@@ -139,16 +140,19 @@ func (s *Store) guard(c *chain.Chain, change *chain.Change) ([]Pair, error) {
 		}
 		for _, name := range segment.Nodes() {
 			key := nodePrefix + name
-			if slices.Contains(before, name) || slices.ContainsFunc(guards, func(p Pair) bool { return p.Key == key }) {
+			if slices.Contains(before, name) || slices.ContainsFunc(txn.If, func(p Pair) bool { return p.Key == key }) {
 				continue
 			}
-			if s.nodes[name].State == Retired {
-				return nil, fmt.Errorf("node %s has retired meanwhile", name)
+			switch s.nodes[name].State {
+			case Retired:
+				return Txn{}, fmt.Errorf("node %s has retired meanwhile", name)
+			case Retiring:
+				txn.Then = append(txn.Then, Pair{Key: key, Value: encode(s.nodes[name])})
 			}
-			guards = append(guards, Pair{Key: key, Revision: s.nodes[name].revision})
+			txn.If = append(txn.If, Pair{Key: key, Revision: s.nodes[name].revision})
 		}
 	}
-	return guards, nil
+	return txn, nil
 }
 
 func (s *Store) absorbChain(name string, pairs []Pair) error {

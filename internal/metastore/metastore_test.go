@@ -201,6 +201,29 @@ func TestAStaleProposerCannotPlaceASegmentOnARetiredNode(t *testing.T) {
 	})
 }
 
+func TestANodeIsNotMarkedRetiredOnALookThatASegmentHasOvertaken(t *testing.T) {
+	story(t, func(s *stage) {
+		s.join("c")
+		s.must(nil, s.a.UpdateNode(s.Task, "c", func(n *metastore.Node) error { n.State = metastore.Retiring; return nil }))
+		s.Sleep(time.Second)
+
+		next := segment(2)
+		next.Placement.Members = []loglet.Member{{Node: "c"}}
+		needed := errors.New("the node is needed")
+		err := s.a.UpdateNode(s.Task, "c", func(n *metastore.Node) error {
+			if slices.Contains(s.a.Chain("log").Open().Nodes(), "c") && n.State != metastore.Retired {
+				return needed
+			}
+			s.update(s.b, func(c *chain.Chain) *chain.Change { return c.Extend(1, batch.Edge{}, c.Layout, next) })
+			n.State = metastore.Retired
+			return nil
+		})
+		if n, _ := s.a.Node("c"); err != needed || n.State != metastore.Retiring {
+			t.Errorf("the node holds a segment and is %s: %v", n.State, err)
+		}
+	})
+}
+
 func TestHintsAloneKeepAMirrorUpAndInAnyOrderNeverCorruptIt(t *testing.T) {
 	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {0, 2, 1}, {1, 0, 1, 0, 2}} {
 		story(t, func(s *stage) {
