@@ -12,6 +12,7 @@
 package striped
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/loglet"
@@ -83,6 +84,9 @@ func (l *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 // Read asks the stripes at once, and interleaves their answers until one runs out.
 func (l *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
 	all := stripes(p)
+	if len(all) == 0 {
+		return nil, errors.New("the placement has no stripes")
+	}
 	reads := make([]*loop.Future[[][]byte], min(len(all), int(to-from)))
 	share := (limit-1)/len(reads) + 1
 	if limit >= loglet.BulkRead {
