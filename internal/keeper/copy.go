@@ -120,7 +120,7 @@ func (k *Keeper) verify(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placem
 	for at, source := loglet.Offset(0), k.source(w, &moved); at < s.End.Offset; {
 		batches, err := source(t, at, s.End.Offset)
 		if err != nil {
-			return errors.New(err.Error()) // The segment itself is not unreadable.
+			return fmt.Errorf("%w: %v", loglet.ErrSpoiled, err) // The segment itself is not unreadable.
 		}
 		at += loglet.Offset(len(batches))
 	}

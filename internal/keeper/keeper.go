@@ -101,6 +101,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 	peers.OnChange(k.survey.poke)
 	disk.OnMiss(k.suspect)
 	confirmMethod.Serve(e, k.serveConfirm)
+	lacksMethod.Handle(e, k.takeLack)
 	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
 	e.Go(k.scrub)
 	return k

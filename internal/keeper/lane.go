@@ -1,11 +1,13 @@
 package keeper
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -136,6 +138,9 @@ type setback struct {
 	failures int
 	backoff  loop.Backoff
 	until    time.Time
+	// spoils counts the failures that were put down to the move's target, which is given
+	// up at more than spoilsBorne. That doubles, so a place that spoils all gets few copies.
+	spoils, spoilsBorne int
 }
 
 func (w *ward) setback(s *chain.Segment) *setback {
@@ -154,10 +159,17 @@ func (b *setback) left(now time.Time) time.Duration {
 
 func (b *setback) filledForNow() bool { return b != nil && b.filled }
 
+func (b *setback) spoiledTarget(s *chain.Segment) bool {
+	return b != nil && b.spoils > b.spoilsBorne && !replacing(s)
+}
+
 func (k *Keeper) setBack(w *ward, s *chain.Segment, err error) {
 	b := w.setback(s)
 	if b == nil {
-		b = &setback{edition: s.Edition, backoff: loop.Backoff{Min: 100 * time.Millisecond, Max: 30 * time.Second}}
+		b = &setback{edition: s.Edition, spoilsBorne: 1, backoff: loop.Backoff{Min: 100 * time.Millisecond, Max: 30 * time.Second}}
+	}
+	if errors.Is(err, loglet.ErrSpoiled) && !errors.Is(err, errUnreadable) {
+		b.spoils++
 	}
 	if err != nil {
 		b.failures++

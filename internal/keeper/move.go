@@ -27,13 +27,17 @@ func (k *Keeper) round(t *loop.Task, w *ward, jobs []job) {
 	// 1. Record the new placements, before a byte is written to them.
 	var editions []*chain.Segment
 	for i, j := range jobs {
-		if j.step == fill || k.onCourse(w.Chain, j.Segment, j.step) || !w.has(j.Segment) {
+		b := w.setback(j.Segment)
+		if j.step == fill || k.onCourse(w.Chain, j.Segment, j.step) && !b.spoiledTarget(j.Segment) || !w.has(j.Segment) {
 			continue
 		}
 		target, err := k.target(w.Chain, j.Segment)
 		if target != nil || j.Moving != nil {
 			jobs[i].Segment = j.Revised(func(s *chain.Segment) { s.Moving = target })
 			editions = append(editions, jobs[i].Segment)
+			if b.spoiledTarget(j.Segment) {
+				b.edition, b.spoilsBorne = jobs[i].Edition, 2*b.spoils
+			}
 		} else if err != nil {
 			k.setBack(w, j.Segment, err)
 		}

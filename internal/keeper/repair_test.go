@@ -2,8 +2,9 @@ package keeper_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/metastore/metastoretest"
@@ -234,21 +236,59 @@ func TestScrubFindsDamageAndStatusShowsItUntilItIsMended(t *testing.T) {
 		r.grow(1, 10)
 		r.awaitRepaired()
 		r.Sleep(5 * time.Second)
-		flip := func(n *node) {
-			files, _ := n.fs.List()
-			for _, f := range files {
-				if strings.HasSuffix(f.Name, ".copy") {
-					n.fs.FlipBit(f.Name, 8*50_000)
-				}
-			}
-		}
 		for _, name := range []string{"n1", "n2", "n3"} {
-			flip(r.nodes[name])
+			r.nodes[name].damage(5)
 			r.await("the damage is found", func() bool { return r.home().Keeper.Repair(r.Task).Segments == 1 })
 			r.awaitRepaired()
 		}
 		r.requireReadable()
 	})
+}
+
+func TestDamageIsMendedThoughTheSegmentWaitsForAnAbsentNode(t *testing.T) {
+	for damaged, other := range map[string]string{"n2": "n3", "n3": "n2"} {
+		t.Run(damaged, func(t *testing.T) {
+			story(t, keeper.Options{ScrubEvery: time.Minute}, nodes(4), func(r *rig) {
+				r.home().fs.SetCapacity(0) // so that there is no spare
+				r.Sleep(2 * time.Second)
+				r.create(chain.Layout{}, "n2", "n3", "n4")
+				r.kill("n4")
+				r.grow(1, 10)
+				r.Sleep(time.Minute)
+				r.nodes[damaged].damage(5)
+				r.Sleep(2 * time.Minute)
+				r.kill(other)
+				for _, err := range r.home().Gateway.Read(r.Task, r.log(), gateway.Range{To: new(r.tail)}) {
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
+}
+
+func TestAMoveWhoseTargetIsDamagedIsPlacedAnew(t *testing.T) {
+	for _, object := range []string{"index", "000000"} {
+		t.Run(object, func(t *testing.T) {
+			story(t, slow, nodes(3), func(r *rig) {
+				r.create(chain.Layout{}, "n1")
+				r.grow(1, 200)
+				r.awaitRepaired()
+				folder := t.TempDir()
+				_, err := r.home().MoveSegments(r.Task, "log", chain.Destination{Protocol: "archive", Location: "file://" + folder}, nil, "")
+				require.NoError(t, err)
+				objects := func(suffix string) []string {
+					found, _ := filepath.Glob(filepath.Join(folder, "*", "*."+suffix))
+					return found
+				}
+				r.await("the copy is written", func() bool { return len(objects("index")) > 0 })
+				spoiled := r.sealed()[0].Moving.ID
+				require.NoError(t, os.WriteFile(objects(object)[0], []byte("rot"), 0o600))
+				r.await("it has moved", func() bool { return r.sealed()[0].Placement.Protocol == "archive" })
+				require.NotEqual(t, spoiled, r.sealed()[0].Placement.ID)
+				r.requireReadable()
+			})
+		})
+	}
 }
 
 func TestAQuietClusterLeavesTheStoreAloneWhateverGarbageWaits(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -156,9 +157,29 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 	if s.Whole {
 		k.logger.Warn("a copy is damaged, and will be repaired", "log", h.Name(), "segment", s.Number, "error", err)
 		k.revise(t, h.ward, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
+	} else {
+		lacksMethod.Go(k.Endpoint, k.caretaker(s), &lack{h.Name(), s.Number}, askPatience, func(*rpc.Nothing, error) {})
 	}
 	// Look again until it is mended: whoever fills it may have asked before the damage was found.
 	k.suspects[h.copy] = true
 	k.audit.pokeIn(auditAgain)
 	return nil
+}
+
+// A lack tells a segment's caretaker, which may be waiting for an absent node, that
+// there is more to fill meanwhile. A new edition would say so too, but would also
+// overtake any move that is under way.
+type lack struct {
+	Log     string
+	Segment uint64
+}
+
+var lacksMethod = rpc.Method[lack, rpc.Nothing]{Name: "keeper.lacks"}
+
+func (k *Keeper) takeLack(_ string, l *lack, reply func(*rpc.Nothing, error)) {
+	if w := k.wards[k.logs.Get(l.Log)]; w != nil && w.setbacks[l.Segment].filledForNow() {
+		w.setbacks[l.Segment].filled = false
+		k.review(w)
+	}
+	reply(&rpc.Nothing{}, nil)
 }

@@ -134,7 +134,11 @@ func fetchIndex(t *loop.Task, blobs blob.Store, p loglet.Placement) (index, erro
 		if err != nil {
 			return nil, err
 		}
-		return decodeIndex(data)
+		x, err := decodeIndex(data)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", loglet.ErrSpoiled, err)
+		}
+		return x, nil
 	})
 }
 

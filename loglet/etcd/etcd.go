@@ -84,7 +84,7 @@ func (k keys) batches() string { return k.data() + "batch/" }
 func (k keys) batch(offset loglet.Offset) string { return fmt.Sprintf("%s%016x", k.batches(), offset) }
 
 func errGone(p loglet.Placement) error {
-	return fmt.Errorf("etcd does not hold placement %016x: it was deleted, or this is another etcd cluster", p.ID)
+	return fmt.Errorf("%w: etcd does not hold %016x: it was deleted, or this is another etcd cluster", loglet.ErrSpoiled, p.ID)
 }
 
 // Place implements [loglet.Store]. The etcd cluster decides how many copies there are.
