@@ -35,7 +35,7 @@ func restAfter(took time.Duration, rate uint64) time.Duration {
 var errUnreadable = errors.New("no copy that answers has")
 
 // fill makes p hold all of a sealed segment. It takes each node's part by itself,
-// so as to know which is to blame for a failure.
+// so as to know which is to blame for a failure, but they share what is read.
 func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placement) error {
 	store, err := k.logs.Protocols.Store(p.Protocol)
 	if err != nil {
@@ -48,10 +48,12 @@ func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placemen
 	if len(parts) == 0 {
 		parts = append(parts, p)
 	}
-	wrote := false
+	source, wrote := k.source(w, s), false
+	if len(parts) > 1 {
+		source = source.Shared(4 * chunkBytes)
+	}
 	err = loop.Each(t, parts, func(t *loop.Task, _ int, part loglet.Placement) error {
 		var unread error
-		source := k.source(w, s)
 		err := store.Fill(t, part, s.End.Offset, func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 			batches, err := source(t, from, to)
 			unread, wrote = cmp.Or(unread, err), true

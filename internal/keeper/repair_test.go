@@ -291,6 +291,25 @@ func TestAMoveWhoseTargetIsDamagedIsPlacedAnew(t *testing.T) {
 	}
 }
 
+func TestAMoveReadsItsSourceOnceHoweverManyCopiesItMakes(t *testing.T) {
+	story(t, slow, nodes(5), func(r *rig) {
+		r.create(chain.Layout{Protocol: "striped"})
+		r.grow(1, 500)
+		r.awaitRepaired()
+		copied := func() (bytes uint64) {
+			for _, n := range r.nodes {
+				bytes += n.Keeper.Copied
+			}
+			return bytes
+		}
+		before := copied()
+		_, err := r.home().Keeper.Send(r.Task, r.log(), chain.Destination{Protocol: "quorum"}, r.tail)
+		require.NoError(t, err)
+		r.await("it has moved", func() bool { return r.sealed()[0].Placement.Protocol == "quorum" })
+		require.Equal(t, 2*r.sealed()[0].End.Bytes, copied()-before, "once to copy it, and once to read it back")
+	})
+}
+
 func TestAQuietClusterLeavesTheStoreAloneWhateverGarbageWaits(t *testing.T) {
 	story(t, keeper.Options{}, nodes(4), func(r *rig) {
 		r.create(chain.Layout{}, "n1", "n2", "n3")
