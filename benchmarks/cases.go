@@ -42,7 +42,7 @@ var cases = []benchmark{
 	{"logs", "1,000 logs: idle, and then losing a node", manyLogs},
 	{"catch-up", "a reader replays 8 GB, and a dead node is repaired, beside peak", catchUp},
 	{"holdings", "memory and restart as the logs grow to 17 GB", holdings},
-	{"segments", "memory and restart with a chain of 10,000 segments", manySegments},
+	{"segments", "swaps, idle CPU, memory and restart with a chain of 10,000 segments", manySegments},
 }
 
 func peak() bench.Config { return bench.Config{Rate: *rate, Warmup: warmup, Retain: retain} }
@@ -70,7 +70,7 @@ func calm(r *rig) error {
 
 func light(r *rig) error {
 	_, err := r.steady(bench.Config{Rate: 1000, Warmup: 2 * time.Second}, 30*time.Second)
-	r.idle(3 * time.Second)
+	r.add("idle_percent", r.idlePercent(3*time.Second))
 	return err
 }
 
@@ -149,17 +149,17 @@ func manyLogs(r *rig) error {
 		r.add("node_lost", load.Window(from, from.Add(5*time.Second)).Wait.Max)
 		return nil
 	})
-	r.idle(40 * time.Second)
+	r.add("idle_percent", r.idlePercent(40*time.Second))
 	return err
 }
 
-// idle reports the busiest node's share of a core, once it has had time to settle.
-func (r *rig) idle(settle time.Duration) {
+// idlePercent is the busiest node's share of a core, once it has had time to settle.
+func (r *rig) idlePercent(settle time.Duration) float64 {
 	r.sleep(settle)
 	cost := r.meter()
 	r.sleep(10 * time.Second)
 	_, busiest := cost()
-	r.add("idle_percent", 100*busiest)
+	return 100 * busiest
 }
 
 func swaps(r *rig) error {

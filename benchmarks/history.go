@@ -70,9 +70,13 @@ func catchUp(r *rig) error {
 
 // manySegments measures a node that holds a chain of 10,000 segments.
 func manySegments(r *rig) error {
-	if err := r.client.CreateLog(r.ctx, logName, &api.Layout{SegmentBytes: 4 << 10, Nodes: []string{"n1"}}); err != nil {
+	if err := r.client.CreateLog(r.ctx, logName, nil); err != nil {
 		return err
 	}
+	if err := errors.Join(r.swapsAndIdle("short"), r.swap(&api.Layout{SegmentBytes: 4 << 10, Nodes: []string{"n1"}})()); err != nil {
+		return err
+	}
+	began := time.Now()
 	for {
 		for range 500 {
 			if _, err := r.log.Append(r.ctx, make([]byte, 4<<10)); err != nil {
@@ -88,7 +92,25 @@ func manySegments(r *rig) error {
 			break
 		}
 	}
-	return r.restart("n1")
+	r.add("build_seconds", time.Since(began).Seconds())
+	return errors.Join(r.swap(&api.Layout{SegmentBytes: 512 << 20})(), r.swapsAndIdle("long"), r.restart("n1"))
+}
+
+// swapsAndIdle times swaps under a light load, as the chain is now, and then lets the nodes rest.
+func (r *rig) swapsAndIdle(chain string) error {
+	load, err := bench.Start(r.ctx, bench.Config{
+		Endpoints: r.cluster.Endpoints(), Options: r.cluster.ClientOptions(), Log: logName, Rate: 1000,
+	})
+	if err != nil {
+		return err
+	}
+	err = r.repeat(load, 30, 300*time.Millisecond, chain+"_swap", func(i int) (do, undo func() error, err error) {
+		return r.swap(&api.Layout{Nodes: rotation(i, 5)}), nil, nil
+	})
+	load.Stop()
+	result, checkErr := load.Wait()
+	r.add(chain+"_idle_percent", r.idlePercent(10*time.Second))
+	return errors.Join(err, checkErr, judge(result))
 }
 
 // holdings measures a node's memory and restart as what it holds grows.

@@ -119,6 +119,13 @@ func (t *Task) Sleep(d time.Duration) {
 	never.WaitFor(t, d)
 }
 
+// Breathe gives the loop back now and then, as i counts through a long list.
+func (t *Task) Breathe(i int) {
+	if i%128 == 127 {
+		t.Sleep(0)
+	}
+}
+
 // Block runs work away from the loop, where it may block, and waits for it.
 // The context ends after the timeout, or when the task is cancelled.
 func Block[T any](t *Task, timeout time.Duration, work func(context.Context) (T, error)) (T, error) {

@@ -18,7 +18,7 @@ type Chain struct {
 	// Version rises with every change, even across a deletion.
 	Version int64
 	Head
-	Segments []*Segment
+	Segments Segments
 }
 
 // The Head is all of a chain but its segments. Every change writes it.
@@ -107,14 +107,14 @@ type Segment struct {
 }
 
 // Open returns the open segment.
-func (c *Chain) Open() *Segment { return c.Segments[len(c.Segments)-1] }
+func (c *Chain) Open() *Segment { return c.Segments.last }
 
 // Segment returns the segment with a number, or nil if the chain does not have it.
 func (c *Chain) Segment(number uint64) *Segment {
-	if number < c.First || number-c.First >= uint64(len(c.Segments)) {
+	if number < c.First || number-c.First >= uint64(c.Segments.Len()) {
 		return nil
 	}
-	return c.Segments[number-c.First]
+	return c.Segments.At(int(number - c.First))
 }
 
 // Lost reports whether the segment with an ID, which was proposed under a number,
@@ -128,7 +128,7 @@ func (c *Chain) Lost(number, id uint64) bool {
 // the open segment. The position must not be below the trim point. If it is in a
 // gap, the segment is the one that follows.
 func (c *Chain) Holding(p batch.Position) *Segment {
-	return c.Segments[sort.Search(len(c.Segments)-1, func(i int) bool { return p < c.Segments[i].End.Position })]
+	return c.Segments.At(sort.Search(c.Segments.Len()-1, func(i int) bool { return p < c.Segments.At(i).End.Position }))
 }
 
 // Empty reports whether the segment was sealed with nothing in it. Its placement

@@ -130,7 +130,7 @@ func TestDropTakesWholeTrimmedSegmentsBeforeTheCheckpoint(t *testing.T) {
 		c = apply(t, c, c.TrimBefore(want.trim))
 		change := c.Drop(want.checkpoint)
 		c = apply(t, c, change)
-		if c.Segments[0].Number != want.first || c.First != want.first || !slices.Equal(ids(change.Garbage), want.garbage) || c.Drop(want.checkpoint) != nil {
+		if c.Segments.At(0).Number != want.first || c.First != want.first || !slices.Equal(ids(change.Garbage), want.garbage) || c.Drop(want.checkpoint) != nil {
 			t.Errorf("the first segment is %d and the garbage is %v, want %+v", c.First, ids(change.Garbage), want)
 		}
 	}
@@ -152,7 +152,7 @@ func TestApplyRefusesWhatIsNotAChain(t *testing.T) {
 			t.Errorf("it took %s", name)
 		}
 	}
-	if reborn := apply(t, c, Create(Wish{}, segment(7))); len(reborn.Segments) != 1 {
-		t.Errorf("a new log with the name has %d segments", len(reborn.Segments))
+	if reborn := apply(t, c, Create(Wish{}, segment(7))); reborn.Segments.Len() != 1 {
+		t.Errorf("a new log with the name has %d segments", reborn.Segments.Len())
 	}
 }

@@ -32,27 +32,20 @@ const (
 func (c *Chain) Apply(name string, version int64, change *Change) (*Chain, error) {
 	next := &Chain{Name: name, Version: version, Head: change.Head}
 	if c != nil && c.ID == next.ID && c.Segment(next.First) != nil {
-		next.Segments = c.Segments[next.First-c.First:]
-	}
-	if len(change.Segments) > 0 {
-		next.Segments = slices.Grow(slices.Clone(next.Segments), 1)
+		next.Segments = c.Segments.from(next.First)
 	}
 	for _, s := range change.Segments {
-		switch i := s.Number - next.First; {
-		case s.Number < next.First || i > uint64(len(next.Segments)):
+		if s.Number < next.First || s.Number-next.First > uint64(next.Segments.Len()) {
 			return nil, fmt.Errorf("segment %d of log %q does not touch its chain", s.Number, name)
-		case i == uint64(len(next.Segments)):
-			next.Segments = append(next.Segments, s)
-		default:
-			next.Segments[i] = s
 		}
+		next.Segments = next.Segments.with(s)
 	}
 	for _, s := range change.Segments {
 		if !next.meet(next.Segment(s.Number-1), s) || !next.meet(s, next.Segment(s.Number+1)) {
 			return nil, fmt.Errorf("segment %d of log %q does not meet its neighbours", s.Number, name)
 		}
 	}
-	if len(next.Segments) == 0 || next.Open().End != nil {
+	if next.Segments.Len() == 0 || next.Open().End != nil {
 		return nil, fmt.Errorf("log %q has no open segment", name)
 	}
 	return next, nil
@@ -96,10 +89,12 @@ func (c *Chain) Extend(open uint64, end batch.Edge, layout Layout, next Segment)
 	return change
 }
 
-// Fulfilment returns the segment that a wish led to, if there is one yet.
+// Fulfilment returns the segment that a wish led to, if that is among the last
+// wishMemory. Like one whose segment was trimmed, an older wish would be met again.
 func (c *Chain) Fulfilment(wish uint64) *Segment {
-	for _, s := range slices.Backward(c.Segments) {
-		if s.Origin.Wish == wish {
+	const wishMemory = 256
+	for i := c.Segments.Len() - 1; i >= max(0, c.Segments.Len()-wishMemory); i-- {
+		if s := c.Segments.At(i); s.Origin.Wish == wish {
 			return s
 		}
 	}
@@ -194,7 +189,8 @@ func (h Head) settleTrim() *Change {
 // the one numbered checkpoint, whose checkpoint is known to be committed, and all after it.
 func (c *Chain) Drop(checkpoint uint64) *Change {
 	var change *Change
-	for _, s := range c.Segments[:min(len(c.Segments)-1, maxDrop)] {
+	for i := range min(c.Segments.Len()-1, maxDrop) {
+		s := c.Segments.At(i)
 		if s.Number >= checkpoint || s.End.Position > c.Trim {
 			break
 		}

@@ -1,7 +1,7 @@
 package chain
 
 import (
-	"slices"
+	"sort"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
@@ -51,14 +51,14 @@ func (c *Chain) horizon(l Limit, now time.Time, openBytes uint64) batch.Position
 	if l == (Limit{}) {
 		return 0
 	}
-	later := openBytes
-	for _, s := range slices.Backward(c.Segments[:len(c.Segments)-1]) {
-		if l.Bytes > 0 && later >= l.Bytes || l.Age > 0 && now.Sub(s.Sealed) >= l.Age {
-			return s.End.Position
-		}
-		later += s.End.Bytes
+	beyond := sort.Search(c.Segments.Len()-1, func(i int) bool {
+		s := c.Segments.At(i)
+		return (l.Bytes == 0 || c.Segments.bytesAfter(s.Number)+openBytes < l.Bytes) && (l.Age == 0 || now.Sub(s.Sealed) < l.Age)
+	})
+	if beyond == 0 {
+		return 0
 	}
-	return 0
+	return c.Segments.At(beyond - 1).End.Position
 }
 
 // Roll asks for a new segment like the open one, unless that no longer has the
@@ -74,8 +74,8 @@ func (c *Chain) Roll(open uint64, wish Wish) *Change {
 // LastCheckpoint is the number of the last sealed segment that is not empty. A
 // new sequencer starts from there, so trimming never drops it.
 func (c *Chain) LastCheckpoint() (uint64, bool) {
-	for _, s := range slices.Backward(c.Segments) {
-		if s.End != nil && !s.Empty() {
+	for i := c.Segments.Len() - 2; i >= 0; i-- {
+		if s := c.Segments.At(i); !s.Empty() {
 			return s.Number, true
 		}
 	}

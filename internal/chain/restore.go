@@ -22,7 +22,7 @@ func (c *Chain) Restored(mark batch.Edge, age time.Duration) *Chain {
 		open.Restored = &mark
 	}
 	open.Forfeit = nil
-	restored.Segments = append(c.Segments[:len(c.Segments)-1:len(c.Segments)-1], &open)
+	restored.Segments = c.Segments.with(&open)
 	restored.LostTo = max(c.LostTo, mark.Position+batch.Position(max(0, age.Seconds())*restoredRate))
 	return &restored
 }

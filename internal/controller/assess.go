@@ -158,8 +158,8 @@ func (s *steward) assessOther() *cause {
 func damping(c *chain.Chain) time.Duration {
 	const first, most, recently = 100 * time.Millisecond, 1600 * time.Millisecond, 3 * time.Second
 	var wait time.Duration
-	for i := len(c.Segments) - 1; i >= 2 && wait < most; i-- {
-		this, last := c.Segments[i].Origin, c.Segments[i-1].Origin
+	for i := c.Segments.Len() - 1; i >= 2 && wait < most; i-- {
+		this, last := c.Segments.At(i).Origin, c.Segments.At(i-1).Origin
 		if this.Kind != chain.ForTakeover || last.Kind != chain.ForTakeover || this.Time.Sub(last.Time) > recently {
 			break
 		}

@@ -6,17 +6,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 )
 
 func TestTakeoversInQuickSuccessionAreDamped(t *testing.T) {
-	c := &chain.Chain{Segments: []*chain.Segment{{Sequencer: "a"}}}
+	var c *chain.Chain
+	apply := func(change *chain.Change) {
+		next, err := c.Apply("log", 1, change)
+		require.NoError(t, err)
+		c = next
+	}
+	apply(chain.Create(chain.Wish{}, chain.Segment{Sequencer: "a"}))
 	takeOver := func(after time.Duration) time.Duration {
 		last := c.Open()
-		c.Segments = append(c.Segments, &chain.Segment{
+		apply(c.Extend(last.ID, batch.Edge{}, c.Layout, chain.Segment{
 			Sequencer: map[string]string{"a": "b", "b": "a"}[last.Sequencer],
 			Origin:    chain.Origin{Kind: chain.ForTakeover, Time: last.Origin.Time.Add(after)},
-		})
+		}))
 		return damping(c)
 	}
 	for _, want := range []time.Duration{0, 100, 200, 400, 800, 1600, 1600} {

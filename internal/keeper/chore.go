@@ -50,10 +50,14 @@ func (c *chore) pokeIn(d time.Duration) { c.alarm.set(c.keeper.Loop, d, c.poke) 
 type alarm struct{ stop func() }
 
 func (a *alarm) set(l *loop.Loop, d time.Duration, f func()) {
-	if a.stop != nil {
+	a.cancel()
+	a.stop = l.After(d, f)
+}
+
+func (a *alarm) cancel() {
+	if a != nil && a.stop != nil {
 		a.stop()
 	}
-	a.stop = l.After(d, f)
 }
 
 // turnLength is how long each node leaves a shared chore to the one before it.
@@ -69,11 +73,4 @@ func (k *Keeper) inTurn() time.Duration {
 		}
 	}
 	return delay
-}
-
-// breathe gives the loop back now and then, as i counts through a long list.
-func breathe(t *loop.Task, i int) {
-	if i%512 == 511 {
-		t.Sleep(0)
-	}
 }

@@ -32,8 +32,8 @@ func (k *Keeper) Sending(t *loop.Task, log *virtuallog.Log) (Progress, error) {
 		return Progress{}, api.Errorf(api.Error_INVALID, "no segments of log %q are to be moved; that may have been cancelled", c.Name)
 	}
 	var p Progress
-	for i, s := range c.Segments {
-		if breathe(t, i); k.goal(c, s) == (chain.Destination{}) {
+	for s := range c.Segments.All() {
+		if t.Breathe(int(s.Number - c.First)); k.goal(c, s) == (chain.Destination{}) {
 			continue
 		}
 		if p.add(s); k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {

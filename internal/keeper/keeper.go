@@ -61,6 +61,8 @@ type Keeper struct {
 	strikes map[uint64]int
 	// suspects are this node's copies that may lack something.
 	suspects map[uint64]bool
+	// obstacles has, for a retiring node, a segment that needed it at the last look.
+	obstacles map[string]address
 
 	survey, audit, retirement *chore
 }
@@ -73,8 +75,16 @@ type ward struct {
 	trimSeen batch.Position
 	// setbacks are the segments on which this node's last step did not finish the work, by number.
 	setbacks map[uint64]*setback
-	// aims are where the goal and the policy sent segments when those setbacks were met.
-	aims [2]chain.Destination
+	// alarms are set for the segments that time alone will give a job, by number.
+	alarms map[uint64]*alarm
+	// head is that of the chain before the last change.
+	head chain.Head
+}
+
+// An address names a segment.
+type address struct {
+	Log     string
+	Segment uint64
 }
 
 // New starts a node's keeper.
@@ -88,7 +98,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 			Rate:        cmp.Or(o.Rate, Defaults.Rate),
 			ScrubEvery:  cmp.Or(o.ScrubEvery, Defaults.ScrubEvery),
 		},
-		wards: map[*virtuallog.Log]*ward{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{},
+		wards: map[*virtuallog.Log]*ward{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
 	}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
 	k.survey = k.newChore("surveying the nodes", after(0), k.surveyNodes)
@@ -110,20 +120,27 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 func (k *Keeper) chainChanged(log *virtuallog.Log) {
 	if log.Deleted {
 		if w := k.wards[log]; w != nil {
+			w.forget(log.Chain.Open().Number)
 			k.review(w) // so that the lanes let go of it
 		}
 		delete(k.wards, log)
 	} else {
 		w := k.wards[log]
 		if w == nil {
-			w = &ward{Log: log}
+			w = &ward{Log: log, head: log.Chain.Head, alarms: map[uint64]*alarm{}}
 			w.trimming = k.newChore("trimming a log", after(0), func(t *loop.Task) error { return k.trim(t, w) })
 			k.wards[log] = w
 		}
 		w.changed = k.Now()
-		if aims := [2]chain.Destination{log.Chain.Goal.Destination, log.Chain.Policy.Archive}; aims != w.aims {
-			w.aims, w.setbacks = aims, nil
+		was, now := w.head, log.Chain.Head
+		if now.Goal.Destination != was.Goal.Destination || now.Policy.Archive != was.Policy.Archive {
+			w.setbacks = nil
 		}
+		if now.Goal != was.Goal || now.Policy != was.Policy {
+			k.reviewAll(w)
+		}
+		w.forget(now.First)
+		w.head = now
 		k.review(w)
 	}
 	if k.view.retiring {
@@ -131,10 +148,30 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 	}
 }
 
-// review has a log looked at again, soon.
+// forget lets go of the segments below a number.
+func (w *ward) forget(below uint64) {
+	for number := w.head.First; number < below; number++ {
+		w.alarms[number].cancel()
+		delete(w.alarms, number)
+		delete(w.setbacks, number)
+	}
+}
+
+// review has a log looked at again soon, but only those of its segments that have changed.
 func (k *Keeper) review(w *ward) {
 	k.fills.add(w)
 	k.moves.add(w)
+	k.reviewTrim(w)
+}
+
+func (k *Keeper) reviewSegment(w *ward, number uint64) {
+	for _, ticket := range []*ticket{k.fills.add(w), k.moves.add(w)} {
+		ticket.doubted = append(ticket.doubted, number)
+	}
+}
+
+func (k *Keeper) reviewAll(w *ward) {
+	k.fills.add(w).seen, k.moves.add(w).seen = chain.Segments{}, chain.Segments{}
 	k.reviewTrim(w)
 }
 

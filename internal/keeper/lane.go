@@ -1,13 +1,11 @@
 package keeper
 
 import (
-	"errors"
-	"maps"
-	"math"
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -36,18 +34,24 @@ type ticket struct {
 	*ward
 	due    time.Time // or zero, if nothing has happened since its last round began
 	active bool      // it is queued, or in a round
-	alarm  alarm
+
+	// Every segment that has a job for this lane is listed under its step, in order of
+	// number, unless it is doubted, has changed since it was seen, or has an alarm set.
+	listed  [replace + 1][]uint64
+	doubted []uint64
+	seen    chain.Segments
 }
 
 func newLane(k *Keeper, fills bool) lane {
 	return lane{keeper: k, fills: fills, tickets: map[*ward]*ticket{}}
 }
 
-func (l *lane) add(w *ward) {
+func (l *lane) add(w *ward) *ticket {
 	if l.tickets[w] == nil {
 		l.tickets[w] = &ticket{ward: w}
 	}
 	l.enqueue(l.tickets[w])
+	return l.tickets[w]
 }
 
 func (l *lane) enqueue(next *ticket) {
@@ -71,24 +75,21 @@ func (l *lane) work(t *loop.Task) {
 		l.queue = l.queue[1:]
 		t.Sleep(max(0, -t.Since(next.due)))
 		next.due = time.Time{}
-		jobs, wait := l.pick(t, next.ward)
-		if len(jobs) > 0 {
+		if jobs := l.pick(t, next); len(jobs) > 0 {
 			l.keeper.round(t, next.ward, jobs)
 			next.due = t.Now().Add(quietFor)
-			l.keeper.review(next.ward) // A failure may have made work for the other lane.
+			for _, j := range jobs {
+				l.keeper.reviewSegment(next.ward, j.Number) // A failure may have made work for the other lane.
+			}
 		}
 		switch next.active = false; {
 		case next.Deleted:
 			delete(l.tickets, next.ward)
 		case !next.due.IsZero():
 			l.enqueue(next)
-		case wait != never:
-			next.alarm.set(t.Loop, wait, func() { l.enqueue(next) })
 		}
 	}
 }
-
-const never = time.Duration(math.MaxInt64)
 
 // A job is a step, and the edition of the segment that needs it.
 type job struct {
@@ -96,89 +97,75 @@ type job struct {
 	step step
 }
 
-// pick returns a round's worth of this node's most urgent jobs on a log. If there
-// are none, wait is how long until time alone makes one.
-func (l *lane) pick(t *loop.Task, w *ward) (jobs []job, wait time.Duration) {
-	k, c, bytes := l.keeper, w.Chain, uint64(0)
-	wait = never
-	maps.DeleteFunc(w.setbacks, func(number uint64, _ *setback) bool { return number < c.First })
-	for i, s := range c.Segments[:len(c.Segments)-1] {
-		if breathe(t, i); w.Deleted {
-			return nil, never
+// pick returns a round's worth of this node's most urgent jobs on a log, oldest first.
+// It costs what has changed since the last time, however long the chain is.
+func (l *lane) pick(t *loop.Task, log *ticket) (jobs []job) {
+	looks := 0
+	look := func(number uint64) job {
+		looks++
+		t.Breathe(looks)
+		return l.jobAt(log.ward, number)
+	}
+	changed, doubted := log.Chain.Segments.ChangedSince(log.seen), log.doubted
+	log.seen, log.doubted = log.Chain.Segments, nil
+	for s := range changed {
+		log.list(look(s.Number))
+	}
+	for _, number := range doubted {
+		log.list(look(number))
+	}
+	for bytes := uint64(0); len(jobs) < chain.MaxRevised && bytes < roundBytes; {
+		step := log.mostUrgent()
+		if step == rest || len(jobs) > 0 && step != jobs[0].step {
+			break
 		}
-		step := k.nextStep(w, s)
-		if step == rest && !l.fills && k.awaitsArchive(c, s) {
-			wait = min(wait, max(c.Policy.ArchiveAfter-t.Since(s.Sealed), time.Second))
-		}
-		if step == rest || (step == fill) != l.fills || k.caretaker(s) != k.Name {
-			continue
-		}
-		if left := w.setback(s).left(t.Now()); left > 0 {
-			wait = min(wait, left)
-			continue
-		}
-		if len(jobs) > 0 && step > jobs[0].step {
-			jobs, bytes = nil, 0
-		}
-		if len(jobs) == 0 || step == jobs[0].step && len(jobs) < chain.MaxRevised && bytes < roundBytes {
-			jobs, bytes = append(jobs, job{s, step}), bytes+s.End.Bytes
+		number := log.listed[step][0]
+		log.listed[step] = log.listed[step][1:]
+		if j := look(number); j.step == step {
+			jobs, bytes = append(jobs, j), bytes+j.End.Bytes
+		} else {
+			log.list(j)
 		}
 	}
-	return jobs, wait
+	return jobs
 }
 
-// A setback keeps a node from trying the same step on a segment over and over.
-// All are forgotten when the view changes, or where the log's segments are sent.
-type setback struct {
-	edition int
-	// filled is set once a fill has done what it can. The rest waits for a node, which
-	// must not hold up the segment's other steps.
-	filled   bool
-	err      error
-	failures int
-	backoff  loop.Backoff
-	until    time.Time
-	// spoils counts the failures that were put down to the move's target, which is given
-	// up at more than spoilsBorne. That doubles, so a place that spoils all gets few copies.
-	spoils, spoilsBorne int
+func (log *ticket) list(j job) {
+	if j.step == rest {
+		return
+	}
+	if i, found := slices.BinarySearch(log.listed[j.step], j.Number); !found {
+		log.listed[j.step] = slices.Insert(log.listed[j.step], i, j.Number)
+	}
 }
 
-func (w *ward) setback(s *chain.Segment) *setback {
-	if b := w.setbacks[s.Number]; b != nil && b.edition == s.Edition {
-		return b
+func (log *ticket) mostUrgent() step {
+	step := replace
+	for step > rest && len(log.listed[step]) == 0 {
+		step--
 	}
-	return nil
+	return step
 }
 
-func (b *setback) left(now time.Time) time.Duration {
-	if b == nil || b.err == nil {
-		return 0
+// jobAt returns what this lane has to do for a segment now. If time alone will make
+// that more, it sets an alarm.
+func (l *lane) jobAt(w *ward, number uint64) job {
+	k, s := l.keeper, w.Chain.Segment(number)
+	if s == nil || s.End == nil || w.Deleted || k.caretaker(s) != k.Name {
+		return job{}
 	}
-	return b.until.Sub(now)
-}
-
-func (b *setback) filledForNow() bool { return b != nil && b.filled }
-
-func (b *setback) spoiledTarget(s *chain.Segment) bool {
-	return b != nil && b.spoils > b.spoilsBorne && !replacing(s)
-}
-
-func (k *Keeper) setBack(w *ward, s *chain.Segment, err error) {
-	b := w.setback(s)
-	if b == nil {
-		b = &setback{edition: s.Edition, spoilsBorne: 1, backoff: loop.Backoff{Min: 100 * time.Millisecond, Max: 30 * time.Second}}
+	var wait time.Duration
+	switch step := k.nextStep(w, s); {
+	case step == rest && !l.fills && k.awaitsArchive(w.Chain, s) && !k.outOfReach(s.Placement):
+		wait = max(w.Chain.Policy.ArchiveAfter-k.Since(s.Sealed), time.Second)
+	case step != rest && (step == fill) == l.fills:
+		if wait = w.setback(s).left(k.Now()); wait <= 0 {
+			return job{s, step}
+		}
 	}
-	if errors.Is(err, loglet.ErrSpoiled) && !errors.Is(err, errUnreadable) {
-		b.spoils++
+	if wait > 0 {
+		w.alarms[number] = cmp.Or(w.alarms[number], new(alarm))
+		w.alarms[number].set(k.Loop, wait, func() { k.reviewSegment(w, number) })
 	}
-	if err != nil {
-		b.failures++
-	} else {
-		b.filled = true
-	}
-	b.err, b.until = err, k.Now().Add(b.backoff.Next(k.Loop))
-	if w.setbacks == nil {
-		w.setbacks = map[uint64]*setback{}
-	}
-	w.setbacks[s.Number] = b
+	return job{}
 }

@@ -75,10 +75,16 @@ func (k *Keeper) mayRetire(t *loop.Task, name string) bool {
 	if n, _ := k.logs.Store.Node(name); n.State != metastore.Retiring || n.Metadata {
 		return false
 	}
-	for range k.segments(t, topic{Node: name}.covers) {
+	about, last := topic{Node: name}, k.obstacles[name]
+	if c := k.logs.Store.Chain(last.Log); c != nil && c.Segment(last.Segment) != nil && about.covers(c, c.Segment(last.Segment)) {
 		return false
 	}
-	return true
+	// Older segments move first, so the newest spares the most looks at the rest.
+	empty := true
+	for c, s := range k.segments(t, about.covers) {
+		empty, k.obstacles[name] = false, address{c.Name, s.Number}
+	}
+	return empty
 }
 
 // Retirement says how far a node's retirement has got.

@@ -88,6 +88,13 @@ func nodes(n int) []string { return make([]string, n) }
 type run struct {
 	loop.Driver
 	ended, stalled bool
+	// readings counts the looks at the clock.
+	readings int
+}
+
+func (d *run) Now() time.Time {
+	d.readings++
+	return d.Driver.Now()
 }
 
 func (d *run) guard(f func()) func() {
@@ -162,10 +169,12 @@ func (r *rig) kill(name string) {
 	}
 }
 
-func (r *rig) home() *node              { return r.nodes["n1"] }
-func (r *rig) log() *virtuallog.Log     { return r.home().Logs.Get("log") }
-func (r *rig) chain() *chain.Chain      { return r.log().Chain }
-func (r *rig) sealed() []*chain.Segment { return r.chain().Segments[:len(r.chain().Segments)-1] }
+func (r *rig) home() *node          { return r.nodes["n1"] }
+func (r *rig) log() *virtuallog.Log { return r.home().Logs.Get("log") }
+func (r *rig) chain() *chain.Chain  { return r.log().Chain }
+func (r *rig) sealed() []*chain.Segment {
+	return slices.Collect(r.chain().Segments.All())[:r.chain().Segments.Len()-1]
+}
 
 func (r *rig) create(layout chain.Layout, on ...string) {
 	require.NoError(r.t, r.home().CreateLog(r.Task, "log", chain.Wish{ID: r.NewID(), Layout: layout, Nodes: on}))
@@ -258,7 +267,7 @@ func (r *rig) awaitTidy() {
 }
 
 func (r *rig) named(node string) (copies []string) {
-	for _, s := range r.chain().Segments {
+	for s := range r.chain().Segments.All() {
 		for _, p := range s.Placements() {
 			for _, m := range p.On(node).AllMembers() {
 				copies = append(copies, fmt.Sprintf("%016x", m.Copy))

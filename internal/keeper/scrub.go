@@ -32,9 +32,9 @@ func (k *Keeper) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
 	var found []holding
 	seen := 0
 	for _, w := range k.allWards() {
-		for _, s := range w.Chain.Segments {
+		for s := range w.Chain.Segments.All() {
 			seen++
-			breathe(t, seen)
+			t.Breathe(seen)
 			for _, p := range s.Placements() {
 				for _, m := range p.AllMembers() {
 					if m.Node == k.Name && keep(m.Copy) {
@@ -158,7 +158,7 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 		k.logger.Warn("a copy is damaged, and will be repaired", "log", h.Name(), "segment", s.Number, "error", err)
 		k.revise(t, h.ward, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
 	} else {
-		lacksMethod.Go(k.Endpoint, k.caretaker(s), &lack{h.Name(), s.Number}, askPatience, func(*rpc.Nothing, error) {})
+		lacksMethod.Go(k.Endpoint, k.caretaker(s), &address{h.Name(), s.Number}, askPatience, func(*rpc.Nothing, error) {})
 	}
 	// Look again until it is mended: whoever fills it may have asked before the damage was found.
 	k.suspects[h.copy] = true
@@ -166,20 +166,15 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 	return nil
 }
 
-// A lack tells a segment's caretaker, which may be waiting for an absent node, that
-// there is more to fill meanwhile. A new edition would say so too, but would also
-// overtake any move that is under way.
-type lack struct {
-	Log     string
-	Segment uint64
-}
+// lacksMethod tells a segment's caretaker, which may be waiting for an absent node,
+// that there is more to fill meanwhile. A new edition would say so too, but would
+// also overtake any move that is under way.
+var lacksMethod = rpc.Method[address, rpc.Nothing]{Name: "keeper.lacks"}
 
-var lacksMethod = rpc.Method[lack, rpc.Nothing]{Name: "keeper.lacks"}
-
-func (k *Keeper) takeLack(_ string, l *lack, reply func(*rpc.Nothing, error)) {
+func (k *Keeper) takeLack(_ string, l *address, reply func(*rpc.Nothing, error)) {
 	if w := k.wards[k.logs.Get(l.Log)]; w != nil && w.setbacks[l.Segment].filledForNow() {
 		w.setbacks[l.Segment].filled = false
-		k.review(w)
+		k.reviewSegment(w, l.Segment)
 	}
 	reply(&rpc.Nothing{}, nil)
 }

@@ -38,14 +38,19 @@ func (p *Progress) add(s *chain.Segment) {
 	}
 }
 
-// segments yields the segments of every log that keep accepts.
+// Segments yields the segments of every log, and lets the loop get on between them.
+func (k *Keeper) Segments(t *loop.Task) iter.Seq2[*chain.Chain, *chain.Segment] {
+	return k.segments(t, topic{}.covers)
+}
+
+// segments yields those that keep accepts.
 func (k *Keeper) segments(t *loop.Task, keep func(*chain.Chain, *chain.Segment) bool) iter.Seq2[*chain.Chain, *chain.Segment] {
 	return func(yield func(*chain.Chain, *chain.Segment) bool) {
 		seen := 0
 		for _, c := range k.logs.Store.Chains() {
-			for _, s := range c.Segments {
+			for s := range c.Segments.All() {
 				seen++
-				if breathe(t, seen); keep(c, s) && !yield(c, s) {
+				if t.Breathe(seen); keep(c, s) && !yield(c, s) {
 					return
 				}
 			}

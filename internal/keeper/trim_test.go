@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -74,5 +75,29 @@ func TestRetentionByAgeNeverTrimsEarlyAndLetsAnIdleLogRest(t *testing.T) {
 		version := r.chain().Version
 		r.Sleep(3 * time.Minute)
 		require.Equal(t, version, r.chain().Version)
+	})
+}
+
+// Under this policy, every look at a segment reads the clock to find its age.
+func TestAChangeCostsNoMoreLooksAtALongChainThanAtAShortOne(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{}, "n1")
+		archive := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Archive: archive, ArchiveAfter: 5 * time.Minute}))
+		cost := func(more int) int {
+			r.grow(more, 1, "n1")
+			r.Sleep(10 * time.Second)
+			before := r.home().run.readings
+			r.grow(1, 1, "n1")
+			r.Sleep(time.Second)
+			return r.home().run.readings - before
+		}
+		short := cost(10)
+		require.InEpsilon(t, short, cost(500), 0.25)
+
+		r.Sleep(5 * time.Minute)
+		r.await("time alone has archived them", func() bool {
+			return !slices.ContainsFunc(r.sealed(), func(s *chain.Segment) bool { return !archive.Holds(s.Placement) })
+		})
 	})
 }

@@ -65,7 +65,7 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 		clear(k.strikes)
 		for _, w := range k.allWards() {
 			w.setbacks = nil
-			k.review(w)
+			k.reviewAll(w)
 		}
 	}
 	return nil

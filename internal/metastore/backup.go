@@ -115,7 +115,7 @@ func (b *Backup) pairs(now time.Time) []Pair {
 			c = c.Restored(log.Mark, now.Sub(b.Taken))
 		}
 		pairs = append(pairs, Pair{Key: headKey(c.Name), Value: encode(c.Head)})
-		for _, segment := range c.Segments {
+		for segment := range c.Segments.All() {
 			pairs = append(pairs, Pair{Key: segmentKey(c.Name, c.ID, segment.Number), Value: encode(segment)})
 		}
 	}

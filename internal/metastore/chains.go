@@ -190,6 +190,7 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 	for _, f := range s.onChain {
 		f(name)
 	}
+	s.advanced.Broadcast()
 	return nil
 }
 

@@ -78,16 +78,9 @@ func (s *Store) Garbage(t *loop.Task, bin Bin) ([]Garbage, error) {
 		if err := decode(pair, &garbage[i].Placement); err != nil {
 			return nil, err
 		}
-		breathe(t, i)
+		t.Breathe(i)
 	}
 	return garbage, nil
-}
-
-// breathe gives the loop back now and then, during a long list.
-func breathe(t *loop.Task, i int) {
-	if i%maxWrites == maxWrites-1 {
-		t.Sleep(0)
-	}
 }
 
 // Collected forgets garbage that has been deleted.
@@ -130,7 +123,7 @@ func (s *Store) SortGarbage(t *loop.Task) error {
 			}
 		}
 		pairs = append(pairs, Pair{Key: g.key})
-		breathe(t, i)
+		t.Breathe(i)
 	}
 	return s.write(t, pairs...)
 }
@@ -155,7 +148,7 @@ func (s *Store) bury(t *loop.Task, log Pair) error {
 			pairs = append(pairs, s.condemn(p))
 		}
 		pairs = append(pairs, Pair{Key: pair.Key})
-		breathe(t, i)
+		t.Breathe(i)
 	}
 	return s.write(t, append(pairs, Pair{Key: log.Key})...)
 }

@@ -42,6 +42,9 @@ const (
 
 	// format is the version of the values. A node refuses a higher one.
 	format = 1
+
+	// timePerKey is about how long etcd takes over each key of a range.
+	timePerKey = 5 * time.Microsecond
 )
 
 // A Store is one node's view of the metadata store.
@@ -59,6 +62,7 @@ type Store struct {
 	seen      Revision
 	loaded    bool
 	onLoaded  loop.Signal
+	advanced  loop.Signal // some version has
 	onAccess  []func([]AccessToken)
 	onChain   []func(name string)
 	onNodes   []func()
@@ -111,7 +115,23 @@ func (s *Store) Sync(t *loop.Task) error {
 }
 
 // Refresh returns a log's chain as the store has it now, or nil, in one attempt.
+//
+// To find what is new among a log's keys, etcd reads them all. So this reads only the
+// head, and gives the watch about as long as the rest would take to bring the news.
 func (s *Store) Refresh(t *loop.Task, name string) (*chain.Chain, error) {
+	if c := s.chains[name]; c != nil {
+		head, _, err := s.kv.Range(t, headKey(name), s.versions[name])
+		if err != nil {
+			return nil, unreachable(err)
+		}
+		behind := func() bool { return len(head) > 0 && s.versions[name] < head[0].Revision }
+		for end := t.Now().Add(time.Duration(c.Segments.Len()) * timePerKey); behind() && t.Now().Before(end); {
+			s.advanced.WaitFor(t, end.Sub(t.Now()))
+		}
+		if !behind() {
+			return s.chains[name], nil
+		}
+	}
 	pairs, _, err := s.kv.Range(t, logPrefix+name+"/", s.versions[name])
 	if err != nil {
 		return nil, unreachable(err)

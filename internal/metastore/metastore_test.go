@@ -100,7 +100,7 @@ func (s *stage) extend(n node, id uint64) *chain.Chain {
 func (s *stage) expectSegments(c *chain.Chain, want ...uint64) {
 	s.t.Helper()
 	var got []uint64
-	for _, segment := range c.Segments {
+	for segment := range c.Segments.All() {
 		got = append(got, segment.ID)
 	}
 	if !slices.Equal(got, want) {
@@ -258,7 +258,7 @@ func TestAChangeCostsTheSameHoweverLongTheChain(t *testing.T) {
 			s.extend(s.a, 2+id)
 			s.b.kv.Read = 0
 			s.must(s.b.Refresh(s.Task, "log"))
-			if written := s.store.History[len(s.store.History)-1]; len(written) > 3 || len(written[0].Value) > 200 || s.b.kv.Read > 3 {
+			if written := s.store.History[len(s.store.History)-1]; len(written) > 3 || len(written[0].Value) > 200 || s.b.kv.Read > 4 {
 				t.Fatalf("change %d wrote %d keys, with a head of %d bytes, and took %d to catch up with", id, len(written), len(written[0].Value), s.b.kv.Read)
 			}
 		}
@@ -327,5 +327,30 @@ func FuzzValues(f *testing.F) {
 				c.Drop(c.Open().Number)
 			}
 		})
+	})
+}
+
+func TestARefreshOfALongChainLooksOnlyAtItsHead(t *testing.T) {
+	story(t, func(s *stage) {
+		for id := range uint64(1000) {
+			s.extend(s.a, id+2)
+		}
+		s.Sleep(time.Second)
+		s.Isolate("b") // It gets no hints.
+		s.b.kv.Scanned = 0
+		s.Go(func(t *loop.Task) {
+			s.must(s.a.Update(t, "log", 1, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(5), nil }))
+		})
+		for version := s.store.Revision(); s.store.Revision() == version; {
+			s.Sleep(100 * time.Microsecond)
+		}
+		for range 2 {
+			if c, err := s.b.Refresh(s.Task, "log"); err != nil || c.Trim != 5 {
+				t.Errorf("the refresh gave the trim point %d: %v", c.Trim, err)
+			}
+		}
+		if s.b.kv.Scanned != 2 {
+			t.Errorf("two refreshes looked at %d keys", s.b.kv.Scanned)
+		}
 	})
 }

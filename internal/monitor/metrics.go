@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/switchyard-log/switchyard/loop"
+
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
@@ -86,7 +88,9 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	add(&s, connections, m.server.Connections())
 	add(&s, refusals, m.server.Refusals())
 	add(&s, metadataRequests, m.metadataRequests())
-	fromLoop, err := look(m, "metrics", func() sample { return slices.Concat(m.sampleGateway(), m.sampleNodes(), m.sampleLogs()) })
+	fromLoop, err := look(m, "metrics", func(t *loop.Task) sample {
+		return slices.Concat(m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), m.sampleLogs())
+	})
 	if err != nil {
 		add(&s, stuck, 1)
 	}
@@ -151,39 +155,40 @@ func (m *Monitor) sampleNodes() (s sample) {
 	return s
 }
 
-func (m *Monitor) sampleLogs() (s sample) {
-	e := m.server.Engine
+func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
+	k := m.server.Engine.Keeper
 	var lacking, lackingBytes, onTheMove uint64
-	for _, c := range e.Store.Chains() {
-		var sealedBytes uint64
-		for _, segment := range c.Segments {
-			var size uint64
-			if segment.End != nil {
-				size = segment.End.Bytes
-			}
-			sealedBytes += size
-			if e.Keeper.UnderReplicated(segment) {
-				lacking, lackingBytes = lacking+1, lackingBytes+size
-			}
-			if segment.Moving != nil {
-				onTheMove++
+	for _, segment := range k.Segments(t) {
+		if k.UnderReplicated(segment) {
+			if lacking++; segment.End != nil {
+				lackingBytes += segment.End.Bytes
 			}
 		}
+		if segment.Moving != nil {
+			onTheMove++
+		}
+	}
+	add(&s, underReplicated, lacking)
+	add(&s, repairBytes, lackingBytes)
+	add(&s, moving, onTheMove)
+	add(&s, copied, k.Copied)
+	return s
+}
+
+func (m *Monitor) sampleLogs() (s sample) {
+	e := m.server.Engine
+	for _, c := range e.Store.Chains() {
 		own := e.Sequencers.Sequencer(e.Logs.Get(c.Name))
 		if own == nil {
 			continue
 		}
 		tail := own.Mark().Position
 		add(&s, logTail, tail, c.Name, c.Open().Placement.Protocol)
-		add(&s, logBytes, sealedBytes+own.Mark().Bytes, c.Name)
-		add(&s, logSegments, len(c.Segments), c.Name)
+		add(&s, logBytes, c.Segments.Bytes()+own.Mark().Bytes, c.Name)
+		add(&s, logSegments, c.Segments.Len(), c.Name)
 		if len(c.Cursors) > 0 {
 			add(&s, cursorLag, tail-min(tail, slices.Min(slices.Collect(maps.Values(c.Cursors)))), c.Name)
 		}
 	}
-	add(&s, underReplicated, lacking)
-	add(&s, repairBytes, lackingBytes)
-	add(&s, moving, onTheMove)
-	add(&s, copied, e.Keeper.Copied)
 	return s
 }

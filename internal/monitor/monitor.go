@@ -56,9 +56,9 @@ func Start(ctx context.Context, s *server.Server, metadataRequests func() uint64
 
 // look runs f on the loop, and gives up on a loop that is hung. Those who ask
 // under one key share a look, so that a hung loop gathers no queue of them.
-func look[T any](m *Monitor, key string, f func() T) (value T, err error) {
+func look[T any](m *Monitor, key string, f func(*loop.Task) T) (value T, err error) {
 	result := m.probes.DoChan(key, func() (any, error) {
-		return loop.Run(context.Background(), m.server.Loop, func(*loop.Task) (T, error) { return f(), nil })
+		return loop.Run(context.Background(), m.server.Loop, func(t *loop.Task) (T, error) { return f(t), nil })
 	})
 	select {
 	case r := <-result:
@@ -70,14 +70,14 @@ func look[T any](m *Monitor, key string, f func() T) (value T, err error) {
 
 // Live fails only for what a restart of this node would mend.
 func (m *Monitor) Live() error {
-	_, err := look(m, "live", func() bool { return true })
+	_, err := look(m, "live", func(*loop.Task) bool { return true })
 	return err
 }
 
 // Ready fails if clients would be better off at another node.
 func (m *Monitor) Ready() error {
 	e := m.server.Engine
-	alone, err := look(m, "ready", func() bool {
+	alone, err := look(m, "ready", func(*loop.Task) bool {
 		all := e.Peers.All()
 		return len(all) > 1 && !slices.ContainsFunc(all, func(p *peers.Peer) bool { return p.Name != e.Name && !p.Down })
 	})
@@ -89,7 +89,7 @@ func (m *Monitor) Ready() error {
 
 // Healthy fails if anything that this node sees is making no progress, whoever is at fault.
 func (m *Monitor) Healthy() error {
-	stuck, err := look(m, "healthy", m.stuck)
+	stuck, err := look(m, "healthy", func(*loop.Task) []string { return m.stuck() })
 	for _, what := range stuck {
 		err = errors.Join(err, errors.New(what))
 	}

@@ -65,7 +65,8 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		for name, p := range c.Cursors {
 			response.Cursors[name] = uint64(p)
 		}
-		for _, segment := range c.Segments {
+		for segment := range c.Segments.All() {
+			t.Breathe(len(response.Segments))
 			response.Segments = append(response.Segments, s.describe(segment))
 		}
 		return response, nil
@@ -126,14 +127,10 @@ func swappingTo(c *chain.Chain) string {
 func (s *Server) summaries() []*api.LogSummary {
 	var logs []*api.LogSummary
 	for _, c := range s.Engine.Store.Chains() {
-		summary := &api.LogSummary{
+		logs = append(logs, &api.LogSummary{
 			Name: c.Name, Protocol: c.Open().Placement.Protocol, Sequencer: c.Open().Sequencer,
-			TrimPoint: uint64(c.Trim), Segments: uint64(len(c.Segments)), SwappingTo: swappingTo(c),
-		}
-		for _, segment := range c.Segments[:len(c.Segments)-1] {
-			summary.SealedBytes += segment.End.Bytes
-		}
-		logs = append(logs, summary)
+			TrimPoint: uint64(c.Trim), Segments: uint64(c.Segments.Len()), SealedBytes: c.Segments.Bytes(), SwappingTo: swappingTo(c),
+		})
 	}
 	return logs
 }

@@ -67,15 +67,16 @@ func (a *auditor) chainChanged(name string) {
 	if c.Trim != old.Trim || c.First != old.First {
 		w.tracef(Story, name, "is trimmed to position %d, and starts with segment %d", c.Trim, c.First)
 	}
-	if c.Trim < old.Trim || c.Segments[0].Start > c.Trim {
-		w.violate("log %s went from trim point %d to %d, and its first segment starts at %d", name, old.Trim, c.Trim, c.Segments[0].Start)
+	if c.Trim < old.Trim || c.Segments.At(0).Start > c.Trim {
+		w.violate("log %s went from trim point %d to %d, and its first segment starts at %d", name, old.Trim, c.Trim, c.Segments.At(0).Start)
 	}
 	for cursor, p := range c.Cursors {
 		if p < c.Trim {
 			w.violate("log %s is trimmed to %d, past %s at %d", name, c.Trim, cursor, p)
 		}
 	}
-	for _, was := range old.Segments[:len(old.Segments)-1] {
+	for i := range old.Segments.Len() - 1 {
+		was := old.Segments.At(i)
 		if s := c.Segment(was.Number); s == nil {
 			w.reachIf(MoveTrimmed, was.Moving != nil)
 		} else if s != was {
@@ -156,7 +157,7 @@ func (a *auditor) watchMirror(n *node) {
 			return
 		}
 		want := a.versions[c.Version]
-		if want == nil || c.Version <= latest[name] || c.Trim != want.Trim || !slices.EqualFunc(c.Segments, want.Segments, sameSpan) {
+		if want == nil || c.Version <= latest[name] || c.Trim != want.Trim || !slices.EqualFunc(slices.Collect(c.Segments.All()), slices.Collect(want.Segments.All()), sameSpan) {
 			a.w.violate("%s went from version %d of log %s to a version %d that is older, or not the store's", n.name, latest[name], name, c.Version)
 		}
 		latest[name] = c.Version
@@ -166,7 +167,7 @@ func (a *auditor) watchMirror(n *node) {
 // condemned reports whether a placement that a chain has had is one that it no longer needs.
 func (a *auditor) condemned(d *dossier) bool {
 	c := a.truth.Chain(d.log)
-	return c == nil || !slices.ContainsFunc(c.Segments, func(s *chain.Segment) bool { return s.Placement.ID == d.placement.ID && !s.Empty() })
+	return c == nil || !slices.ContainsFunc(slices.Collect(c.Segments.All()), func(s *chain.Segment) bool { return s.Placement.ID == d.placement.ID && !s.Empty() })
 }
 
 func (a *auditor) checkSeals(d *dossier) {

@@ -168,7 +168,7 @@ func (c *client) trim(t *loop.Task, m *machine, before batch.Position, patience 
 // showChain records the chain as the store has it at this instant, as if a client had asked.
 func (c *client) showChain() {
 	var segments []*api.Segment
-	for _, s := range c.chain().Segments {
+	for s := range c.chain().Segments.All() {
 		shown := &api.Segment{Number: s.Number, Start: uint64(s.Start)}
 		if s.End != nil {
 			shown.End = new(uint64(s.End.Position))

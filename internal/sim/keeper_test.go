@@ -30,7 +30,7 @@ func TestADiskThatIsReplacedInTheMiddleOfARoundIsRefilled(t *testing.T) {
 
 		answer()
 		s.soon(10*time.Second, "every segment has its three copies", func() bool {
-			return !slices.ContainsFunc(s.chain().Segments, s.n1.node.engine.Keeper.UnderReplicated)
+			return !slices.ContainsFunc(slices.Collect(s.chain().Segments.All()), s.n1.node.engine.Keeper.UnderReplicated)
 		})
 	})
 }
@@ -47,7 +47,7 @@ func TestAReaderFindsASegmentThatHasMoved(t *testing.T) {
 		follower := s.follow(s.n4)
 		s.moveAll(s.n1, archiveName)
 		s.soon(time.Second, "the old copies are deleted", func() bool {
-			return s.chain().Segments[0].Placement.Protocol == archiveName && len(s.store.Pairs("dead/", 0)) == 0
+			return s.chain().Segments.At(0).Placement.Protocol == archiveName && len(s.store.Pairs("dead/", 0)) == 0
 		})
 
 		arrive()
@@ -61,8 +61,8 @@ func TestACopyThatLandsAfterItsSegmentIsTrimmedIsDeletedToo(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
 		land := s.hold(messages("central.fill", "", ""))
 		s.moveAll(s.n1, archiveName)
-		s.soon(time.Second, "the segment is moving", func() bool { return s.chain().Segments[0].Moving != nil })
-		archived := s.central.segment(*s.chain().Segments[0].Moving)
+		s.soon(time.Second, "the segment is moving", func() bool { return s.chain().Segments.At(0).Moving != nil })
+		archived := s.central.segment(*s.chain().Segments.At(0).Moving)
 		s.wait(20 * time.Millisecond)
 		s.trimAll(s.n1)
 		s.soon(centralTimeout, "its place in the archive is deleted", func() bool { return archived.sealed })
@@ -70,7 +70,7 @@ func TestACopyThatLandsAfterItsSegmentIsTrimmedIsDeletedToo(t *testing.T) {
 		land()
 		s.soon(time.Second, "the copy has landed", func() bool { return len(archived.batches) > 0 })
 		s.soon(10*time.Second, "the copy is deleted", func() bool { return len(archived.batches) == 0 })
-		s.expect(len(s.chain().Segments) == 1, "the move brought its segment back")
+		s.expect(s.chain().Segments.Len() == 1, "the move brought its segment back")
 	})
 }
 
@@ -79,6 +79,6 @@ func TestASegmentIsArchivedThoughOneOfItsCopiesCannotBeFilled(t *testing.T) {
 		s.n3.cutPower()
 		s.write(s.n1)
 		s.moveAll(s.n1, archiveName)
-		s.soon(10*time.Second, "it is archived", func() bool { return s.chain().Segments[0].Placement.Protocol == archiveName })
+		s.soon(10*time.Second, "it is archived", func() bool { return s.chain().Segments.At(0).Placement.Protocol == archiveName })
 	})
 }

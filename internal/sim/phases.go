@@ -235,7 +235,7 @@ func (c *client) finish(t *loop.Task, machines []*machine, followers []*follower
 		m := pick(c.dice, machines...)
 		c.retry(t, func() error { return c.read(t, m, gateway.Range{}, forever, new(batch.Position)) })
 	})
-	if s := pick(c.dice, c.chain().Segments...); s.End != nil {
+	if s := pick(c.dice, slices.Collect(c.chain().Segments.All())...); s.End != nil {
 		c.audit.checkDurable(s, s.End.Offset)
 	}
 }

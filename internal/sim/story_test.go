@@ -165,7 +165,7 @@ func (s *story) swapTo(protocol string, nodes ...string) {
 // trimAll trims to the tail, and waits until only the open segment is left.
 func (s *story) trimAll(m *machine) {
 	s.succeed(s.trim(s.task, m, s.tail, forever))
-	s.soon(3*time.Second, "the sealed segments are dropped", func() bool { return len(s.chain().Segments) == 1 })
+	s.soon(3*time.Second, "the sealed segments are dropped", func() bool { return s.chain().Segments.Len() == 1 })
 }
 
 // seal has a node seal the open segment, and go no further.

@@ -116,7 +116,7 @@ func (l *workload) drawBatch() history.Batch {
 
 // checkSequencersTail asks a node that has been a sequencer lately, and may not know that it no longer is.
 func (l *workload) checkSequencersTail(t *loop.Task) {
-	segments := l.chain().Segments
+	segments := slices.Collect(l.chain().Segments.All())
 	if m := l.machine(pick(l.dice, segments[max(0, len(segments)-3):]...).Sequencer); slices.Contains(l.reachable, m) {
 		_, _ = l.checkTail(t, m, l.patience())
 	}

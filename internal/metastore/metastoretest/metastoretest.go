@@ -84,6 +84,8 @@ type Client struct {
 	Divert func(metastore.Txn)
 	// Read counts the pairs that Range has returned.
 	Read int
+	// Scanned counts those that it has had to look at.
+	Scanned int
 }
 
 // Range implements [metastore.KV].
@@ -91,6 +93,7 @@ func (c *Client) Range(t *loop.Task, prefix string, since metastore.Revision) ([
 	t.Sleep(latency)
 	pairs, revision := c.Pairs(prefix, since), c.Revision()
 	c.Read += len(pairs)
+	c.Scanned += len(c.Pairs(prefix, 0))
 	t.Sleep(latency)
 	return pairs, revision, nil
 }

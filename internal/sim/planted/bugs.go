@@ -136,7 +136,7 @@ var bugs = []bug{
 		{"internal/keeper/move.go", "k.fill(t, w, s, reachable); err != nil {", "k.fill(t, w, s, reachable); err != nil && step == fill {"},
 	}},
 	{"repair-waits-for-ever", "", []edit{
-		{"internal/keeper/lane.go", "if b == nil || b.err == nil {", "if b.filledForNow() { return never } else if b == nil {"},
+		{"internal/keeper/setback.go", "if b == nil || b.err == nil {", "if b.filledForNow() { return time.Hour } else if b == nil {"},
 	}},
 	{"late-copy-leaks", "", []edit{
 		{"internal/keeper/copy.go", "	if wrote {", "if wrote && false {"},
