@@ -91,7 +91,7 @@ func (b *progressBar) show(p *api.Progress, now time.Time) bool {
 	filled := int(barWidth * b.moved / max(1, b.moved+p.BytesLeft))
 	line := fmt.Sprintf("[%s%s] %s left in %d segments", strings.Repeat("#", filled), strings.Repeat("-", barWidth-filled),
 		humanize.IBytes(p.BytesLeft), p.SegmentsLeft)
-	if b.moved > 0 && p.BytesLeft > 0 {
+	if p.BytesLeft > 0 && b.sampled(p.BytesLeft, now) {
 		rate := float64(b.moved) / now.Sub(b.began).Seconds()
 		line += fmt.Sprintf(", %s/s, about %s to go", humanize.IBytes(uint64(rate)), time.Duration(float64(p.BytesLeft)/rate+1)*time.Second)
 	}
@@ -101,6 +101,12 @@ func (b *progressBar) show(p *api.Progress, now time.Time) bool {
 		fmt.Fprintln(b.w, line)
 	}
 	return p.SegmentsLeft < last.GetSegmentsLeft()
+}
+
+// sampled reports whether enough has moved to give a rate. Bytes count only as whole
+// segments arrive, and the first to do so are the tiny ones.
+func (b *progressBar) sampled(left uint64, now time.Time) bool {
+	return b.moved > left/10 || b.moved >= 1<<30 && now.Sub(b.began) >= time.Minute
 }
 
 func (b *progressBar) clear() {
