@@ -3,6 +3,7 @@ package controller
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
@@ -17,10 +18,12 @@ const sealPatience = 50 * time.Millisecond
 
 // attempt replaces the open segment, or has the next sequencer do so.
 func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
+	steps := &stopwatch{last: t.Now()}
 	// A seal with no store to finish it would stop a log that may still be working.
 	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
 		return err
 	}
+	steps.lap("refresh", t.Now())
 	cause := assess()
 	if cause == nil || cause.Doubtful && sequencer.Probe(t, s.Endpoint, s.log) == nil {
 		return nil
@@ -28,11 +31,11 @@ func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
 	if next := s.nextSequencer(cause); next != s.Name {
 		return s.delegate(t, next, cause)
 	}
-	if err := s.handOver(t, cause, s.log.Chain.Wish); err == nil || s.log.Chain.Wish == nil || !s.broken() {
+	if err := s.handOver(t, cause, s.log.Chain.Wish, steps); err == nil || s.log.Chain.Wish == nil || !s.broken() {
 		return err
 	}
 	// A wish that cannot be met must not keep a broken log from mending.
-	return s.handOver(t, cause, nil)
+	return s.handOver(t, cause, nil, steps)
 }
 
 // handOver is the one way in which a log changes: for a swap, a failure, a
@@ -40,7 +43,7 @@ func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
 //
 // It may stop at any line. Before the seal nothing has happened; after it the
 // log is paused until this or another node gets as far as the compare-and-swap.
-func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
+func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, steps *stopwatch) error {
 	old := s.log.Chain.Open()
 
 	// 1. Do all that can be done while appends still flow.
@@ -61,7 +64,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 	proposed := false
 	defer func() {
 		if s.log.Chain.Open().ID == next.ID {
-			s.Go(func(t *loop.Task) { s.record(t, next.ID, cause.Since) })
+			s.Go(func(t *loop.Task) { s.record(t, next.ID, cause.Since, steps) })
 		} else if !proposed || s.log.Chain.Lost(old.Number+1, next.ID) {
 			s.Go(func(t *loop.Task) { _ = protocol.Delete(t, next.Placement) }) // It is empty, so a failure costs little.
 		}
@@ -69,9 +72,11 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 	if err := protocol.Prepare(t, next.Placement); err != nil {
 		return fmt.Errorf("preparing a %s segment: %w", layout.Protocol, err)
 	}
+	steps.lap("prepare", t.Now())
 	if !s.peers.Lost(old.Sequencer, old.Run, s.log.Opened) {
 		s.sequencers.Warm(t, s.log)
 	}
+	steps.lap("warm", t.Now())
 
 	// 2. Seal, and find a tail to propose.
 	if cause.Since.IsZero() {
@@ -81,6 +86,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish) error {
 	if err != nil {
 		return err
 	}
+	steps.lap("seal", t.Now())
 
 	// 3. Extend the chain. Every node, this one too, takes its part from the chain that results.
 	next.Origin.Time, proposed = t.Now(), true
@@ -126,7 +132,8 @@ func (s *steward) broken() bool {
 }
 
 // record adds to the chain how long a handover kept appends waiting.
-func (s *steward) record(t *loop.Task, segment uint64, since time.Time) {
+func (s *steward) record(t *loop.Task, segment uint64, since time.Time, steps *stopwatch) {
+	steps.lap("chain", s.log.Opened)
 	own := s.sequencers.Sequencer(s.log)
 	for own != nil && own.Err == nil && own.Started.IsZero() {
 		t.Sleep(pollEvery)
@@ -134,9 +141,10 @@ func (s *steward) record(t *loop.Task, segment uint64, since time.Time) {
 	if own == nil || own.Segment.ID != segment || own.Started.IsZero() {
 		return
 	}
+	steps.lap("start", own.Started)
 	pause := own.Started.Sub(since)
 	s.logger.Info("handed over", "log", s.log.Name(), "segment", own.Segment.Number, "start", own.Segment.Start,
-		"protocol", own.Segment.Placement.Protocol, "reason", own.Segment.Origin.Reason, "pause", pause)
+		"protocol", own.Segment.Placement.Protocol, "reason", own.Segment.Origin.Reason, "pause", pause, slog.GroupAttrs("took", steps.laps...))
 	if s.OnHandover != nil {
 		s.OnHandover(own.Segment.Origin.Kind, pause)
 	}
@@ -148,4 +156,15 @@ func (s *steward) record(t *loop.Task, segment uint64, since time.Time) {
 			return nil, nil
 		})
 	})
+}
+
+// A stopwatch times the steps of a handover, so that a long pause can be explained afterwards.
+type stopwatch struct {
+	last time.Time
+	laps []slog.Attr
+}
+
+func (w *stopwatch) lap(step string, ended time.Time) {
+	w.laps = append(w.laps, slog.Duration(step, ended.Sub(w.last).Round(100*time.Microsecond)))
+	w.last = ended
 }
