@@ -103,3 +103,10 @@ type Appender interface {
 	// Close releases the appender. No done is called afterwards.
 	Close()
 }
+
+// Choked reports whether an appender's batches are queueing to leave its node.
+// One that can tell has a method of this name, and its log then leaves a slow machine.
+func Choked(a Appender) bool {
+	c, ok := a.(interface{ Choked() bool })
+	return ok && c.Choked()
+}

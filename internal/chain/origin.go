@@ -25,8 +25,9 @@ const (
 	ForStopping Kind = "stopping"
 	ForRetiring Kind = "retiring"
 	ForTakeover Kind = "takeover" // the sequencer was lost
+	ForSlow     Kind = "slow"     // the sequencer's machine could not keep up
 	ForFailure  Kind = "failure"  // anything else went wrong
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{ForSwap, ForUpkeep, ForFull, ForStopping, ForRetiring, ForTakeover, ForFailure}
+var Kinds = []Kind{ForSwap, ForUpkeep, ForFull, ForStopping, ForRetiring, ForTakeover, ForSlow, ForFailure}

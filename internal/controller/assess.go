@@ -51,7 +51,11 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 		// Once is enough: it stays failing, and may be the only node that can take its own place.
 		if !slices.Contains(s.blamed, node) {
 			s.blamed, s.shunned[node] = append(s.blamed, node), s.Now()
+			s.noteDropout(own.Segment, node)
 		}
+	}
+	if own.Choked() {
+		s.noteChoke()
 	}
 	c := s.log.Chain
 	switch {
@@ -65,6 +69,8 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 			return nil
 		}
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
+	case c.Wish == nil && s.tooSlow():
+		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
 	case own.Stalled() > stallLimit:
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
 	case own.Started.IsZero():
@@ -86,7 +92,7 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 	open := own.Segment
 	spare := func(taken ...string) bool {
 		return slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool {
-			return !slices.Contains(taken, p.Name) && s.fitness(p.Name) == fit
+			return !slices.Contains(taken, p.Name) && s.fitness(p.Name) <= distrusted
 		})
 	}
 	if why := s.unwell(s.Name); why != nil && spare(s.Name) {

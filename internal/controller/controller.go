@@ -38,6 +38,10 @@ type Controller struct {
 	byLog    map[*virtuallog.Log]*steward
 	// shunned is when each node last let a segment down.
 	shunned map[string]time.Time
+	// offences are those of each node that has been too slow, in the run in which it was.
+	offences map[nodeRun]offences
+	// lastChoked is when a sequencer here was last choked, and lastShed when one last left for that.
+	lastChoked, lastShed time.Time
 
 	// OnHandover, if set, is told of each handover that this node wins.
 	OnHandover func(kind chain.Kind, pause time.Duration)
@@ -47,6 +51,9 @@ type Controller struct {
 type steward struct {
 	*Controller
 	log *virtuallog.Log
+	// strain is what speaks against the log's sequencer, and moves how often it has left a slow one.
+	strain strain
+	moves  offences
 
 	// All of this is about the open segment, which has this ID.
 	segment  uint64
@@ -67,7 +74,7 @@ type steward struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
-		byLog: map[*virtuallog.Log]*steward{}, shunned: map[string]time.Time{},
+		byLog: map[*virtuallog.Log]*steward{}, shunned: map[string]time.Time{}, offences: map[nodeRun]offences{},
 	}
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
@@ -86,9 +93,10 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 		s = &steward{Controller: c, log: log}
 		c.byLog[log], c.stewards = s, append(c.stewards, s)
 	}
-	if open := log.Chain.Open().ID; open != s.segment || log.Deleted {
+	if open := log.Chain.Open(); open.ID != s.segment || log.Deleted {
 		s.handover.Cancel()
-		*s = steward{Controller: c, log: log, segment: open, declined: map[string]bool{}}
+		s.noteHandover(open)
+		*s = steward{Controller: c, log: log, strain: s.strain, moves: s.moves, segment: open.ID, declined: map[string]bool{}}
 		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	}
 	if log.Deleted {

@@ -32,10 +32,15 @@ func (s *steward) nextSequencer(cause *cause) string {
 			return name
 		}
 	}
+	if cause.Kind == chain.ForSlow {
+		s.lastShed = s.Now()
+		return s.relief()
+	}
 	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
 	leave, free := s.unwell(s.Name) != nil, s.peers.Get(s.Name).Free
 	for _, c := range s.Candidates(own.Segment.Standby) {
-		if c.Fit() && !s.declined[c.Node] && (leave || cause.Kind == chain.ForFull && c.Free/2 > free) {
+		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.offencesOf(c.Node).count(s.Now()) == 0
+		if c.Fit() && !s.declined[c.Node] && (leave || roomier) {
 			return c.Node
 		}
 	}
@@ -61,7 +66,7 @@ func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
 }
 
 // serveTakeOver answers when this node has failed to take over, or the chain has moved on.
-func (c *Controller) serveTakeOver(t *loop.Task, _ string, req *takeOverRequest) (*rpc.Nothing, error) {
+func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverRequest) (*rpc.Nothing, error) {
 	log, err := c.logs.Find(t, req.Log)
 	if err == nil && log.Chain.Open().ID != req.Segment {
 		log, err = c.logs.Latest(t, req.Log)
@@ -70,6 +75,9 @@ func (c *Controller) serveTakeOver(t *loop.Task, _ string, req *takeOverRequest)
 		return nil, err
 	}
 	if s := c.byLog[log]; s != nil && s.segment == req.Segment && !s.handover.Running() {
+		if req.Kind == chain.ForSlow {
+			c.convict(nodeRun{from, log.Chain.Open().Run}) // Before the replicas are chosen.
+		}
 		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason} }, func(failure error) {
 			err = failure
 			log.Changed.Broadcast()

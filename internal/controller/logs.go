@@ -120,7 +120,7 @@ func (c *Controller) leastLoaded() []string {
 	}
 	var best []string
 	for _, candidate := range c.Candidates() {
-		if candidate.Fit() && (best == nil || load[candidate.Node] < load[best[0]]) {
+		if candidate.fitness == fit && (best == nil || load[candidate.Node] < load[best[0]]) {
 			best = []string{candidate.Node}
 		}
 	}

@@ -22,6 +22,8 @@ type fitness int
 
 const (
 	fit fitness = iota
+	// A node that has been too slow is used only where no other will do.
+	distrusted
 	onProbation
 	unwell
 	down
@@ -35,6 +37,8 @@ func (c *Controller) fitness(name string) fitness {
 		return unwell
 	case p.Returned && c.Since(p.Since) < probation || c.Since(c.shunned[name]) < probation:
 		return onProbation
+	case c.offencesOf(name).serving(c.Now()):
+		return distrusted
 	}
 	return fit
 }
@@ -63,8 +67,8 @@ type Candidate struct {
 	fitness fitness
 }
 
-// Fit reports whether nothing is known against the node.
-func (c Candidate) Fit() bool { return c.fitness == fit }
+// Fit reports whether the node can take a segment now, if perhaps slowly.
+func (c Candidate) Fit() bool { return c.fitness <= distrusted }
 
 // Candidates returns the nodes, best first, after those that are preferred and answer.
 func (c *Controller) Candidates(preferred ...string) []Candidate {
@@ -118,7 +122,7 @@ func (c *Controller) plan(layout chain.Layout, candidates []Candidate, origin ch
 	request := loglet.Request{Replicas: layout.Replicas, Stripes: layout.Stripes, Zones: map[string]string{}}
 	for i, candidate := range candidates {
 		// A segment that spread onto an unwell node would be replaced at once, by another that did.
-		if i < layout.Replicas || candidate.Fit() {
+		if i < layout.Replicas || candidate.fitness == fit {
 			request.Candidates, request.Zones[candidate.Node] = append(request.Candidates, candidate.Member), candidate.Zone
 		}
 	}

@@ -141,7 +141,7 @@ func (e *Engine) report() peers.Report {
 	health := e.config.Disk.Health()
 	report := peers.Report{
 		Run: e.Run, Disk: e.config.Self.Disk, Free: health.Free, Used: health.Used,
-		Load: e.Sequencers.Load(), Draining: e.draining,
+		Load: e.Sequencers.Load(), Strained: e.Controller.Strained(), Draining: e.draining,
 	}
 	if health.Err != nil {
 		report.Sick = health.Err.Error()

@@ -38,6 +38,8 @@ type Report struct {
 	Load int
 	// Sick says why its disk should get no new segments.
 	Sick string
+	// Strained is set if its sequencers have lately had more to send than it could.
+	Strained bool
 	// Draining is set once it has been told to stop.
 	Draining bool
 	// Unreachable names the nodes that it takes to be down.

@@ -274,3 +274,6 @@ func (s *Sequencer) Failing() []string {
 	}
 	return s.appender.Failing()
 }
+
+// Choked reports whether batches are queueing to leave this node.
+func (s *Sequencer) Choked() bool { return s.Err == nil && loglet.Choked(s.appender) }

@@ -78,6 +78,8 @@ type spiedAppender struct {
 	*dossier
 }
 
+func (a *spiedAppender) Choked() bool { return loglet.Choked(a.Appender) }
+
 func (a *spiedAppender) Append(raw []byte, done func(error)) {
 	a.batches = append(a.batches, raw)
 	if batch.Batch(raw).Kind() == batch.CheckpointEnd {

@@ -15,6 +15,10 @@ const (
 	maxLagTime  = 500 * time.Millisecond
 )
 
+// The appender is choked while its own node's copy is this far ahead of the majority.
+// A load that is too much for every disk holds that copy back with the others.
+const chokedBytes = 4 << 20
+
 var errLagging = errors.New("a replica fell too far behind")
 
 type appender struct {
@@ -134,6 +138,21 @@ func (a *appender) Failing() []string {
 		}
 	}
 	return nodes
+}
+
+// Choked serves [loglet.Choked].
+func (a *appender) Choked() bool {
+	own := slices.IndexFunc(a.streams, func(s *stream) bool { return s.member.Node == a.endpoint.Name })
+	if own < 0 {
+		return false
+	}
+	near := 0
+	for _, s := range a.streams {
+		if a.streams[own].syncedBytes-s.syncedBytes < chokedBytes {
+			near++
+		}
+	}
+	return near < majority(a.placement)
 }
 
 func (a *appender) Close() { a.closed = true }

@@ -66,6 +66,8 @@ func (a *appender) Failing() []string {
 	return slices.Compact(nodes)
 }
 
+func (a *appender) Choked() bool { return slices.ContainsFunc(a.children, loglet.Choked) }
+
 func (a *appender) Close() {
 	a.closed = true
 	for _, child := range a.children {

@@ -1,0 +1,28 @@
+# A machine that is alive but too slow
+
+On [separate machines](separate-machines.md), one could take about 105 MB/s where the log needed 154. As a replica it fell
+48 MiB behind and was replaced about every 4 s: its probation lasted 2 s, and it was the emptiest node. Another, of 63 MB/s, was
+the sequencer. It stayed so, took 54,000 of 150,000 appends/s, and in 30 s replaced a sound replica 12 times.
+
+## What counts as evidence
+
+| Sign | Verdict |
+|---|---|
+| A replica drops out while it answers pings | The replica is slow |
+| For 2 s the sequencer's own copy is 4 MiB ahead of the majority: it is *choked* | The sequencer is slow |
+| Three dropouts in 10 s, not all of one node | The sequencer is slow, and the replicas are pardoned |
+
+A full window was the obvious sign, and was not used: it is also what a closed loop, or disks that are all too slow, look like.
+There the sequencer's own copy waits with the rest. The third sign is for a link that can feed one replica but not two, which
+never chokes because one is enough for a majority. Two seconds is meant to outlast the backlog of a failover.
+
+## What is done
+
+An offender is passed over for 8 s, then 32, 128 and 512 s. One offence is forgiven every ten minutes, and all on a restart. It
+is still used where no other node is free, since a slow third copy is better than none. Every node learns of a slow sequencer
+from the chain; each sequencer finds slow replicas out for itself.
+
+A load that is too much for every link cannot be told from one slow link without trying another. So a log's moves are spaced
+by the same growing terms, a node sheds one log in 2 s at most, and none goes to a node that has itself been choked lately.
+
+`internal/sim/slow_test.go` tells each of these stories.
