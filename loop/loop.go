@@ -53,11 +53,18 @@ func (l *Loop) NewID() uint64 { return l.Rand.Uint64() | 1 }
 // Since is the time that has passed since t.
 func (l *Loop) Since(t time.Time) time.Duration { return l.Now().Sub(t) }
 
-// Every calls f at each interval until the returned task is cancelled.
+// UntilBeat is the time until the clock next shows a multiple of an interval. Most of
+// what an idle node costs is waking up, so work that recurs keeps to the same beats.
+func (l *Loop) UntilBeat(interval time.Duration) time.Duration {
+	now := l.Now()
+	return interval - now.Sub(now.Truncate(interval))
+}
+
+// Every calls f on each beat of an interval until the returned task is cancelled.
 func (l *Loop) Every(interval time.Duration, f func()) *Task {
 	return l.Go(func(t *Task) {
 		for {
-			t.Sleep(interval)
+			t.Sleep(l.UntilBeat(interval))
 			f()
 		}
 	})

@@ -66,7 +66,7 @@ func (r *run) startMembers() error {
 // search finds the store again for a node that was away while all its members were replaced.
 func (r *run) search(t *loop.Task) {
 	for {
-		if t.Sleep(searchEvery); !r.members.Lost() {
+		if t.Sleep(t.UntilBeat(searchEvery)); !r.members.Lost() {
 			continue
 		}
 		self := r.folder.get()

@@ -21,7 +21,7 @@ import (
 
 const (
 	// reviewEvery is the pace of the rules that depend on time. The rest run on events.
-	reviewEvery = 400 * time.Millisecond
+	reviewEvery = 250 * time.Millisecond
 	pollEvery   = 100 * time.Millisecond
 )
 

@@ -34,7 +34,7 @@ func (c *Client) watch(ctx context.Context, prefix string, since int64, out chan
 			s = openStream(ctx, o.route, prefix, since, out)
 		}
 		select {
-		case <-time.After(watchProbe):
+		case <-time.After(time.Until(time.Now().Truncate(watchProbe).Add(watchProbe))): // with the others, so that the leader wakes once
 		case <-s.ended:
 			if Refused(s.err) {
 				return s.err

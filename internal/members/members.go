@@ -146,7 +146,7 @@ func (h *Host) Problems() []string {
 // follow keeps the seats up to date, and leads when it is this node's turn.
 func (h *Host) follow(t *loop.Task) {
 	var read time.Time
-	for ; ; t.Sleep(reviewEvery) {
+	for ; ; t.Sleep(t.UntilBeat(reviewEvery)) {
 		if h.lost || t.Since(read) > rereadEvery || h.contradicted() {
 			_, err := h.read(t)
 			h.lost, read = err != nil, t.Now()

@@ -32,7 +32,7 @@ func (h *Host) sit(t *loop.Task) {
 			t.Sleep(reviewEvery / 5)
 		default:
 			h.held = ""
-			t.Sleep(reviewEvery)
+			t.Sleep(t.UntilBeat(reviewEvery))
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
 
 // tend waits a moment, and stops the member if it has failed or lost its seat.
 func (h *Host) tend(t *loop.Task) {
-	t.Sleep(reviewEvery)
+	t.Sleep(t.UntilBeat(reviewEvery))
 	select {
 	case err := <-h.member.Err():
 		h.stop(t, err)

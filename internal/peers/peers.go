@@ -25,7 +25,7 @@ const (
 
 	// A peer is pinged at every tick while something depends on it, and otherwise rarely.
 	interestTicks = 50
-	idleTicks     = 25
+	idleEvery     = 500 * time.Millisecond
 	downTicks     = 5
 	pingTimeout   = 2 * time.Second
 )
@@ -74,6 +74,7 @@ type Table struct {
 	peers    []*Peer // by name
 	onChange []func()
 	roused   loop.Signal
+	beat     time.Time // on which every peer was last pinged
 }
 
 // New starts to answer pings with report.
@@ -171,24 +172,18 @@ func (t *Table) ownReport() *Report {
 // run ticks, but sleeps through the ticks in which nothing could happen.
 func (t *Table) run(task *loop.Task) {
 	for {
-		idle := idleTicks
-		for _, p := range t.peers {
-			if idle = min(idle, p.interval()-p.quiet-1); p.silent > 0 {
-				idle = 0
-			}
+		if slices.ContainsFunc(t.peers, (*Peer).eventful) || t.roused.WaitFor(task, task.UntilBeat(idleEvery)) {
+			task.Sleep(tick)
 		}
-		if began := task.Now(); idle > 0 {
-			t.roused.WaitFor(task, time.Duration(idle)*tick)
-			for _, p := range t.peers {
-				p.quiet += int(task.Since(began) / tick)
-			}
-		}
-		task.Sleep(tick)
 		t.tick()
 	}
 }
 
+func (p *Peer) eventful() bool { return p.Down || p.interest > 0 || p.silent > 0 }
+
 func (t *Table) tick() {
+	last := t.beat
+	t.beat = t.endpoint.Now().Truncate(idleEvery)
 	for _, p := range t.peers {
 		p.quiet++
 		p.interest = max(0, p.interest-1)
@@ -198,20 +193,10 @@ func (t *Table) tick() {
 		if p.silent > p.patience {
 			t.markDown(p)
 		}
-		if p.quiet >= p.interval() {
+		if p.Down && p.quiet >= downTicks || !p.Down && (p.eventful() || !t.beat.Equal(last)) {
 			t.ping(p)
 		}
 	}
-}
-
-func (p *Peer) interval() int {
-	switch {
-	case p.Down:
-		return downTicks
-	case p.interest > 0 || p.silent > 0:
-		return 1
-	}
-	return idleTicks
 }
 
 func (t *Table) ping(p *Peer) {
@@ -250,6 +235,7 @@ func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 func (t *Table) markDown(p *Peer) {
 	if !p.Down {
 		p.Up, p.Down, p.Since = false, true, t.endpoint.Now()
+		t.roused.Broadcast()
 		t.notify()
 	}
 }

@@ -61,7 +61,7 @@ func TestAWatchedNodeIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
 	story(t, func(p *pair) {
 		frames := 0
 		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { frames++; deliver() }
-		if p.Sleep(10 * time.Second); frames > 4*int(10*time.Second/(idleTicks*tick)) || p.changes > 0 {
+		if p.Sleep(10 * time.Second); frames > 4*int(10*time.Second/idleEvery) || p.changes > 0 {
 			t.Errorf("ten idle seconds took %d frames and %d changes", frames, p.changes)
 		}
 		p.watch()
@@ -147,6 +147,24 @@ func TestALateReportDoesNotUndoANewerOne(t *testing.T) {
 		p.b.Draining = true
 		if p.Sleep(time.Second); p.changes != 1 || !p.a.Get("b").Draining {
 			t.Errorf("after %d changes, b is %+v", p.changes, p.a.Get("b"))
+		}
+	})
+}
+
+func TestIdleNodesPingAtTheSameMomentsWheneverTheyMet(t *testing.T) {
+	story(t, func(p *pair) {
+		names := []string{"b"}
+		for _, name := range []string{"c", "d", "e"} {
+			p.Sleep(130 * time.Millisecond)
+			New(p.Join(name), func() Report { return Report{Run: 1} }).SetNodes([]string{"a"})
+			names = append(names, name)
+			p.a.SetNodes(names)
+		}
+		p.Sleep(time.Second)
+		moments := map[time.Time]bool{}
+		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { moments[p.Now().Truncate(tick)] = true; deliver() }
+		if p.Sleep(10 * idleEvery); len(moments) != 10 {
+			t.Errorf("ten rounds of pings took %d moments", len(moments))
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// markHold is how long a question about the mark is held if nothing commits.
+// markHold is the longest that a question about the mark is held if nothing commits.
 const markHold = 10 * time.Second
 
 // A follower is a node that waits for the mark to move.
@@ -30,7 +30,7 @@ func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Edge, error)) 
 		return
 	}
 	f := &follower{reply: reply}
-	f.stop = s.host.After(markHold, func() {
+	f.stop = s.host.After(markHold-time.Second+s.host.UntilBeat(time.Second), func() {
 		s.followers = slices.DeleteFunc(s.followers, func(other *follower) bool { return other == f })
 		mark := s.mark
 		reply(&mark, nil)

@@ -123,7 +123,7 @@ func (w *Witness) count(t *loop.Task) {
 	var writes uint64
 	for counted := 0; ; {
 		began, tick := t.Now(), w.tick()
-		t.Sleep(tick)
+		t.Sleep(t.UntilBeat(tick))
 		w.ledger.Tick(max(1, int(t.Since(began)/tick)))
 		if w.config.Writes != nil {
 			before := writes
