@@ -19,13 +19,14 @@ import (
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/api"
 )
 
 // A Client is a handle on one cluster. Share it: its logs, writers and readers
-// use one connection, and what one of them learns of a failed node helps all.
+// use one node, and what one of them learns of a failed node helps all.
 type Client struct {
 	nodes *nodes
 
@@ -41,17 +42,50 @@ type Client struct {
 type Option func(*options)
 
 type options struct {
-	dial    []grpc.DialOption
-	tls     *tls.Config
-	trust   *trust // nil in the clear
-	bearer  bearer
-	inOrder bool
-	timing  timing
+	dial     func(ctx context.Context, endpoint string) (net.Conn, error)
+	grpc     []grpc.DialOption
+	onlyGRPC bool
+	inOrder  bool
+	timing
+
+	tls       *tls.Config
+	trust     *trust // nil in the clear
+	transport credentials.TransportCredentials
+	caller    credentials.PerRPCCredentials // nil without an access token
 }
 
-// WithDialOptions adds gRPC options to every connection. They override the client's own.
+// WithDialer makes every connection with dial, instead of a plain [net.Dialer].
+func WithDialer(dial func(ctx context.Context, endpoint string) (net.Conn, error)) Option {
+	return func(o *options) { o.dial = dial }
+}
+
+// WithDialOptions sends every call by gRPC, with options that override the
+// client's own. Otherwise appends, reads and tail checks take a lighter framing
+// on the same port, if the node answers to it.
 func WithDialOptions(opts ...grpc.DialOption) Option {
-	return func(o *options) { o.dial = append(o.dial, opts...) }
+	return func(o *options) { o.grpc, o.onlyGRPC = append(o.grpc, opts...), true }
+}
+
+func (o *options) forGRPC() []grpc.DialOption {
+	opts := []grpc.DialOption{
+		grpc.WithContextDialer(o.dial),
+		grpc.WithTransportCredentials(o.transport),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(api.MaxMessageBytes)),
+		// A window costs memory only while a reader is behind. This one carries
+		// more than a node can send over a round trip of a few milliseconds.
+		grpc.WithStaticStreamWindowSize(8 << 20),
+		grpc.WithStaticConnWindowSize(64 << 20),
+		grpc.WithWriteBufferSize(256 << 10),
+		grpc.WithDisableRetry(),
+	}
+	if o.caller != nil {
+		opts = append(opts, grpc.WithPerRPCCredentials(o.caller))
+	}
+	return append(opts, o.grpc...)
+}
+
+func dialTCP(ctx context.Context, endpoint string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", endpoint)
 }
 
 // InOrder tries the endpoints in the order given. By default each client draws
@@ -72,16 +106,7 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, api.Errorf(api.Error_INVALID, "endpoint %q is not a host:port", endpoint)
 		}
 	}
-	o := options{timing: defaultTiming, dial: []grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(api.MaxMessageBytes)),
-		// A window costs memory only while a reader is behind. This one carries
-		// more than a node can send over a round trip of a few milliseconds.
-		grpc.WithStaticStreamWindowSize(8 << 20),
-		grpc.WithStaticConnWindowSize(64 << 20),
-		grpc.WithWriteBufferSize(256 << 10),
-		grpc.WithDisableRetry(),
-	}}
+	o := options{timing: defaultTiming, dial: dialTCP, transport: insecure.NewCredentials()}
 	for _, opt := range opts {
 		opt(&o)
 	}
@@ -94,13 +119,14 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 	}
 	c := &Client{nodes: newNodes(endpoints, o), logs: map[string]*Log{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	// Options that gRPC rejects are reported here rather than by every call.
-	first, err := c.nodes.acquire()
-	if err != nil {
-		c.cancel()
-		return nil, err
+	if o.onlyGRPC { // Options that gRPC rejects are reported here rather than by every call.
+		first, _ := c.nodes.acquire()
+		defer first.release()
+		if _, err := first.share(); err != nil {
+			c.Close()
+			return nil, err
+		}
 	}
-	first.release()
 	return c, nil
 }
 

@@ -2,9 +2,7 @@ package client
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
@@ -12,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/line"
 )
 
 // codec speaks ordinary protobuf, but handles the two messages that carry
@@ -101,23 +100,26 @@ type readResponse struct {
 	Chunk
 	logID  uint64 // of the first message
 	borrow bool   // each message overwrites the last
-	buffer []byte
+	lent   mem.Buffer
 }
 
 func (r *readResponse) decode(data mem.BufferSlice) error {
+	var message []byte
 	if r.borrow {
-		r.buffer = slices.Grow(r.buffer[:0], data.Len())[:data.Len()]
-		data.CopyTo(r.buffer)
-		r.Chunk = Chunk{Entries: r.Entries[:0]}
+		if r.lent != nil {
+			r.lent.Free()
+		}
+		r.lent = data.MaterializeToBuffer(line.Buffers)
+		message, r.Chunk = r.lent.ReadOnlyData(), Chunk{Entries: r.Entries[:0]}
 	} else {
 		pieces := make([][]byte, len(data))
 		for i, piece := range data {
 			pieces[i] = piece.ReadOnlyData()
 		}
-		r.buffer = bytes.Join(pieces, nil) // which, unlike make, does not clear first
+		message = bytes.Join(pieces, nil) // which, unlike make, does not clear first
 		r.Chunk = Chunk{Entries: make([][]byte, 0, len(r.Entries))}
 	}
-	for rest := r.buffer; len(rest) > 0; {
+	for rest := message; len(rest) > 0; {
 		field, kind, n := protowire.ConsumeTag(rest)
 		if n < 0 {
 			return protowire.ParseError(n)
@@ -141,25 +143,4 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 		rest = rest[n:]
 	}
 	return nil
-}
-
-// buffers recycles the memory of batches, by powers of two. Unlike gRPC's pool
-// it does not clear what it hands out.
-var buffers bufferPool
-
-type bufferPool [22]sync.Pool
-
-// Get returns an empty buffer with room for size bytes.
-func (p *bufferPool) Get(size int) *[]byte {
-	class := bits.Len(uint(max(size, 1) - 1))
-	if b, ok := p[class].Get().(*[]byte); ok {
-		return b
-	}
-	b := make([]byte, 0, 1<<class)
-	return &b
-}
-
-func (p *bufferPool) Put(b *[]byte) {
-	*b = (*b)[:0]
-	p[bits.Len(uint(cap(*b)-1))].Put(b)
 }

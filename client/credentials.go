@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/switchyard-log/switchyard/api"
 )
 
@@ -26,7 +24,7 @@ func WithTLS(config *tls.Config) Option {
 // When the token expires or is revoked, calls fail with [ErrUnauthenticated].
 // Appends that were on their way fail with [ErrUnknown], since they may have landed.
 func WithAccessToken(text string) Option {
-	return func(o *options) { o.bearer = func() (string, error) { return text, nil } }
+	return func(o *options) { o.caller = bearer(func() (string, error) { return text, nil }) }
 }
 
 // WithAccessTokenFile is [WithAccessToken] for a token in a file, which is read
@@ -56,20 +54,18 @@ func WithAccessTokenFile(path string) Option {
 		readAt = time.Now()
 		return text, nil
 	}
-	return func(o *options) { o.bearer = read }
+	return func(o *options) { o.caller = bearer(read) }
 }
 
-// secure adds the credentials to the options for gRPC.
-func (o *options) secure() error {
-	if o.tls != nil || o.bearer != nil {
+// secure settles the credentials, and checks that the access token can be had.
+func (o *options) secure() (err error) {
+	if o.tls != nil || o.caller != nil {
 		o.trust = newTrust(o.tls)
-		o.dial = append(o.dial, grpc.WithTransportCredentials(o.trust))
+		o.transport = o.trust
 	}
-	if o.bearer == nil {
-		return nil
+	if o.caller != nil {
+		_, err = o.caller.GetRequestMetadata(context.Background())
 	}
-	o.dial = append(o.dial, grpc.WithPerRPCCredentials(o.bearer))
-	_, err := o.bearer()
 	return err
 }
 

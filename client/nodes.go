@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/switchyard-log/switchyard/api"
 )
 
@@ -17,14 +15,13 @@ import (
 var (
 	errSilent  = errors.New("the node is silent")
 	errStalled = errors.New("the node is alive but makes no progress")
+	errHungUp  = errors.New("another call has given up on the node")
 )
 
 // nodes chooses which node to talk to. It keeps a connection to the current
 // one, and to any other only while a call is using it.
 type nodes struct {
-	dial  []grpc.DialOption
-	trust *trust
-	timing
+	options
 	all []*node
 
 	// How long a healthy node has lately taken to give a first sign of life.
@@ -42,16 +39,8 @@ type node struct {
 	failed   time.Time // when it last did
 }
 
-// A conn is a connection to a node. Whoever acquires one releases it.
-type conn struct {
-	*grpc.ClientConn
-	nodes *nodes
-	node  *node
-	users int
-}
-
 func newNodes(endpoints []string, o options) *nodes {
-	ns := &nodes{dial: o.dial, trust: o.trust, timing: o.timing, open: map[*conn]struct{}{}}
+	ns := &nodes{options: o, open: map[*conn]struct{}{}}
 	for _, endpoint := range endpoints {
 		ns.all = append(ns.all, &node{endpoint: endpoint})
 	}
@@ -114,11 +103,7 @@ func (ns *nodes) connect(n *node) (*conn, error) {
 		return nil, ErrClosed
 	}
 	if n.conn == nil {
-		cc, err := grpc.NewClient("passthrough:///"+n.endpoint, ns.dial...)
-		if err != nil {
-			return nil, api.Errorf(api.Error_INVALID, "dial %s: %v", n.endpoint, err)
-		}
-		n.conn = &conn{ClientConn: cc, nodes: ns, node: n}
+		n.conn = newConn(ns, n)
 		ns.open[n.conn] = struct{}{}
 	}
 	n.conn.users++
@@ -163,7 +148,7 @@ func (ns *nodes) hangUp(c *conn) {
 	}
 	if _, ok := ns.open[c]; ok {
 		delete(ns.open, c)
-		go c.Close()
+		go c.close()
 	}
 }
 

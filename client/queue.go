@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/line"
 )
 
 const (
@@ -52,7 +53,7 @@ type send struct {
 // earlier attempt is answered, so the memory is recycled by counting.
 func (b *batch) share() mem.Buffer {
 	if b.shared == nil {
-		b.shared = mem.NewBuffer(b.encoded, &buffers)
+		b.shared = mem.NewBuffer(b.encoded, line.Buffers)
 	}
 	b.shared.Ref()
 	return b.shared
@@ -107,12 +108,12 @@ func (q *queue) push(in Batch, done func(uint64, error)) {
 		if q.lastSends > 1 {
 			room, sends = max(size, q.lastBytes), q.lastSends
 		}
-		b.encoded, b.sends = buffers.Get(room), make([]send, 0, sends)
+		b.encoded, b.sends = emptyBuffer(room), make([]send, 0, sends)
 		q.batches = append(q.batches, b)
 	} else if b.bytes+size > cap(*b.encoded) {
-		larger := buffers.Get(b.bytes + size)
+		larger := emptyBuffer(b.bytes + size)
 		*larger = append(*larger, *b.encoded...)
-		buffers.Put(b.encoded)
+		line.Buffers.Put(b.encoded)
 		b.encoded = larger
 	}
 	for _, entry := range in.Entries {
@@ -124,6 +125,12 @@ func (q *queue) push(in Batch, done func(uint64, error)) {
 	q.bytes += size
 	q.sends++
 	q.lastBytes, q.lastSends = b.bytes, len(b.sends)
+}
+
+func emptyBuffer(room int) *[]byte {
+	b := line.Buffers.Get(room)
+	*b = (*b)[:0]
+	return b
 }
 
 // joinable returns the last batch if in can share its token, and so its fate.

@@ -27,7 +27,11 @@ func (r *run) serveGRPC() error {
 		leader = r.kv.Leader
 	}
 	r.server = server.New(server.Config{Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.folder.get().Cluster})
-	r.grpc = r.server.GRPC(append(r.guardGRPC(),
+	handshake, options, guards := r.guardClients()
+	guards.Ready = r.admit
+	lines := r.server.Lines(guards)
+	r.onClose(lines.Stop)
+	r.grpc = r.server.GRPC(append(options, grpc.Creds(lines.Beside(handshake)),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			if err := r.admit(ctx, call.FullMethod); err != nil {
 				return nil, err

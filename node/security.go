@@ -8,10 +8,13 @@ import (
 	"net/http"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/line"
 	"github.com/switchyard-log/switchyard/internal/server"
 )
 
@@ -56,11 +59,13 @@ func (r *run) rememberSecurity() error {
 	return r.folder.update(func(m *memory) { m.Secure = r.identity != nil })
 }
 
-func (s security) guardGRPC() []grpc.ServerOption {
+// guardClients returns what guards the clients' port: the handshake, and the options for each transport.
+func (s security) guardClients() (credentials.TransportCredentials, []grpc.ServerOption, line.Guards) {
 	if s.identity == nil {
-		return nil
+		return insecure.NewCredentials(), nil, line.Guards{}
 	}
-	return (&access.Gate{Identity: s.identity, Keyring: s.keyring, Rules: server.Rules}).Options()
+	gate := &access.Gate{Identity: s.identity, Keyring: s.keyring, Rules: server.Rules}
+	return s.identity.ForGRPC(), gate.Options(), gate.Guards()
 }
 
 type connKey struct{}

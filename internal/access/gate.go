@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/switchyard-log/switchyard/internal/certs"
+	"github.com/switchyard-log/switchyard/internal/line"
 )
 
 const maxHeaderBytes = 16 << 10
@@ -31,6 +32,11 @@ func (g *Gate) Options() []grpc.ServerOption {
 		grpc.Creds(g.Identity.ForGRPC()), grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.InTapHandle(g.admit), grpc.ChainUnaryInterceptor(g.unary), grpc.ChainStreamInterceptor(g.stream),
 	}
+}
+
+// Guards puts the gate on lines, whose handshake is the gRPC server's.
+func (g *Gate) Guards() line.Guards {
+	return line.Guards{Admit: g.admit, Unary: g.unary, Stream: g.stream}
 }
 
 // admit sees only a call's headers, so a stranger's messages are never held in

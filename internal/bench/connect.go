@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/client"
 )
@@ -18,9 +17,6 @@ import (
 // tailClients is how many connections the tail checks are spread over. Checks
 // that share a connection share requests too.
 const tailClients = 12
-
-// crowd is the number of clients beyond which each is expected to send little.
-const crowd = 500
 
 // connect makes the logs and every connection, so that the load pays for none of it.
 func (l *Load) connect(ctx context.Context) error {
@@ -42,10 +38,6 @@ func (l *Load) connect(ctx context.Context) error {
 		var opts []client.Option
 		if len(c.Sources) > 0 {
 			opts = append(opts, from(c.Sources[i%len(c.Sources)]))
-		}
-		if c.Clients > crowd {
-			// Each would have a process to itself. Here, their buffers add up.
-			opts = append(opts, client.WithDialOptions(grpc.WithWriteBufferSize(8<<10), grpc.WithReadBufferSize(4<<10)))
 		}
 		own, err := l.dial(opts...)
 		if err != nil {
@@ -125,9 +117,9 @@ func (l *Load) dialReady(ctx context.Context, n int) (clients []*client.Client, 
 
 func from(source netip.Addr) client.Option {
 	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), Control: deferPortChoice}
-	return client.WithDialOptions(grpc.WithContextDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
+	return client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", endpoint)
-	}))
+	})
 }
 
 // each calls f for 0 to n, some at a time, and returns the first error.

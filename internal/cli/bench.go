@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
 )
 
@@ -37,8 +38,9 @@ check found a violation or could not finish.`,
 	}
 	config := bench.Config{Layout: addLayoutFlags(cmd, "protocol")}
 	var (
-		size    byteSize
-		sources []string
+		size     byteSize
+		sources  []string
+		onlyGRPC bool
 	)
 	f := cmd.Flags()
 	f.StringVar(&config.Log, "log", "bench", "the `name` of the log")
@@ -56,12 +58,16 @@ check found a violation or could not finish.`,
 	f.DurationVar(&config.Behind, "behind", 0, "have the readers replay what is at least this old, instead of following")
 	f.Float64Var(&config.TailRate, "tail-rate", 0, "tail checks a second")
 	f.DurationVar(&config.Retain, "retain", 0, "trim what was checked this long ago, and all before it; 0 keeps everything")
+	f.BoolVar(&onlyGRPC, "grpc", false, "speak only gRPC, as clients in other languages do")
 	flags := addClientFlags(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options, err := flags.credentials.options()
 		if err != nil {
 			return err
+		}
+		if onlyGRPC {
+			options = append(options, client.WithDialOptions())
 		}
 		config.Options = options
 		config.Endpoints, config.Timeout, config.Size = flags.endpoints, flags.timeout, int(size)

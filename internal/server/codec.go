@@ -29,13 +29,21 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if req, ok := v.(*appendRequest); ok {
-		pieces := make([][]byte, len(data))
-		for i, piece := range data {
-			pieces[i] = piece.ReadOnlyData()
-		}
-		return req.decode(bytes.Join(pieces, nil))
+		return req.decode(keep(data))
 	}
 	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, v)
+}
+
+// keep returns a message in memory that no pool will take back.
+func keep(data mem.BufferSlice) []byte {
+	pieces := make([][]byte, len(data))
+	for i, piece := range data {
+		if unpooled, ok := piece.(mem.SliceBuffer); ok && len(data) == 1 {
+			return unpooled
+		}
+		pieces[i] = piece.ReadOnlyData()
+	}
+	return bytes.Join(pieces, nil)
 }
 
 // Field numbers from log.proto.

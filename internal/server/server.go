@@ -16,6 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/line"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -77,6 +78,14 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 	grpc_health_v1.RegisterHealthServer(g, health.NewServer())
 	reflection.Register(g)
 	return g
+}
+
+// Lines returns a server for the calls that the Go client sends by line.
+func (s *Server) Lines(guards line.Guards) *line.Server {
+	l := line.NewServer(codec{}, guards)
+	api.RegisterLogServer(l, s)
+	grpc_health_v1.RegisterHealthServer(l, health.NewServer())
+	return l
 }
 
 // call runs f on the loop, and gives any error the API's form.

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/line"
+)
+
+// A conn is the client's way to a node. Whoever acquires one releases it.
+//
+// A call goes by a line of its own if it can, and otherwise shares one HTTP/2
+// connection. Neither is made until a call needs it.
+type conn struct {
+	nodes *nodes
+	node  *node
+	users int
+
+	lines line.Client
+
+	mu     sync.Mutex
+	shared *grpc.ClientConn
+	closed bool
+}
+
+func newConn(ns *nodes, n *node) *conn {
+	return &conn{nodes: ns, node: n, lines: line.Client{
+		Endpoint: n.endpoint, Dial: ns.dial, Transport: ns.transport, Caller: ns.caller, Codec: codec{},
+	}}
+}
+
+func (c *conn) Invoke(ctx context.Context, method string, request, response any, opts ...grpc.CallOption) error {
+	if !c.nodes.onlyGRPC {
+		if err := c.lines.Invoke(ctx, method, request, response); !errors.Is(err, line.ErrNoLine) {
+			return err
+		}
+	}
+	shared, err := c.share()
+	if err != nil {
+		return err
+	}
+	return shared.Invoke(ctx, method, request, response, opts...)
+}
+
+func (c *conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	if !c.nodes.onlyGRPC {
+		if stream, err := c.lines.NewStream(ctx, desc, method); !errors.Is(err, line.ErrNoLine) {
+			return stream, err
+		}
+	}
+	shared, err := c.share()
+	if err != nil {
+		return nil, err
+	}
+	return shared.NewStream(ctx, desc, method, opts...)
+}
+
+func (c *conn) share() (_ *grpc.ClientConn, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return nil, errHungUp
+	}
+	if c.shared == nil {
+		if c.shared, err = grpc.NewClient("passthrough:///"+c.node.endpoint, c.nodes.forGRPC()...); err != nil {
+			return nil, api.Errorf(api.Error_INVALID, "dial %s: %v", c.node.endpoint, err)
+		}
+	}
+	return c.shared, nil
+}
+
+func (c *conn) close() {
+	c.lines.Close()
+	c.mu.Lock()
+	shared := c.shared
+	c.closed = true
+	c.mu.Unlock()
+	if shared != nil {
+		shared.Close()
+	}
+}

@@ -1,0 +1,149 @@
+// Package line carries gRPC calls over a connection that has one call at a time.
+//
+// HTTP/2 lets many calls share a connection, and so needs a goroutine to read it
+// and another to write it. Each message is then handed between threads four
+// times, which takes longer than a disk's sync. On a line the caller and the
+// handler use the socket themselves, TCP does the flow control, and to cancel is
+// to hang up. The port, the handshake, the messages and the handlers are gRPC's.
+//
+// Both ends first send the preface. After it come frames:
+//
+//	| kind (1) | length (4) | payload |
+//
+// A client sends a call, its messages, and for a stream of them an end. A server
+// sends its messages and a status. The line then takes another call, unless the
+// client was streaming.
+package line
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// preface holds the format's version. It is as long as HTTP/2's, so a server that
+// knows only that has read all that was sent when it hangs up.
+const preface = "switchyard line 1\r\n\r\n\r\n\n"
+
+const (
+	// The method's name, and then a key and a value for each header, with a zero byte between any two.
+	kindCall = iota + 1
+	kindMessage
+	kindEnd
+	// A google.rpc.Status.
+	kindStatus
+
+	headerSize   = 5
+	maxCallBytes = 16 << 10
+	// readBuffer lets a small message be read with one system call. There is one for each connection.
+	readBuffer = 2 << 10
+	// A smaller write is cheaper to copy together than to gather.
+	minGathered = 16 << 10
+)
+
+// Carries reports whether a method goes by line: those that are worth it, and
+// the probe that a client sends ahead of them.
+func Carries(method string) bool {
+	switch method {
+	case api.Log_AppendStream_FullMethodName, api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName,
+		grpc_health_v1.Health_Check_FullMethodName:
+		return true
+	}
+	return false
+}
+
+var errTooLarge = errors.New("a frame is over the limit")
+
+// A line is either end of a connection. One goroutine may read while another writes.
+type line struct {
+	conn  net.Conn // perhaps through TLS
+	codec encoding.CodecV2
+	in    *bufio.Reader
+}
+
+func newLine(conn net.Conn, codec encoding.CodecV2) line {
+	return line{conn, codec, bufio.NewReaderSize(conn, readBuffer)}
+}
+
+// readPreface reports whether the other end began as a line does.
+func (l *line) readPreface() (bool, error) {
+	for i := range len(preface) {
+		if b, err := l.in.ReadByte(); err != nil || b != preface[i] {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// read returns the next frame. Its payload is from pool, if there is one.
+func (l *line) read(limit int, pool mem.BufferPool) (kind byte, payload mem.Buffer, err error) {
+	header, err := l.in.Peek(headerSize)
+	if err != nil {
+		return 0, nil, err
+	}
+	kind, size := header[0], int(binary.LittleEndian.Uint32(header[1:]))
+	if size > limit {
+		return 0, nil, fmt.Errorf("%w of %d bytes", errTooLarge, limit)
+	}
+	_, _ = l.in.Discard(headerSize) // They are in the buffer.
+	if pool == nil || mem.IsBelowBufferPoolingThreshold(size) {
+		payload = make(mem.SliceBuffer, size)
+	} else {
+		payload = mem.NewBuffer(pool.Get(size), pool)
+	}
+	_, err = io.ReadFull(l.in, payload.ReadOnlyData())
+	return kind, payload, err
+}
+
+func (l *line) decode(payload mem.Buffer, message any) error {
+	defer payload.Free()
+	return l.codec.Unmarshal(mem.BufferSlice{payload}, message)
+}
+
+// frames gathers what is to be written at once.
+type frames mem.BufferSlice
+
+func (f frames) add(kind byte, payload ...mem.Buffer) frames {
+	header := binary.LittleEndian.AppendUint32(append(make([]byte, 0, headerSize), kind), uint32(mem.BufferSlice(payload).Len()))
+	return append(append(f, mem.SliceBuffer(header)), payload...)
+}
+
+func (l *line) encode(f frames, message any) (frames, error) {
+	payload, err := l.codec.Marshal(message)
+	if err == nil && payload.Len() > api.MaxMessageBytes {
+		payload.Free()
+		err = errTooLarge
+	}
+	if err != nil {
+		return f, err
+	}
+	return f.add(kindMessage, payload...), nil
+}
+
+// write sends frames, and frees them.
+func (l *line) write(f frames) error {
+	pieces := mem.BufferSlice(f)
+	defer pieces.Free()
+	if _, gathers := l.conn.(*net.TCPConn); gathers && pieces.Len() >= minGathered {
+		buffers := make(net.Buffers, len(pieces))
+		for i, piece := range pieces {
+			buffers[i] = piece.ReadOnlyData()
+		}
+		_, err := buffers.WriteTo(l.conn)
+		return err
+	}
+	whole := Buffers.Get(pieces.Len())
+	defer Buffers.Put(whole)
+	pieces.CopyTo(*whole)
+	_, err := l.conn.Write(*whole)
+	return err
+}
