@@ -23,6 +23,10 @@ var (
 const (
 	heavyBytes  = 4 << 20
 	heavyWindow = 500 * time.Millisecond
+	// answerWeight is what the extra hop costs each response, counted as bytes.
+	answerWeight = 16 << 10
+	// A move sends the backlog again, so it waits this long for there to be none.
+	movePatience = 100 * time.Millisecond
 )
 
 // An appendStream is one attempt to get a writer's queue answered, by one node.
@@ -40,12 +44,13 @@ type appendStream struct {
 
 	// Guarded by the writer's lock.
 	timeouts   int
-	patient    bool  // what the node was last told
-	delivering bool  // the receiver is in the caller's callbacks
-	fromIdle   bool  // the next response is the first since nothing was owed
-	spent      bool  // the log takes nothing more from this identity
-	scouting   bool  // the sequencer's node is being tried
-	better     *conn // where to go next, acquired
+	patient    bool      // what the node was last told
+	delivering bool      // the receiver is in the caller's callbacks
+	fromIdle   bool      // the next response is the first since nothing was owed
+	spent      bool      // the log takes nothing more from this identity
+	scouting   bool      // the sequencer's node is being tried
+	better     *conn     // where to go next, acquired
+	scouted    time.Time // when that answered
 
 	// The receiver's own.
 	resending    bool // an earlier stream carried some of the queue
@@ -230,7 +235,8 @@ func (s *appendStream) checkStall() error {
 // on until that node has answered a probe, and the next sends everything
 // unanswered again, so the move waits neither for a connection nor for answers.
 func (s *appendStream) followSequencer() {
-	if s.windowBytes < heavyBytes {
+	s.moveIfDue()
+	if s.windowBytes += answerWeight; s.windowBytes < heavyBytes {
 		return
 	}
 	heavy := time.Since(s.window) < heavyWindow
@@ -248,8 +254,8 @@ func (s *appendStream) followSequencer() {
 		s.w.mu.Lock()
 		defer s.w.mu.Unlock()
 		if err == nil {
-			s.better = to
-			s.cancel(errMoving)
+			s.better, s.scouted = to, time.Now()
+			s.moveIfDue()
 			return
 		}
 		if s.ctx.Err() == nil {
@@ -258,4 +264,11 @@ func (s *appendStream) followSequencer() {
 		to.release()
 		s.scouting = false
 	})
+}
+
+// moveIfDue ends the stream if there is a better node, and little to send again. The writer's lock is held.
+func (s *appendStream) moveIfDue() {
+	if s.better != nil && (s.w.queue.bytes <= 2*fullBytes || time.Since(s.scouted) > movePatience) {
+		s.cancel(errMoving)
+	}
 }

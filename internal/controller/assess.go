@@ -33,6 +33,8 @@ type cause struct {
 	Since time.Time
 	// Doubtful is set if the fault may be this node's own.
 	Doubtful bool
+	// Busy is set if the sequencer, which knows best, has said that the log is.
+	Busy bool
 }
 
 // assess says whether this node should replace the open segment now.

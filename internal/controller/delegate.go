@@ -18,6 +18,7 @@ type takeOverRequest struct {
 	Segment uint64
 	Kind    chain.Kind
 	Reason  string
+	Busy    bool
 }
 
 // nextSequencer names the node that should drive the handover. Only a working
@@ -49,7 +50,7 @@ func (s *steward) nextSequencer(cause *cause) string {
 
 func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
 	s.peers.Watch(to)
-	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason}
+	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy()}
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
 		return takeOverMethod.Call(t, s.Endpoint, to, request, delegateTimeout)
 	})
@@ -78,7 +79,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 		if req.Kind == chain.ForSlow {
 			c.convict(nodeRun{from, log.Chain.Open().Run}) // Before the replicas are chosen.
 		}
-		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason} }, func(failure error) {
+		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {
 			err = failure
 			log.Changed.Broadcast()
 		})

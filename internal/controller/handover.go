@@ -59,7 +59,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, steps *
 	if err != nil {
 		return err
 	}
-	next.Placement.Busy = cause.Kind == chain.ForFull || old.Placement.Busy && s.Since(s.log.Opened) < time.Minute
+	next.Placement.Busy = cause.Busy || s.busy()
 	defer s.sequencers.Keep(s.log)()
 	proposed := false
 	defer func() {
@@ -97,6 +97,13 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, steps *
 		}
 		return c.Extend(old.ID, end, layout, next), nil
 	})
+}
+
+// busy reports whether the next segment is likely to grow quickly, as far as this node has followed the open one.
+func (s *steward) busy() bool {
+	const bytesPerSecond = 4 << 20
+	age := s.Since(s.log.Opened)
+	return float64(s.log.Mark().Bytes) > max(age.Seconds(), 1)*bytesPerSecond || s.log.Chain.Open().Placement.Busy && age < time.Second
 }
 
 // seal returns an end for the segment: the loglet's if that comes in time, and

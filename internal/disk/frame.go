@@ -140,12 +140,12 @@ func (g *group) startFrame(first loglet.Offset) {
 }
 
 // add reports whether the batch fitted. The first always does.
-func (g *group) add(offset loglet.Offset, batch []byte, o *Options) bool {
+func (g *group) add(offset loglet.Offset, batch []byte, groupBytes, frameBytes int64) bool {
 	need, n := batchOverhead+int64(len(batch)), len(g.frames)
-	if n > 0 && g.end()-g.start+roundUp(headerSize+need) > o.GroupBytes {
+	if n > 0 && g.end()-g.start+roundUp(headerSize+need) > groupBytes {
 		return false
 	}
-	if n == 0 || g.frames[n-1].To != offset || g.frames[n-1].used+need > o.FrameBytes {
+	if n == 0 || g.frames[n-1].To != offset || g.frames[n-1].used+need > frameBytes {
 		g.startFrame(offset)
 	}
 	f := &g.frames[len(g.frames)-1]

@@ -17,6 +17,8 @@ type writer struct {
 	partly    int  // batches of the next write that are in a group already
 	occupied  bool // a group, or a truncation, is under way
 	answering bool // a callback is running
+
+	stride int64 // see [writer.pace]
 }
 
 type write struct {
@@ -116,7 +118,7 @@ func (c *copyFile) writeGroup() {
 		s.space.free -= g.start + size - c.size
 		c.resize(g.start + size)
 	}
-	file, buf := c.file, s.buffers.take(size)
+	file, buf, began := c.file, s.buffers.take(size), s.loop.Now()
 	s.offload(func() error {
 		if buf == nil {
 			buf = newBuffer(size)
@@ -126,18 +128,32 @@ func (c *copyFile) writeGroup() {
 	}, func(err error) {
 		s.buffers.put(buf)
 		s.writes.leave()
+		c.pace(size, s.loop.Since(began))
 		c.finishGroup(g, err)
 		c.vacate()
 	})
 }
 
+// The first write of a group is answered only with the last. So after a pause the
+// groups start small, and grow only if the backlog lasts or a sync is slow.
+const (
+	minStride         = 320 << 10
+	strideBytesPerSec = 250 << 20
+)
+
+// pace sets how large the next group may be, from the last one.
+func (w *writer) pace(size int64, took time.Duration) {
+	w.stride = max(2*size, int64(took.Seconds()*strideBytesPerSec))
+}
+
 // nextGroup lays out as many of the waiting writes as fit.
 func (c *copyFile) nextGroup() *group {
 	g := &group{start: c.index.end, commit: c.index.commit}
+	limit := min(max(c.stride, minStride), c.store.opts.GroupBytes)
 	for ; c.grouped < len(c.queue); c.grouped, c.partly = c.grouped+1, 0 {
 		w := &c.queue[c.grouped]
 		for ; c.partly < len(w.batches); c.partly++ {
-			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], &c.store.opts) {
+			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], limit, c.store.opts.FrameBytes) {
 				return g
 			}
 		}

@@ -19,7 +19,7 @@ const (
 	manyFlights     = 16
 	flightGap       = 300 * time.Microsecond
 	largeSubmission = 128 << 10
-	maxSubmission   = 1 << 20
+	maxSubmission   = 256 << 10
 	windowBytes     = 16 << 20
 
 	// A stream that has had no answer for resendAfter is started anew.
@@ -127,7 +127,7 @@ func (o *outbox) sendSoon() {
 func (o *outbox) send() {
 	f := new(flight)
 	var records []batch.Record
-	for ; o.sent < len(o.queue) && f.bytes < maxSubmission; o.sent++ {
+	for ; o.sent < len(o.queue) && (f.bytes == 0 || f.bytes+o.queue[o.sent].bytes <= maxSubmission); o.sent++ {
 		r := o.queue[o.sent]
 		r.attempts++
 		records = append(records, r.records...)

@@ -20,7 +20,8 @@ import (
 // A batch is whatever has arrived while earlier ones were out. Only a few small
 // ones may be out at once, so that they grow with the load, and one more for
 // each slowGap that a slow network or disk holds them. Large ones are limited
-// only by the window, which is also the most that a seal must repair.
+// only by the window, which is also the most that a seal must repair. Only a
+// single append makes one larger still, so the oldest of a backlog never wait for the rest.
 const (
 	fewFlights  = 2
 	slowFlights = 8
@@ -154,16 +155,16 @@ func (s *Sequencer) mayCut() bool {
 // duplicate", to be those of a sequencer that has not been deposed.
 func (s *Sequencer) cut() {
 	s.lastCut = s.host.Now()
-	room, whole := batch.MaxBody, 0
+	used, whole := 0, 0
 	for _, sub := range s.queue {
-		for ; len(sub.records) > 0 && sub.records[0].MaxSize() <= room; sub.records = sub.records[1:] {
+		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= largeBatch); sub.records = sub.records[1:] {
 			record := sub.records[0]
 			s.queuedBytes -= record.MaxSize()
 			answer, fresh := s.draft.Decide(&record)
 			sub.answers = append(sub.answers, answer)
 			if fresh {
 				s.records = append(s.records, record)
-				room -= record.MaxSize()
+				used += record.MaxSize()
 			}
 		}
 		if len(sub.records) > 0 {
