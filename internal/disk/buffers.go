@@ -20,62 +20,83 @@ func aligned(n int64) []byte {
 	return buf[skip : skip+n : skip+n]
 }
 
-// maxIdleBuffers bounds the bytes that wait to be reused.
-const maxIdleBuffers = 32 << 20
+const (
+	// A group beyond smallGroup is written from huge pages. The device takes a few
+	// of those much faster than many small ones.
+	smallGroup = 1 << 20
+	// maxLarge bounds how many such buffers there are, and maxIdleSmall the bytes of the others that are kept.
+	maxLarge     = 4
+	maxIdleSmall = 16 << 20
+)
 
-// buffers keeps write buffers, by power of two, because touching fresh memory
-// costs more than writing it to the disk.
+// buffers keeps write buffers, because touching fresh memory costs more than
+// writing it to the disk. In a virtual machine one huge page has taken 28 ms, so no
+// write ever waits for those: groups stay small until a large buffer is ready.
 type buffers struct {
-	idle  [bits.UintSize][][]byte
-	bytes int
+	small      [bits.UintSize][][]byte // idle, by power of two
+	smallBytes int
+
+	large  [][]byte // idle, and each as long as the largest group
+	made   int
+	making bool
 }
 
 func sizeClass(n int64) int { return bits.Len64(uint64(n - 1)) }
 
-// hugePage is the size from which buffers are mapped apart from the heap. The
-// device takes a write from a few huge pages much faster than from many small ones.
-const hugePage = 2 << 20
-
-// newBuffer returns a buffer for n bytes, to be given to [buffers.put] after use.
-func newBuffer(n int64) []byte {
-	size := 1 << sizeClass(n)
-	if size >= hugePage {
-		if buf, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE); err == nil {
-			preferHugePages(buf)
-			return buf
-		}
+// room is the size of the largest group that should be written now.
+func (b *buffers) room() int64 {
+	if len(b.large) > 0 {
+		return int64(len(b.large[0]))
 	}
-	return aligned(int64(size))
+	return smallGroup
 }
 
-// take returns an idle buffer for n bytes, or nil.
-func (b *buffers) take(n int64) []byte {
-	idle := &b.idle[sizeClass(n)]
-	last := len(*idle) - 1
-	if last < 0 {
-		return nil
+// take returns an idle buffer for n bytes. If there is none, use [newBuffer].
+func (b *buffers) take(n int64) (buf []byte, large bool) {
+	if n > smallGroup && n <= b.room() {
+		return shift(&b.large), true
 	}
-	buf := (*idle)[last]
-	(*idle)[last], *idle = nil, (*idle)[:last]
-	b.bytes -= len(buf)
-	return buf
+	if idle := &b.small[sizeClass(n)]; len(*idle) > 0 {
+		buf = shift(idle)
+		b.smallBytes -= len(buf)
+	}
+	return buf, false
 }
 
-func (b *buffers) put(buf []byte) {
-	b.shrink(maxIdleBuffers - len(buf))
-	idle := &b.idle[sizeClass(int64(len(buf)))]
-	*idle = append(*idle, buf)
-	b.bytes += len(buf)
+func newBuffer(n int64) []byte { return aligned(1 << sizeClass(n)) }
+
+func (b *buffers) put(buf []byte, large bool) {
+	if large {
+		b.large = append(b.large, buf)
+	} else if b.smallBytes+len(buf) <= maxIdleSmall {
+		idle := &b.small[sizeClass(int64(len(buf)))]
+		*idle, b.smallBytes = append(*idle, buf), b.smallBytes+len(buf)
+	}
 }
 
-// shrink frees idle buffers until at most keep bytes are left. The largest go
-// first: a burst leaves them behind.
-func (b *buffers) shrink(keep int) {
-	for class := len(b.idle) - 1; class >= 0 && b.bytes > keep; {
-		if len(b.idle[class]) == 0 {
-			class--
-		} else if buf := b.take(1 << class); len(buf) >= hugePage {
-			_ = syscall.Munmap(buf) // fails, harmlessly, for one that came from the heap
+// makeLarge has another large buffer made, unless there are enough.
+func (s *Store) makeLarge() {
+	b := &s.buffers
+	if b.making || b.made == maxLarge {
+		return
+	}
+	b.making = true
+	var buf []byte
+	s.offload(func() (err error) {
+		if buf, err = syscall.Mmap(-1, 0, int(s.opts.GroupBytes), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE); err == nil {
+			fillWithHugePages(buf)
 		}
+		return err
+	}, func(err error) {
+		if b.making = false; err == nil {
+			b.large, b.made = append(b.large, buf), b.made+1
+		}
+	})
+}
+
+// free gives back the large buffers that are idle.
+func (b *buffers) free() {
+	for len(b.large) > 0 {
+		_ = syscall.Munmap(shift(&b.large))
 	}
 }

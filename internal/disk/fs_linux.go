@@ -4,11 +4,18 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const directFlag = syscall.O_DIRECT
 
-func preferHugePages(buf []byte) { _ = syscall.Madvise(buf, syscall.MADV_HUGEPAGE) } // only advice
+// fillWithHugePages is only advice. It has the kernel touch the pages, since a
+// goroutine that waited for them would hold up a collection, and so every other.
+func fillWithHugePages(buf []byte) {
+	_ = unix.Madvise(buf, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(buf, unix.MADV_POPULATE_WRITE)
+}
 
 // Sync leaves out the modification time, so that overwriting changes no metadata.
 func (f osFile) Sync() error {

@@ -5,4 +5,4 @@ package disk
 // Other systems use the page cache, and the full sync of [os.File].
 const directFlag = 0
 
-func preferHugePages([]byte) {}
+func fillWithHugePages([]byte) {}

@@ -197,7 +197,7 @@ func (s *Store) Close() {
 		return
 	}
 	s.closed = true
-	s.buffers.shrink(0)
+	s.buffers.free()
 	for e := s.open.Front(); e != nil; e = e.Next() {
 		c := e.Value.(*copyFile)
 		// Everything acknowledged is synced already, so no error here loses any of it.

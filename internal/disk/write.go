@@ -118,7 +118,8 @@ func (c *copyFile) writeGroup() {
 		s.space.free -= g.start + size - c.size
 		c.resize(g.start + size)
 	}
-	file, buf, began := c.file, s.buffers.take(size), s.loop.Now()
+	file, began := c.file, s.loop.Now()
+	buf, large := s.buffers.take(size)
 	s.offload(func() error {
 		if buf == nil {
 			buf = newBuffer(size)
@@ -126,7 +127,7 @@ func (c *copyFile) writeGroup() {
 		g.encode(buf[:size], c.identity)
 		return writeAndSync(file, buf[:size], g.start)
 	}, func(err error) {
-		s.buffers.put(buf)
+		s.buffers.put(buf, large)
 		s.writes.leave()
 		c.pace(size, s.loop.Since(began))
 		c.finishGroup(g, err)
@@ -150,10 +151,14 @@ func (w *writer) pace(size int64, took time.Duration) {
 func (c *copyFile) nextGroup() *group {
 	g := &group{start: c.index.end, commit: c.index.commit}
 	limit := min(max(c.stride, minStride), c.store.opts.GroupBytes)
+	room := c.store.buffers.room()
 	for ; c.grouped < len(c.queue); c.grouped, c.partly = c.grouped+1, 0 {
 		w := &c.queue[c.grouped]
 		for ; c.partly < len(w.batches); c.partly++ {
-			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], limit, c.store.opts.FrameBytes) {
+			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], min(limit, room), c.store.opts.FrameBytes) {
+				if room < limit {
+					c.store.makeLarge()
+				}
 				return g
 			}
 		}
