@@ -110,7 +110,7 @@ func TestRetriedDeleteSucceeds(t *testing.T) {
 func TestGivingUpSaysWhy(t *testing.T) {
 	f := startFake(t, 1)
 	c := f.dial(t)
-	f.nodes[0].server.Stop()
+	f.nodes[0].stop()
 	ctx, cancel := context.WithCancel(bounded(t))
 	go func() {
 		for c.nodes.lastFailure() == "" && sleep(ctx, time.Millisecond) {

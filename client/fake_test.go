@@ -10,8 +10,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/line"
 )
 
 // A fakeCluster is one log in memory, served over real sockets by nodes that a
@@ -40,6 +44,7 @@ type fakeNode struct {
 	cluster  *fakeCluster
 	endpoint string
 	server   *grpc.Server
+	lines    *line.Server
 
 	frozen  gate        // nothing is read or written, though TCP connects
 	holding gate        // appends wait, and empty responses go on
@@ -111,7 +116,8 @@ func (c *fakeConn) Close() error {
 func startFake(t testing.TB, n int, scripts ...func(*fakeCluster)) *fakeCluster {
 	f := &fakeCluster{answers: map[string][]fakeAnswer{}, forgotten: map[string]bool{}}
 	for range n {
-		f.nodes = append(f.nodes, &fakeNode{cluster: f, server: grpc.NewServer()})
+		lines := line.NewServer(encoding.GetCodecV2(proto.Name), line.Guards{})
+		f.nodes = append(f.nodes, &fakeNode{cluster: f, lines: lines, server: grpc.NewServer(grpc.Creds(lines.Beside(insecure.NewCredentials())))})
 	}
 	for _, script := range scripts {
 		script(f)
@@ -121,15 +127,21 @@ func startFake(t testing.TB, n int, scripts ...func(*fakeCluster)) *fakeCluster 
 		must(t, err)
 		node.endpoint = listener.Addr().String()
 		api.RegisterLogServer(node.server, node)
+		api.RegisterLogServer(node.lines, node)
 		api.RegisterAdminServer(node.server, node)
 		go node.server.Serve(fakeListener{listener, node})
 		t.Cleanup(func() {
 			node.frozen.open()
 			node.holding.open()
-			node.server.Stop()
+			node.stop()
 		})
 	}
 	return f
+}
+
+func (n *fakeNode) stop() {
+	n.server.Stop()
+	n.lines.Stop()
 }
 
 // dial returns a client that starts at the first node. It never runs out of

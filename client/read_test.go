@@ -64,7 +64,7 @@ func TestReaderLeavesAFailedNode(t *testing.T) {
 		timing func(*timing)
 		fail   func(*fakeNode)
 	}{
-		"killed":  {func(*timing) {}, func(n *fakeNode) { n.server.Stop() }},
+		"killed":  {func(*timing) {}, func(n *fakeNode) { n.stop() }},
 		"frozen":  {bySilence, func(n *fakeNode) { n.frozen.shut() }},
 		"cut off": {byStall, func(n *fakeNode) { n.behind.Store(true) }},
 	} {

@@ -151,7 +151,7 @@ func TestWriterLeavesAFailedNode(t *testing.T) {
 		timing func(*timing)
 		fail   func(*fakeNode)
 	}{
-		"killed":  {func(*timing) {}, func(n *fakeNode) { n.server.Stop() }},
+		"killed":  {func(*timing) {}, func(n *fakeNode) { n.stop() }},
 		"frozen":  {bySilence, func(n *fakeNode) { n.frozen.shut() }},
 		"cut off": {byStall, func(*fakeNode) {}},
 	} {
@@ -243,7 +243,7 @@ func TestExpiryIsReportedWhenAnEarlierAttemptMayHaveLanded(t *testing.T) {
 	l.send(1)
 	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
 	f.forgetWriters()
-	f.nodes[0].server.Stop()
+	f.nodes[0].stop()
 	l.flush()
 	wantError(t, l.errs[0], ErrExpired)
 
@@ -263,7 +263,7 @@ func TestFinalErrorDoesNotSpeakForAnEarlierAttempt(t *testing.T) {
 	f.nodes[0].mute.Store(true)
 	l.send(1)
 	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
-	f.nodes[0].server.Stop()
+	f.nodes[0].stop()
 	l.flush()
 	wantError(t, l.errs[0], ErrUnknown)
 
@@ -313,7 +313,7 @@ func TestAbandonedAppendIsUnknownAndKeepsItsBytes(t *testing.T) {
 	wantError(t, <-failed, ErrUnknown)
 	clear(entry)
 
-	f.nodes[0].server.Stop()
+	f.nodes[0].stop()
 	_, err := log.Append(bounded(t), []byte("second"))
 	must(t, err)
 	if got := f.contents(); !slices.Equal(got, []string{"first", "second"}) {

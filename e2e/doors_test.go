@@ -22,6 +22,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -31,6 +34,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/certs"
+	"github.com/switchyard-log/switchyard/internal/line"
 	"github.com/switchyard-log/switchyard/internal/local"
 	"github.com/switchyard-log/switchyard/internal/local/localtest"
 	"github.com/switchyard-log/switchyard/internal/server"
@@ -62,15 +66,29 @@ func methods(t *testing.T, g *grpc.Server) (all []protoreflect.MethodDescriptor)
 }
 
 // knock calls a method with a request that says only which log it is about, and returns the first answer's error.
-func knock(ctx context.Context, conn *grpc.ClientConn, method protoreflect.MethodDescriptor) error {
+func knock(ctx context.Context, conn grpc.ClientConnInterface, method protoreflect.MethodDescriptor) error {
 	request := dynamicpb.NewMessage(method.Input())
 	if field := method.Input().Fields().ByName("log"); field != nil {
 		request.Set(field, protoreflect.ValueOfString("a"))
 	}
-	return send(ctx, conn, fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()), request)
+	return send(ctx, conn, fullName(method), request)
 }
 
-func send(ctx context.Context, conn *grpc.ClientConn, method string, request proto.Message) error {
+func fullName(method protoreflect.MethodDescriptor) string {
+	return fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())
+}
+
+// ownHeaders has a line send the headers that a context carries, as gRPC does.
+type ownHeaders struct{}
+
+func (ownHeaders) RequireTransportSecurity() bool { return true }
+
+func (ownHeaders) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	headers, _ := metadata.FromOutgoingContext(ctx)
+	return map[string]string{"authorization": strings.Join(headers["authorization"], ",")}, nil
+}
+
+func send(ctx context.Context, conn grpc.ClientConnInterface, method string, request proto.Message) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
@@ -110,7 +128,7 @@ func TestDoors(t *testing.T) {
 		for _, grant := range strings.Fields(anyGrant) {
 			holders[grant] = c.issue(t, "holder", grant)
 		}
-		for _, method := range methods(t, server.New(server.Config{}).GRPC()) {
+		try := func(conn grpc.ClientConnInterface, method protoreflect.MethodDescriptor) {
 			for reason, token := range strangers {
 				err := knock(token.on(bounded(t)), conn, method)
 				assert.Equal(t, codes.Unauthenticated, status.Code(err), "%s: %v", method.FullName(), err)
@@ -124,14 +142,25 @@ func TestDoors(t *testing.T) {
 			}
 			assert.Equal(t, strings.Fields(admitted[string(method.Name())]+" cluster"), got, method.FullName())
 		}
+		lines := &line.Client{
+			Endpoint: n1.Endpoint, Transport: credentials.NewTLS(c.trust), Caller: ownHeaders{}, Codec: encoding.GetCodecV2("proto"),
+			Dial: func(_ context.Context, endpoint string) (net.Conn, error) { return net.Dial("tcp", endpoint) },
+		}
+		defer lines.Close()
+		for _, method := range methods(t, server.New(server.Config{}).GRPC()) {
+			try(conn, method)
+			if line.Carries(fullName(method)) {
+				try(lines, method)
+			}
+		}
 	})
 
 	t.Run("HTTP", func(t *testing.T) {
 		for reason, token := range strangers {
-			for _, line := range []string{"GET /v1/logs/kept/entries", "GET /metrics", "GET /debug/pprof/heap"} {
-				code, body := c.fetch(t, n1, token, line, "")
-				assert.Equal(t, http.StatusUnauthorized, code, line)
-				assert.Contains(t, body, strings.TrimPrefix(reason, "needs an "), line)
+			for _, request := range []string{"GET /v1/logs/kept/entries", "GET /metrics", "GET /debug/pprof/heap"} {
+				code, body := c.fetch(t, n1, token, request, "")
+				assert.Equal(t, http.StatusUnauthorized, code, request)
+				assert.Contains(t, body, strings.TrimPrefix(reason, "needs an "), request)
 			}
 		}
 		code, _ := c.fetch(t, n1, root, "GET /cluster", "")
@@ -202,6 +231,7 @@ func TestDoors(t *testing.T) {
 		for _, address := range []string{port(n1, 0), port(n1, 1)} {
 			callers.Go(func() { exchange(t, address, c.trust, "GET / HT") })
 		}
+		callers.Go(func() { exchange(t, port(n1, 0), c.trust, "switchyard li") })
 		requireAppend(t, log, "meanwhile", 1)
 		callers.Wait()
 	})
