@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	// idleLimit is how long a line may go without a call.
-	idleLimit = time.Minute
+	// A line may go this long without a call: at first, and after one.
+	firstCallLimit = 10 * time.Second
+	idleLimit      = time.Minute
 	// lastWords is how long a line that is to close has for its status to be read.
 	lastWords = time.Second
 )
@@ -115,31 +116,32 @@ func (s *Server) adopt(raw, conn net.Conn, auth credentials.AuthInfo) {
 		defer raw.Close()
 		defer context.AfterFunc(s.ctx, func() { raw.Close() })()
 		l := newLine(conn, s.codec)
-		if ok, _ := l.readPreface(); !ok { // within the time that gRPC allows a handshake
+		// A deadline would not do: gRPC clears it as it lets go of the connection.
+		silent := time.AfterFunc(firstCallLimit, func() { raw.Close() })
+		defer silent.Stop()
+		if ok, _ := l.readPreface(); !ok {
 			return
 		}
 		if _, err := io.WriteString(conn, preface); err != nil {
 			return
 		}
 		ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: auth})
-		for s.serveCall(ctx, &l) {
+		for {
+			kind, call, err := l.read(maxCallBytes, nil)
+			if err != nil || kind != kindCall || !silent.Stop() || !s.serveCall(ctx, &l, string(call.ReadOnlyData())) {
+				return
+			}
+			silent.Reset(idleLimit)
 		}
 	})
 }
 
 // serveCall reports whether the line can take another.
-func (s *Server) serveCall(ctx context.Context, l *line) bool {
-	l.conn.SetDeadline(time.Now().Add(idleLimit))
-	kind, call, err := l.read(maxCallBytes, nil)
-	if err != nil || kind != kindCall {
-		return false
-	}
-	fields := strings.Split(string(call.ReadOnlyData()), "\x00")
+func (s *Server) serveCall(ctx context.Context, l *line, call string) bool {
+	fields := strings.Split(call, "\x00")
 	if len(fields)%2 != 1 {
 		return false
 	}
-	l.conn.SetDeadline(time.Time{})
-
 	stream := &serverStream{line: l}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	m, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
