@@ -9,6 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/window"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -40,6 +41,7 @@ type outbox struct {
 	unsentBytes int
 	flights     []*flight
 	flightBytes int
+	window      window.Window
 
 	segment  uint64         // the ID of the one that the stream goes to
 	step     sequencer.Step // the next
@@ -63,6 +65,7 @@ type request struct {
 
 type flight struct {
 	requests, bytes int
+	sent            time.Time
 	answers         []writers.Answer
 }
 
@@ -100,11 +103,11 @@ func (o *outbox) restart() {
 	}
 	o.step.Stream, o.step.Index, o.streamBegan = o.step.Stream+1, 0, o.endpoint.Now()
 	o.unsentBytes += o.flightBytes
-	o.sent, o.flights, o.flightBytes = 0, nil, 0
+	o.sent, o.flights, o.flightBytes, o.window = 0, nil, 0, window.Window{}
 }
 
 func (o *outbox) maySend() bool {
-	if o.sent == len(o.queue) || o.endPause != nil || o.flightBytes >= windowBytes {
+	if o.sent == len(o.queue) || o.endPause != nil || o.window.Full(o.flightBytes, windowBytes) {
 		return false
 	}
 	out := len(o.flights)
@@ -125,7 +128,7 @@ func (o *outbox) sendSoon() {
 }
 
 func (o *outbox) send() {
-	f := new(flight)
+	f := &flight{sent: o.endpoint.Now()}
 	var records []batch.Record
 	for ; o.sent < len(o.queue) && (f.bytes == 0 || f.bytes+o.queue[o.sent].bytes <= maxSubmission); o.sent++ {
 		r := o.queue[o.sent]
@@ -172,6 +175,7 @@ func (o *outbox) deliver() {
 		o.flights, o.flightBytes = slices.Delete(o.flights, 0, 1), o.flightBytes-f.bytes
 		o.queue, o.sent = o.queue[f.requests:], o.sent-f.requests
 		o.progress = o.endpoint.Now()
+		o.window.Answered(f.bytes, o.progress.Sub(f.sent))
 		o.log.Progress()
 		for _, r := range answered {
 			answers := f.answers[:len(r.records)]

@@ -13,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/window"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -60,6 +61,8 @@ type Sequencer struct {
 	// The batches from mark to next are out with the loglet.
 	mark, next batch.Edge
 	flights    [][]*submission // for each, those that it completes
+	out        int             // their bytes
+	window     window.Window
 	// progress is when something last committed, or work last arrived while idle.
 	progress time.Time
 	// Started is when the checkpoint committed.
@@ -143,7 +146,7 @@ func (s *Sequencer) cutSoon() {
 }
 
 func (s *Sequencer) mayCut() bool {
-	if s.Err != nil || s.appender == nil || len(s.queue) == 0 || s.next.Bytes-s.mark.Bytes >= windowBytes {
+	if s.Err != nil || s.appender == nil || len(s.queue) == 0 || s.window.Full(s.out, windowBytes) {
 		return false
 	}
 	out := len(s.flights)
@@ -182,6 +185,7 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 		s.progress = s.host.Now()
 	}
 	s.next, s.flights = b.End(), append(s.flights, completes)
+	s.out += len(b)
 	s.appender.Append(b, func(err error) {
 		if err != nil {
 			s.stop(err)
@@ -194,7 +198,8 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 func (s *Sequencer) commit(b batch.Batch) {
 	completed := s.flights[0]
 	s.flights = slices.Delete(s.flights, 0, 1)
-	s.progress = s.host.Now()
+	s.progress, s.out = s.host.Now(), s.out-len(b)
+	s.window.Answered(len(b), s.progress.Sub(b.Time()))
 	if b.Kind() == batch.CheckpointPart {
 		return // A segment that ends inside its checkpoint counts as empty.
 	}
