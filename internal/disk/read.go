@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// maxRead bounds one read from the disk, and so how long it can delay a write.
+	// maxRead bounds one read from the disk.
 	maxRead = 4 << 20
-	// For this long after a write, reads take turns, so that the next finds the device's queue short.
+	// For this long after a write, reads take turns, so that the next finds the device's
+	// queue short. They do not give way to a backlog, or a reader could never gain on the log.
 	yieldFor = 50 * time.Millisecond
 	// A scrub reads at most 100 MiB a second.
 	scrubBytes = 1 << 20
@@ -61,7 +62,7 @@ func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
 
 func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
 	s := c.store
-	if s.loop.Since(s.wrote) < yieldFor {
+	if s.loop.Since(s.wrote) < yieldFor && s.loop.Since(s.backlogged) >= yieldFor {
 		s.yielding.wait(t)
 		defer s.yielding.leave()
 	}

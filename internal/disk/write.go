@@ -156,6 +156,9 @@ func (c *copyFile) nextGroup() *group {
 		w := &c.queue[c.grouped]
 		for ; c.partly < len(w.batches); c.partly++ {
 			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], min(limit, room), c.store.opts.FrameBytes) {
+				if limit >= smallGroup {
+					c.store.backlogged = c.store.loop.Now()
+				}
 				if room < limit {
 					c.store.makeLarge()
 				}

@@ -16,19 +16,26 @@ import (
 
 const (
 	// chunkBytes is how much is copied at a time, and so how long it can delay a sync.
-	chunkBytes = 1 << 20
+	// Where the queues are so long that this could not keep the rate, it is up to maxChunkBytes.
+	chunkBytes    = 1 << 20
+	maxChunkBytes = 4 << 20
 	// After each chunk a copy rests restFactor times as long as that took, up to maxRest.
 	// So it slows down by itself when appends keep the disks and links busy, but
 	// resting never makes it more than maxSlowdown times as slow as the node's rate.
 	restFactor  = 4
 	maxRest     = 100 * time.Millisecond
-	maxSlowdown = 4
+	maxSlowdown = 2
 )
 
 // restAfter returns how long to rest after a chunk that took some time.
-func restAfter(took time.Duration, rate uint64) time.Duration {
-	slowest := time.Duration(maxSlowdown * chunkBytes * uint64(time.Second) / rate)
+func restAfter(bytes uint64, took time.Duration, rate uint64) time.Duration {
+	slowest := time.Duration(maxSlowdown * bytes * uint64(time.Second) / rate)
 	return max(0, min(restFactor*took, maxRest, slowest-took))
+}
+
+// chunkAfter returns the size of a chunk that keeps the rate if it takes as long as the last.
+func chunkAfter(took time.Duration, rate uint64) int {
+	return int(min(max(took.Seconds()*float64(rate)/maxSlowdown, chunkBytes), maxChunkBytes))
 }
 
 // errUnreadable means that a copy failed for want of its source.
@@ -50,7 +57,7 @@ func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placemen
 	}
 	source, wrote := k.source(w, s), false
 	if len(parts) > 1 {
-		source = source.Shared(4 * chunkBytes)
+		source = source.Shared(4 * maxChunkBytes)
 	}
 	err = loop.Each(t, parts, func(t *loop.Task, _ int, part loglet.Placement) error {
 		var unread error
@@ -77,12 +84,12 @@ func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placemen
 // source reads a sealed segment, checked and at the keeper's pace, for as long as
 // that edition is in the chain.
 func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
-	last, resumed := s.Beginning(), k.Now()
+	last, resumed, chunk := s.Beginning(), k.Now(), chunkBytes
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 		if !w.has(s) {
 			return nil, errOvertaken
 		}
-		batches, err := k.logs.ReadSegment(t, s, from, to, chunkBytes)
+		batches, err := k.logs.ReadSegment(t, s, from, to, chunk)
 		if err != nil {
 			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, err)
 		}
@@ -90,8 +97,9 @@ func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
 			return nil, fmt.Errorf("batch %d does not match the segment's checksum", from)
 		}
 		last = batches[len(batches)-1].End()
-		t.Sleep(max(restAfter(t.Since(resumed), k.options.Rate), k.spend(last.Bytes-batches[0].Start().Bytes)))
-		resumed = t.Now()
+		bytes, took := last.Bytes-batches[0].Start().Bytes, t.Since(resumed)
+		t.Sleep(max(restAfter(bytes, took, k.options.Rate), k.spend(bytes)))
+		resumed, chunk = t.Now(), chunkAfter(took, k.options.Rate)
 		return raw(batches), nil
 	}
 }
