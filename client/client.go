@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/tcp"
 )
 
 // A Client is a handle on one cluster. Share it: its logs, writers and readers
@@ -84,10 +85,6 @@ func (o *options) forGRPC() []grpc.DialOption {
 	return append(opts, o.grpc...)
 }
 
-func dialTCP(ctx context.Context, endpoint string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", endpoint)
-}
-
 // InOrder tries the endpoints in the order given. By default each client draws
 // its own order, which spreads many clients over the nodes.
 func InOrder() Option {
@@ -106,7 +103,7 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, api.Errorf(api.Error_INVALID, "endpoint %q is not a host:port", endpoint)
 		}
 	}
-	o := options{timing: defaultTiming, dial: dialTCP, transport: insecure.NewCredentials()}
+	o := options{timing: defaultTiming, dial: tcp.Dial, transport: insecure.NewCredentials()}
 	for _, opt := range opts {
 		opt(&o)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/server"
+	"github.com/switchyard-log/switchyard/internal/tcp"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/internal/web"
@@ -127,7 +128,7 @@ func (r *run) close() {
 func (r *run) onClose(release func()) { r.closers = append(r.closers, release) }
 
 func (r *run) listen(distance int) (net.Listener, error) {
-	listener, err := net.Listen("tcp", shift(r.config.Listen, distance))
+	listener, err := tcp.Listen(shift(r.config.Listen, distance))
 	if err == nil {
 		r.onClose(func() { listener.Close() })
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+
+	"github.com/switchyard-log/switchyard/internal/tcp"
 )
 
 // DialNode connects to a port that only nodes may use, and makes sure that a node answers.
@@ -21,7 +23,7 @@ func (id *Identity) Dial(ctx context.Context, address string) (net.Conn, error) 
 }
 
 func (id *Identity) dial(ctx context.Context, address string, adjust func(*tls.Config)) (net.Conn, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := tcp.Dial(ctx, address)
 	if err != nil || id == nil {
 		return raw, err
 	}

@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/switchyard-log/switchyard/internal/tcp"
 )
 
 // handshakeTimeout bounds how long a silent connection can delay Close.
@@ -24,7 +26,7 @@ const handshakeTimeout = time.Second
 // It also listens before it serves, and in between asks each peer whether the
 // cluster exists, so that founders who start together wait for one another.
 func (m *Member) listen() error {
-	peers, err := net.Listen("tcp", m.config.ListenPeer)
+	peers, err := tcp.Listen(m.config.ListenPeer)
 	if err != nil {
 		return err
 	}
@@ -35,7 +37,7 @@ func (m *Member) listen() error {
 	}
 	go func() { m.fail(m.peers.Serve(m.config.Identity.ForNodes(peers))) }()
 
-	clients, err := net.Listen("tcp", m.config.ListenClient)
+	clients, err := tcp.Listen(m.config.ListenClient)
 	if err == nil {
 		m.users.Go(func() { m.serveClients(m.config.Identity.ForNodes(clients)) })
 	}
