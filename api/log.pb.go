@@ -475,8 +475,11 @@ type AppendStreamResponse struct {
 	// Where the log's sequencer is, sent when that changes. A heavy writer saves a
 	// hop by going there.
 	SequencerEndpoint string `protobuf:"bytes,2,opt,name=sequencer_endpoint,json=sequencerEndpoint,proto3" json:"sequencer_endpoint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Where it is likely to be next if that node is lost; sent with it, and when
+	// this alone changes. A writer that loses the sequencer's node does best there.
+	StandbyEndpoint string `protobuf:"bytes,3,opt,name=standby_endpoint,json=standbyEndpoint,proto3" json:"standby_endpoint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AppendStreamResponse) Reset() {
@@ -519,6 +522,13 @@ func (x *AppendStreamResponse) GetOutcomes() []*Outcome {
 func (x *AppendStreamResponse) GetSequencerEndpoint() string {
 	if x != nil {
 		return x.SequencerEndpoint
+	}
+	return ""
+}
+
+func (x *AppendStreamResponse) GetStandbyEndpoint() string {
+	if x != nil {
+		return x.StandbyEndpoint
 	}
 	return ""
 }
@@ -1315,10 +1325,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12.\n" +
 	"\abatches\x18\x03 \x03(\v2\x14.switchyard.v1.BatchR\abatches\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
-	"\apatient\x18\x05 \x01(\bR\apatient\"y\n" +
+	"\apatient\x18\x05 \x01(\bR\apatient\"\xa4\x01\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
-	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\"Q\n" +
+	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
+	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8c\x01\n" +

@@ -30,6 +30,7 @@ type fakeCluster struct {
 	answers   map[string][]fakeAnswer // by writer, then by sequence
 	forgotten map[string]bool
 	sequencer string
+	standby   string
 	requests  []*api.AppendStreamRequest
 }
 
@@ -258,7 +259,7 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 			continue
 		}
 		response := &api.AppendStreamResponse{}
-		f.locked(func() { response.SequencerEndpoint = f.sequencer })
+		f.locked(func() { response.SequencerEndpoint, response.StandbyEndpoint = f.sequencer, f.standby })
 		for ; len(waiting) > 0 && n.holding.opened.Load() == nil; waiting = waiting[1:] {
 			if n.onRequest != nil {
 				if err := n.onRequest(waiting[0]); err != nil {

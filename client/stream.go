@@ -57,6 +57,7 @@ type appendStream struct {
 	heard        bool
 	waitingSince time.Time // of the first empty response in a row
 	sequencer    string
+	standby      string
 	window       time.Time
 	windowBytes  int
 	answered     []*batch
@@ -152,7 +153,7 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	w := s.w
 	s.heard = true
 	if response.SequencerEndpoint != "" {
-		s.sequencer = response.SequencerEndpoint
+		s.sequencer, s.standby = response.SequencerEndpoint, response.StandbyEndpoint
 	}
 
 	w.mu.Lock()
@@ -271,4 +272,14 @@ func (s *appendStream) moveIfDue() {
 	if s.better != nil && (s.w.queue.bytes <= 2*fullBytes || time.Since(s.scouted) > movePatience) {
 		s.cancel(errMoving)
 	}
+}
+
+// heir returns the standby's node, acquired, to a busy writer that has lost the
+// sequencer's. Its backlog then crosses one link, where by way of any other node
+// it would cross two, and wait behind the newer appends of those who came directly.
+func (s *appendStream) heir(why error) *conn {
+	if s.patient || s.sequencer != s.conn.node.endpoint || errors.Is(api.AsError(why), ErrRefused) {
+		return nil
+	}
+	return s.conn.nodes.acquireAt(s.standby)
 }

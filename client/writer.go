@@ -256,8 +256,8 @@ func (w *Writer) run() {
 		}
 		s := &appendStream{w: w, conn: chosen, retry: &retry}
 		err = s.run()
-		chosen = s.better
 		wait := w.afterStream(s, err)
+		chosen = s.better
 		s.conn.release()
 		sleep(w.ctx, wait)
 	}
@@ -311,6 +311,9 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 	}
 	e := final(why)
 	if e == nil {
+		if s.better == nil {
+			s.better = s.heir(why)
+		}
 		return s.retry.failed(s.conn, why)
 	}
 	// The error speaks for a batch only if the stream was turned away at the

@@ -360,3 +360,19 @@ func TestHeavyWriterMovesToTheSequencer(t *testing.T) {
 		t.Fatal("a heavy writer stayed")
 	}
 }
+
+func TestBusyWriterGoesFromALostSequencerToTheStandby(t *testing.T) {
+	f := startFake(t, 3)
+	f.locked(func() { f.sequencer, f.standby = f.nodes[0].endpoint, f.nodes[2].endpoint })
+	l := newLedger(t, f.dial(t))
+	for range 2 {
+		l.send(10 * busySends)
+		l.flush()
+	}
+	f.nodes[0].stop()
+	l.send(10 * busySends)
+	l.wantAllLanded(f)
+	if f.nodes[1].streams.Load() != 0 {
+		t.Fatal("it went by way of another node")
+	}
+}

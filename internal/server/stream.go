@@ -27,7 +27,7 @@ type appendStream struct {
 	log    *virtuallog.Log
 	writer *writer
 
-	sequencer string // the node that the client was last told of; used on the loop
+	sequencer, standby string // the nodes that the client was last told of; used on the loop
 
 	wake, room, beat chan struct{}
 	mu               sync.Mutex
@@ -207,9 +207,11 @@ func (a *appendStream) answer(w *writer, cost int, answers []writers.Answer, err
 			}
 			a.response.Outcomes = append(a.response.Outcomes, &outcomes[i])
 		}
-		if name := a.log.Chain.Open().Sequencer; name != a.sequencer {
-			node, _ := a.Engine.Store.Node(name)
-			a.sequencer, a.response.SequencerEndpoint = name, node.Address
+		if open := a.log.Chain.Open(); open.Sequencer != a.sequencer || open.Standby != a.standby {
+			a.sequencer, a.standby = open.Sequencer, open.Standby
+			sequencer, _ := a.Engine.Store.Node(a.sequencer)
+			standby, _ := a.Engine.Store.Node(a.standby)
+			a.response.SequencerEndpoint, a.response.StandbyEndpoint = sequencer.Address, standby.Address
 		}
 	})
 }

@@ -195,9 +195,14 @@ class AppendStreamResponse(_message.Message):
 
     OUTCOMES_FIELD_NUMBER: _builtins.int
     SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
+    STANDBY_ENDPOINT_FIELD_NUMBER: _builtins.int
     sequencer_endpoint: _builtins.str
     """Where the log's sequencer is, sent when that changes. A heavy writer saves a
     hop by going there.
+    """
+    standby_endpoint: _builtins.str
+    """Where it is likely to be next if that node is lost; sent with it, and when
+    this alone changes. A writer that loses the sequencer's node does best there.
     """
     @_builtins.property
     def outcomes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Outcome]:
@@ -211,10 +216,11 @@ class AppendStreamResponse(_message.Message):
         *,
         outcomes: _abc.Iterable[Global___Outcome] | None = ...,
         sequencer_endpoint: _builtins.str = ...,
+        standby_endpoint: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "sequencer_endpoint", b"sequencer_endpoint"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
