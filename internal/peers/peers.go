@@ -19,7 +19,7 @@ const (
 	tick = 20 * time.Millisecond
 	// minPatience unanswered ticks make a peer down. One that then turns out to
 	// have been merely slow earns more, up to maxPatience, for a while.
-	minPatience    = 6
+	minPatience    = 5
 	maxPatience    = 64
 	patienceMemory = 20 * time.Second
 
