@@ -151,47 +151,55 @@ const (
 	warmPatience = time.Second
 	// A ledger that reaches a fresh mark within this has that little left to replay.
 	warmEnough = 2 * time.Millisecond
+	// So has one that was just fetched, if it is this small.
+	smallTable = 256 << 10
 )
 
 // Warm readies a node that is keeping a log's table to take over from a live
 // sequencer with little to replay. It fetches the table if it has none.
 func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
-	s, open := h.roles[log], log.Chain.Open()
+	s := h.roles[log]
 	if s == nil || s.sequencer != nil {
 		return
 	}
-	_, _ = loop.Within(t, warmPatience, func(t *loop.Task) (*Tail, error) {
-		if s.ledger.table == nil {
-			if err := h.fetchTable(t, log, s); err != nil {
-				return nil, err
-			}
+	if s.ledger.table == nil {
+		if size, err := h.fetchTable(t, log, s); err != nil || size <= smallTable {
+			return
 		}
-		// The log moves on while the ledger catches up, so once is not enough.
-		for {
-			began := t.Now()
-			tail, err := CheckTail(t, h.Endpoint, log)
-			if err != nil {
-				return nil, err
-			}
-			asked := t.Since(began)
-			for s.segment == open.ID && (s.ledger.table == nil || s.ledger.table.Tail < tail.Mark.Position) {
-				s.caughtUp.WaitFor(t, warmEnough)
-			}
-			if t.Since(began) <= 2*asked+warmEnough {
-				return tail, nil
-			}
-		}
-	})
+	}
+	// A node that reads more slowly than the log grows is by now further behind than a fetch leaves it.
+	if err := t.Within(warmPatience, func(t *loop.Task) error { return h.awaitLedger(t, log, s) }); errors.Is(err, loop.ErrTimeout) {
+		_, _ = h.fetchTable(t, log, s) // Without it the handover is only slower.
+	}
 }
 
-func (h *Host) fetchTable(t *loop.Task, log *virtuallog.Log, s *role) error {
+// awaitLedger waits until the ledger is close behind the sequencer.
+func (h *Host) awaitLedger(t *loop.Task, log *virtuallog.Log, s *role) error {
+	// The log moves on while the ledger catches up, so once is not enough.
+	for open := log.Chain.Open(); ; {
+		began := t.Now()
+		tail, err := CheckTail(t, h.Endpoint, log)
+		if err != nil {
+			return err
+		}
+		asked := t.Since(began)
+		for s.segment == open.ID && (s.ledger.table == nil || s.ledger.table.Tail < tail.Mark.Position) {
+			s.caughtUp.WaitFor(t, warmEnough)
+		}
+		if t.Since(began) <= 2*asked+warmEnough {
+			return nil
+		}
+	}
+}
+
+func (h *Host) fetchTable(t *loop.Task, log *virtuallog.Log, s *role) (size int, err error) {
 	open := log.Chain.Open()
 	reply, err := snapshotMethod.Call(t, h.Endpoint, open.Sequencer, addressOf(log), warmPatience)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if len(reply.Blobs) != 1 || s.segment != open.ID {
-		return errSucceeded
+		return 0, errSucceeded
 	}
 	table, err := writers.Restore(reply.Blobs[0])
 	if err == nil {
@@ -200,7 +208,7 @@ func (h *Host) fetchTable(t *loop.Task, log *virtuallog.Log, s *role) error {
 		log.Publish(open.ID, reply.Mark)
 		h.arrange(log)
 	}
-	return err
+	return len(reply.Blobs[0]), err
 }
 
 var errNotHere = errors.New("this process does not sequence that segment")
