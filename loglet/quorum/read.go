@@ -78,17 +78,20 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 	})
 }
 
-// byPreference puts this node first and those that seem down last. The rest are
-// shuffled, so that a reader with several reads out draws on several machines.
+// byPreference puts this node first, and last the sequencers, whose links are the
+// fullest, and those that seem down. Equals are shuffled, so that a reader with
+// several reads out draws on several machines.
 func (q *Loglet) byPreference(members []loglet.Member) []loglet.Member {
 	members = slices.Clone(members)
 	q.endpoint.Rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	rank := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
 		case peer.Down || peer.Sick != "":
-			return 2
+			return 3
 		case m.Node == q.endpoint.Name:
 			return 0
+		case peer.Load > 0:
+			return 2
 		}
 		return 1
 	}
