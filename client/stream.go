@@ -237,10 +237,11 @@ func (s *appendStream) checkStall() error {
 // unanswered again, so the move waits neither for a connection nor for answers.
 func (s *appendStream) followSequencer() {
 	s.moveIfDue()
-	if s.windowBytes += answerWeight; s.windowBytes < heavyBytes {
+	behind := s.w.queue.bytes >= heavyBytes // as it is on a node too slow to answer that much
+	if s.windowBytes += answerWeight; s.windowBytes < heavyBytes && !behind {
 		return
 	}
-	heavy := time.Since(s.window) < heavyWindow
+	heavy := behind || time.Since(s.window) < heavyWindow
 	s.window, s.windowBytes = time.Now(), 0
 	if !heavy || s.scouting || s.sequencer == s.conn.node.endpoint {
 		return
