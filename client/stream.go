@@ -30,7 +30,7 @@ const (
 )
 
 // An appendStream is one attempt to get a writer's queue answered, by one node.
-// The writer's goroutine receives, and another sends.
+// The writer's goroutine receives, and another is started whenever there is something to send.
 type appendStream struct {
 	w     *Writer
 	conn  *conn
@@ -42,7 +42,11 @@ type appendStream struct {
 	// Runs while the node owes an answer and the receiver is free to hear it.
 	dog watchdog
 
+	stream   grpc.ClientStream
+	greeting []byte // for the first request
+
 	// Guarded by the writer's lock.
+	sending    bool
 	timeouts   int
 	patient    bool      // what the node was last told
 	delivering bool      // the receiver is in the caller's callbacks
@@ -70,6 +74,9 @@ func (s *appendStream) run() error {
 	s.dog.cancel = s.cancel
 	defer func() {
 		s.cancel(nil)
+		w.mu.Lock()
+		w.stream = nil
+		w.mu.Unlock()
 		s.helpers.Wait()
 		s.dog.stop()
 		w.mu.Lock()
@@ -86,8 +93,11 @@ func (s *appendStream) run() error {
 	if err != nil {
 		return reason(s.ctx, err)
 	}
-	greeting := encodeGreeting(w.log.name, w.identity)
-	s.helpers.Go(func() { s.send(stream, greeting) })
+	s.stream, s.greeting = stream, encodeGreeting(w.log.name, w.identity)
+	w.mu.Lock()
+	w.stream = s
+	w.wakeIfReady()
+	w.mu.Unlock()
 	for {
 		response, err := stream.Recv()
 		if err != nil {
@@ -110,18 +120,15 @@ func (s *appendStream) watch() {
 	s.dog.start(ns.patience(silence, s.timeouts))
 }
 
-// send stops at the first failure, whose cause the receiver learns.
-func (s *appendStream) send(stream grpc.ClientStream, greeting []byte) {
+// send returns when nothing is ready, or for good at the first failure, whose cause the receiver learns.
+func (s *appendStream) send() {
 	w := s.w
 	for s.ctx.Err() == nil {
 		w.mu.Lock()
 		if !w.queue.ready() || s.spent && w.queue.batches[w.queue.sent].attempts == 0 {
+			s.sending = false
 			w.mu.Unlock()
-			select {
-			case <-w.wake:
-			case <-s.ctx.Done():
-			}
-			continue
+			return
 		}
 		if patient := w.queue.quiet; patient != s.patient {
 			s.patient = patient
@@ -138,13 +145,13 @@ func (s *appendStream) send(stream grpc.ClientStream, greeting []byte) {
 			settled = w.queue.sequence
 		}
 		batches, sequence := w.queue.take()
-		request := encodeRequest(greeting, batches, sequence, settled, s.patient)
+		request := encodeRequest(s.greeting, batches, sequence, settled, s.patient)
 		w.mu.Unlock()
 
-		if stream.SendMsg(request) != nil {
+		if s.stream.SendMsg(request) != nil {
 			return
 		}
-		greeting = nil
+		s.greeting = nil
 	}
 }
 

@@ -34,15 +34,16 @@ type Writer struct {
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
-	wake    chan struct{} // there may be something to send
+	wake    chan struct{} // there may be something to open a stream for
 	stopped chan struct{}
 
 	// Who the log knows this writer as; nil until an unnamed writer is born.
 	// Only the writer's own goroutine touches it.
 	identity *api.Writer
 
-	mu    sync.Mutex
-	queue queue
+	mu     sync.Mutex
+	queue  queue
+	stream *appendStream // the one that is open, if any
 	// Sends accepted, and those whose done has returned.
 	accepted, finished uint64
 	activity           activity
@@ -212,11 +213,16 @@ func (w *Writer) nextProgress() <-chan struct{} {
 }
 
 func (w *Writer) wakeIfReady() {
-	if w.queue.ready() {
+	switch s := w.stream; {
+	case !w.queue.ready():
+	case s == nil:
 		select {
 		case w.wake <- struct{}{}:
 		default:
 		}
+	case !s.sending:
+		s.sending = true
+		s.helpers.Go(s.send)
 	}
 }
 

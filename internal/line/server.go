@@ -143,7 +143,7 @@ func (s *Server) serveCall(ctx context.Context, l *line, call string) bool {
 		return false
 	}
 	stream := &serverStream{line: l}
-	stream.ctx, stream.cancel = context.WithCancel(ctx)
+	stream.ctx, stream.cancel = context.WithCancel(context.WithValue(ctx, lineKey{}, l))
 	m, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
 	if err == nil {
 		// What ends the call also frees a handler that waits for its caller.
@@ -184,6 +184,18 @@ func (s *Server) admit(stream *serverStream, name string, headers metadata.MD) (
 		return m, s.guards.Ready(stream.ctx, name)
 	}
 	return m, nil
+}
+
+type lineKey struct{}
+
+// Interrupter returns a function that fails a call's RecvMsg, now and from then on.
+// It is nil if the call did not come by line.
+func Interrupter(call context.Context) func() {
+	l, ok := call.Value(lineKey{}).(*line)
+	if !ok {
+		return nil
+	}
+	return func() { l.conn.SetReadDeadline(time.Now()) }
 }
 
 type serverStream struct {

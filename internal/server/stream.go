@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/line"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
@@ -20,7 +22,8 @@ const (
 )
 
 // An appendStream is one call of AppendStream. One goroutine receives, the loop
-// answers, and the handler's own goroutine sends.
+// answers, and another goroutine is started whenever there is something to send.
+// A node has tens of thousands of these, and the collector's work is in their stacks.
 type appendStream struct {
 	*Server
 	stream api.Log_AppendStreamServer
@@ -29,51 +32,61 @@ type appendStream struct {
 
 	sequencer, standby string // the nodes that the client was last told of; used on the loop
 
-	wake, room, beat chan struct{}
-	mu               sync.Mutex
-	response         *api.AppendStreamResponse // what is answered and not yet sent
+	// stop ends the stream, and interrupt the wait for its next request.
+	stop      context.CancelCauseFunc
+	interrupt func()
+	sender    sync.WaitGroup
+	room      chan struct{}
+
+	mu       sync.Mutex
+	response *api.AppendStreamResponse // what is answered and not yet sent
 	// heldBytes and heldBatches are what has been received and not yet answered to the client.
-	heldBytes, heldBatches int
-	answeredBytes          int // the part of heldBytes that is in response
-	receiving, ended       bool
-	heartbeat              *time.Timer
-	interval               time.Duration
-	beating                bool
+	heldBytes, heldBatches    int
+	answeredBytes             int // the part of heldBytes that is in response
+	receiving, sending, ended bool
+	heartbeat                 *time.Timer
+	interval                  time.Duration
+	beating, beatDue          bool
 	// closing ends the stream once all before it is answered, and failure at once.
 	closing, failure error
 }
 
 // AppendStream implements [api.LogServer].
 func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
-	a := &appendStream{Server: s, stream: stream, wake: make(chan struct{}, 1), room: make(chan struct{}, 1), beat: make(chan struct{}, 1)}
-	a.heartbeat = time.AfterFunc(time.Hour, func() { signal(a.beat) })
+	ctx, stop := context.WithCancelCause(stream.Context())
+	defer stop(nil)
+	a := &appendStream{Server: s, stream: stream, stop: stop, interrupt: line.Interrupter(ctx), room: make(chan struct{}, 1)}
+	a.heartbeat = time.AfterFunc(time.Hour, func() { a.update(func() { a.beatDue = true }) })
 	a.heartbeat.Stop()
-	go func() { // It ends with the stream, when this handler returns.
-		err := a.receive(stream.Context())
+	receive := func() {
+		err := a.receive(ctx)
 		a.update(func() { a.closing = err })
-	}()
-	defer a.update(func() {
+	}
+	if a.interrupt != nil {
+		receive()
+	} else {
+		go receive() // Only the handler's return frees a goroutine that waits for gRPC.
+	}
+	<-ctx.Done()
+	a.update(func() {
 		a.ended = true
 		a.pace(false)
 	})
-	if err := a.send(); !errors.Is(err, io.EOF) {
+	a.sender.Wait()
+	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
 		return public(err)
 	}
 	return nil
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
+// update makes a change, and has whatever follows from it sent.
 func (a *appendStream) update(f func()) {
 	a.mu.Lock()
-	f()
-	a.mu.Unlock()
-	signal(a.wake)
+	defer a.mu.Unlock()
+	if f(); !a.sending && !a.ended {
+		a.sending = true
+		a.sender.Go(a.send)
+	}
 }
 
 func (a *appendStream) receive(ctx context.Context) error {
@@ -216,38 +229,43 @@ func (a *appendStream) answer(w *writer, cost int, answers []writers.Answer, err
 	})
 }
 
-func (a *appendStream) send() error {
+// send returns when there is nothing to send, or has ended the stream.
+func (a *appendStream) send() {
 	for {
-		due := false
-		select {
-		case <-a.wake:
-		case <-a.beat:
-			due = true
-		case <-a.stream.Context().Done():
-			return a.stream.Context().Err()
+		response, end := a.take()
+		if response == nil && end == nil {
+			return
 		}
-
-		a.mu.Lock()
-		response, end := a.response, a.failure
-		a.heldBytes, a.heldBatches = a.heldBytes-a.answeredBytes, a.heldBatches-len(response.GetOutcomes())
-		a.response, a.answeredBytes = nil, 0
-		if end == nil && a.heldBatches == 0 {
-			end = a.closing
-		}
-		if response == nil && due {
-			response = new(api.AppendStreamResponse)
-		}
-		a.pace(response != nil)
-		a.mu.Unlock()
-
 		if response != nil {
-			if err := a.stream.Send(response); err != nil {
-				return err
+			end = cmp.Or(a.stream.Send(response), end)
+			select {
+			case a.room <- struct{}{}:
+			default:
 			}
-			signal(a.room)
 		}
 		if end != nil {
-			return end
+			if a.stop(end); a.interrupt != nil {
+				a.interrupt()
+			}
+			return
 		}
 	}
+}
+
+// take returns what to send next, and why the stream ends after that if it does.
+func (a *appendStream) take() (response *api.AppendStreamResponse, end error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	response, end = a.response, a.failure
+	a.heldBytes, a.heldBatches = a.heldBytes-a.answeredBytes, a.heldBatches-len(response.GetOutcomes())
+	if end == nil && a.heldBatches == 0 {
+		end = a.closing
+	}
+	if response == nil && a.beatDue {
+		response = new(api.AppendStreamResponse)
+	}
+	a.response, a.answeredBytes, a.beatDue = nil, 0, false
+	a.sending = response != nil || end != nil
+	a.pace(response != nil)
+	return response, end
 }
