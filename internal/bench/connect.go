@@ -61,6 +61,14 @@ func (l *Load) connect(ctx context.Context) error {
 		return err
 	}
 
+	// Connecting a crowd takes long enough for another load to have trimmed the log.
+	err = l.each(ctx, c.Logs, func(ctx context.Context, i int) (err error) {
+		l.logs[i].start, err = l.logs[i].Tail(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	readClients, err := l.dialReady(ctx, max(c.Readers, 1))
 	if err != nil {
 		return err
@@ -80,16 +88,14 @@ func (l *Load) connect(ctx context.Context) error {
 
 func (l *Load) openLog(ctx context.Context, admin *client.Client, name string) (*loadedLog, error) {
 	log := admin.Log(name)
-	tail, err := log.Tail(ctx)
+	_, err := log.Tail(ctx)
 	if errors.Is(err, client.ErrNoSuchLog) {
-		if err = admin.CreateLog(ctx, name, l.config.Layout); err == nil || errors.Is(err, client.ErrLogExists) {
-			tail, err = log.Tail(ctx)
-		}
+		err = admin.CreateLog(ctx, name, l.config.Layout)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrLogExists) {
 		return nil, fmt.Errorf("open log %s: %w", name, err)
 	}
-	return &loadedLog{Log: log, start: tail}, nil
+	return &loadedLog{Log: log}, nil
 }
 
 // dial returns a client that the load closes when it ends.
