@@ -13,9 +13,10 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
+
+	"github.com/switchyard-log/switchyard/internal/heap"
 )
 
 var (
@@ -44,9 +45,11 @@ func main() {
 			log.Fatalf("there is no case %q", name)
 		}
 	}
-	debug.SetGCPercent(400) // This process's collections would count among the waits.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
+	if heap.Floor(ctx, 160<<20, 400) { // This process's collections and page faults would count among the waits.
+		heap.Warm(ctx)
+	}
 
 	var failures error
 	for run := range *runs {

@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"os"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
+	"github.com/switchyard-log/switchyard/internal/heap"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -79,7 +77,10 @@ check found a violation or could not finish.`,
 			config.Sources = append(config.Sources, source)
 		}
 		config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
-		defer collectRarely()()
+		// This process's collections and page faults would count among the waits.
+		if heap.Floor(cmd.Context(), 160<<20, 400) && (config.Rate == 0 || config.Rate > 20_000) {
+			heap.Warm(cmd.Context())
+		}
 		if config.Rate > 0 && config.Clients > 1000 {
 			limitProcs(max(4, int(config.Rate/10_000))) // A crowd is several of these on one machine.
 		}
@@ -104,20 +105,6 @@ check found a violation or could not finish.`,
 		return errors.Join(err, flags.print(cmd, result, func(w io.Writer) { printBench(w, config, result) }))
 	}
 	return cmd
-}
-
-// collectRarely spends memory to keep this process's garbage collections out of
-// the waits that it measures, until undo is called. GOGC overrides it.
-func collectRarely() (undo func()) {
-	if os.Getenv("GOGC") != "" {
-		return func() {}
-	}
-	percent := debug.SetGCPercent(400)
-	floor := make([]byte, 32<<20) // without it a small heap is collected many times a second
-	return func() {
-		runtime.KeepAlive(floor)
-		debug.SetGCPercent(percent)
-	}
 }
 
 func printProgress(w io.Writer, f bench.Figures) {

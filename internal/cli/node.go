@@ -39,7 +39,7 @@ replaced by another node. Every founder must be up for the first start.`,
 				return fmt.Errorf("--log-format is text or json, not %q", format)
 			}
 			config.Version = cmd.Root().Version
-			defer tuneRuntime()()
+			tuneRuntime(cmd.Context())
 			n, err := node.Start(config)
 			if err != nil {
 				return err

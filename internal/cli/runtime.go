@@ -1,13 +1,15 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"runtime"
+
+	"github.com/switchyard-log/switchyard/internal/heap"
 )
 
-// heapFloor is added to the heap as the collector counts it. A node's live heap
-// is small, and at peak it would otherwise collect ten times a second.
-const heapFloor = 64 << 20
+// heapFloor is what a node at peak needs to collect only twice a second.
+const heapFloor = 256 << 20
 
 // maxProcs is more cores than a node can use at the limit of a disk or a link.
 // With more, it only wakes more threads, and its collector crowds out its neighbours.
@@ -20,13 +22,11 @@ func limitProcs(n int) {
 	}
 }
 
-// tuneRuntime suits Go's runtime to a node, wherever the environment has not.
+// tuneRuntime suits Go's runtime to a node, wherever the environment has not, until ctx ends.
 // It is the command's business: a program that embeds a node has its own ideas.
-func tuneRuntime() (undo func()) {
+func tuneRuntime(ctx context.Context) {
 	limitProcs(maxProcs)
-	var ballast []byte // never touched, so it takes no memory
-	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, heapFloor)
+	if heap.Floor(ctx, heapFloor, 100) {
+		go heap.KeepWarm(ctx)
 	}
-	return func() { runtime.KeepAlive(ballast) }
 }

@@ -89,6 +89,7 @@ func Binary(t testing.TB) string {
 // build keeps the binary in the tree's bin folder, where the go command finds it
 // up to date for all but the first of a suite's packages.
 var build = sync.OnceValues(func() (string, error) {
+	os.Setenv("GOGC", "100") // A suite has too many nodes for each to keep a large heap warm.
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)

@@ -1,0 +1,82 @@
+// Package heap keeps a process's heap large and resident, for the sake of its worst waits.
+//
+// A small live heap is collected many times a second. And memory that has not been
+// touched lately can be slow to touch: 55 µs a page in some virtual machines, or
+// 14 ms for each MiB. A node would pay that just as it takes over a busy log.
+package heap
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/sleep"
+)
+
+// The runtime gives back what a quiet process has not used for two minutes.
+const warmEvery = 45 * time.Second
+
+// Floor lets the heap reach floor bytes before it is collected, or grow by percent
+// if that is more, until ctx ends. If GOGC is set it does nothing, and returns false.
+func Floor(ctx context.Context, floor uint64, percent int) bool {
+	if os.Getenv("GOGC") != "" {
+		return false
+	}
+	var tune func(last int)
+	tune = func(last int) {
+		if ctx.Err() != nil {
+			debug.SetGCPercent(100)
+			return
+		}
+		// The runtime takes a live heap to be at least 4 MiB.
+		live := max(read("/gc/heap/live:bytes"), 4<<20)
+		roots := read("/gc/scan/stack:bytes") + read("/gc/scan/globals:bytes")
+		next := max(percent, int(100*(max(floor, live)-live)/(live+roots)))
+		if 10*next < 9*last || 9*next > 10*last { // Each change stops the world.
+			debug.SetGCPercent(next)
+			last = next
+		}
+		runtime.AddCleanup(new(*byte), tune, last) // after the next collection
+	}
+	tune(0)
+	return true
+}
+
+// Warm touches the memory that the heap will grow into, by making garbage until it is collected.
+func Warm(ctx context.Context) {
+	for began := collections(); collections() == began && sleep.For(ctx, time.Millisecond); {
+		garbage := make([]byte, 1<<20)
+		for i := 0; i < len(garbage); i += os.Getpagesize() {
+			garbage[i] = 1
+		}
+		escape.Store(&garbage[0])
+	}
+	escape.Store(nil)
+}
+
+var escape atomic.Pointer[byte]
+
+// KeepWarm warms the heap now, and again whenever it has gone unused, until ctx ends.
+func KeepWarm(ctx context.Context) {
+	for Warm(ctx); ; {
+		before := collections()
+		if !sleep.For(ctx, warmEvery) {
+			return
+		}
+		if collections() == before {
+			Warm(ctx)
+		}
+	}
+}
+
+func collections() uint64 { return read("/gc/cycles/total:gc-cycles") }
+
+func read(metric string) uint64 {
+	sample := []metrics.Sample{{Name: metric}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
