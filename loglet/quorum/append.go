@@ -15,6 +15,10 @@ const (
 	maxLagTime  = 500 * time.Millisecond
 )
 
+// Beyond this much unacknowledged, a member's batches wait here and not on the link.
+// After a seal they are of no use, and the next segment's would queue behind them.
+const maxOutBytes = 16 << 20
+
 // The appender is choked while its own node's copy is this far ahead of the majority.
 // A load that is too much for every disk holds that copy back with the others.
 const chokedBytes = 4 << 20
@@ -40,6 +44,8 @@ type stream struct {
 	// synced is the offset below which the member has acknowledged everything.
 	synced      loglet.Offset
 	syncedBytes int64
+	sentBytes   int64
+	held        []*writeRequest
 	// progress is when it last acknowledged anything, or the majority left it behind.
 	// Time that the majority took too is not held against it.
 	progress time.Time
@@ -63,27 +69,38 @@ func (a *appender) Append(batch []byte, done func(error)) {
 		a.endpoint.Soon(a.settle)
 		return
 	}
-	offset := a.next
-	a.next++
 	a.sent += int64(len(batch))
-	sent := a.sent
 	for _, s := range a.streams {
-		if s.err == nil && s.synced < a.commit && sent-s.syncedBytes > maxLagBytes {
-			s.err = errLagging
+		if s.err == nil && s.synced < a.commit && a.sent-s.syncedBytes > maxLagBytes {
+			s.err, s.held = errLagging, nil
 		}
 		if s.err != nil {
 			continue
 		}
 		a.peers.Watch(s.member.Node)
-		request := &writeRequest{Member: s.member, From: offset, Commit: a.commit}
+		request := &writeRequest{Member: s.member, From: a.next, Commit: a.commit}
 		request.Blobs = [][]byte{batch}
+		s.held = append(s.held, request)
+		a.send(s)
+	}
+	a.next++
+}
+
+// send sends as much of what is held for a member as may be out.
+func (a *appender) send(s *stream) {
+	for len(s.held) > 0 && s.err == nil && !a.closed && s.sentBytes-s.syncedBytes < maxOutBytes {
+		request := s.held[0]
+		s.held = slices.Delete(s.held, 0, 1)
+		s.sentBytes += int64(len(request.Blobs[0]))
+		offset, sent := request.From, s.sentBytes
 		appendMethod.Go(a.endpoint, s.member.Node, request, callTimeout, func(reply *openReply, err error) {
 			switch err = reply.failure(err); {
 			case offset < s.synced:
 			case err == nil:
 				s.synced, s.syncedBytes, s.progress = offset+1, sent, a.endpoint.Now()
+				a.send(s)
 			case s.err == nil:
-				s.err = err
+				s.err, s.held = err, nil
 			}
 			a.settle()
 		})

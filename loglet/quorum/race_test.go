@@ -175,3 +175,30 @@ func TestAReplicaIsNotBlamedForTheTimeThatTheMajorityTook(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAWindowIsOutToAReplicaThatIsBehindAndTheRestFollows(t *testing.T) {
+	story(t, func(s *stage) {
+		var held []func()
+		s.Intercept = func(_, to string, f rpc.Frame, deliver func()) {
+			if to == "b" && len(f.Blobs) > 0 {
+				held = append(held, deliver)
+			} else {
+				deliver()
+			}
+		}
+		const size, window = 1 << 20, maxOutBytes >> 20
+		for range window + 2 {
+			s.appender.Append(make([]byte, size), func(error) { s.committed++ })
+		}
+		if s.Sleep(maxLagTime / 4); s.committed != window+2 || len(held) != window {
+			t.Fatalf("%d batches committed and %d went to b", s.committed, len(held))
+		}
+		s.Intercept = nil
+		for _, deliver := range held {
+			deliver()
+		}
+		if s.Sleep(2 * maxLagTime); len(s.appender.Failing()) > 0 {
+			t.Errorf("%q never caught up", s.appender.Failing())
+		}
+	})
+}
