@@ -49,8 +49,7 @@ func Floor(ctx context.Context, floor uint64, percent int) bool {
 // Warm touches the memory that the heap will grow into, by making garbage until it is collected.
 func Warm(ctx context.Context) {
 	for began := collections(); collections() == began && sleep.For(ctx, time.Millisecond); {
-		garbage := make([]byte, 16<<20)
-		useHugePages(garbage)
+		garbage := make([]byte, 1<<20)
 		for i := 0; i < len(garbage); i += os.Getpagesize() {
 			garbage[i] = 1
 		}
