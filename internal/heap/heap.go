@@ -17,8 +17,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
-// The runtime gives back what a quiet process has not used for two minutes.
-const warmEvery = 45 * time.Second
+const (
+	// The runtime gives back what a quiet process has not used for two minutes.
+	warmEvery = 45 * time.Second
+	// Stacks are the dearest thing to scan, so each byte of them raises the floor by this many.
+	stackCost = 10
+)
 
 // Floor lets the heap reach floor bytes before it is collected, or grow by percent
 // if that is more, until ctx ends. If GOGC is set it does nothing, and returns false.
@@ -34,8 +38,9 @@ func Floor(ctx context.Context, floor uint64, percent int) bool {
 		}
 		// The runtime takes a live heap to be at least 4 MiB.
 		live := max(read("/gc/heap/live:bytes"), 4<<20)
-		roots := read("/gc/scan/stack:bytes") + read("/gc/scan/globals:bytes")
-		next := max(percent, int(100*(max(floor, live)-live)/(live+roots)))
+		stacks := read("/gc/scan/stack:bytes")
+		goal := max(floor+stackCost*stacks, live)
+		next := max(percent, int(100*(goal-live)/(live+stacks+read("/gc/scan/globals:bytes"))))
 		if 10*next < 9*last || 9*next > 10*last { // Each change stops the world.
 			debug.SetGCPercent(next)
 			last = next
