@@ -148,6 +148,7 @@ func (s *steward) record(t *loop.Task, segment uint64, since time.Time, steps *s
 	if own == nil || own.Segment.ID != segment || own.Started.IsZero() {
 		return
 	}
+	steps.lap("replay", own.Replayed)
 	steps.lap("start", own.Started)
 	pause := own.Started.Sub(since)
 	s.logger.Info("handed over", "log", s.log.Name(), "segment", own.Segment.Number, "start", own.Segment.Start,

@@ -65,9 +65,9 @@ type Sequencer struct {
 	window     window.Window
 	// progress is when something last committed, or work last arrived while idle.
 	progress time.Time
-	// Started is when the checkpoint committed.
-	Started         time.Time
-	checkpointBytes uint64
+	// Replayed is when it had the table, and Started when the checkpoint committed.
+	Replayed, Started time.Time
+	checkpointBytes   uint64
 
 	followers []*follower
 	checks    []func(*Tail, error) // waiting for the next round
@@ -94,7 +94,7 @@ type submission struct {
 
 // start opens the loglet and appends the checkpoint.
 func (s *Sequencer) start(l *ledger) {
-	s.ledger, s.draft = l, writers.NewDraft(l.table)
+	s.ledger, s.draft, s.Replayed = l, writers.NewDraft(l.table), s.host.Now()
 	s.appender = s.protocol.Open(s.Segment.Placement)
 	for _, b := range batch.Checkpoint(s.Segment.ID, s.Segment.Start, s.host.Now(), l.table.Checkpoint()) {
 		s.send(b, nil)
