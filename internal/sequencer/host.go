@@ -107,7 +107,10 @@ func (h *Host) arrange(log *virtuallog.Log) {
 				}
 			}
 			for {
-				_ = s.ledger.follow(t, log, rest) // Whatever failed is the controller's to notice.
+				// Whatever fails is the controller's to notice.
+				if errors.Is(s.ledger.follow(t, log, rest), errFarBehind) {
+					_ = h.fetchTable(t, log, s) // A new task then takes this one's place.
+				}
 				t.Sleep(100 * time.Millisecond)
 			}
 		})
@@ -163,13 +166,13 @@ func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
 		return
 	}
 	if s.ledger.table == nil {
-		if size, err := h.fetchTable(t, log, s); err != nil || size <= smallTable {
+		if h.fetchTable(t, log, s) != nil || s.ledger.fetched <= smallTable {
 			return
 		}
 	}
 	// A node that reads more slowly than the log grows is by now further behind than a fetch leaves it.
 	if err := t.Within(warmPatience, func(t *loop.Task) error { return h.awaitLedger(t, log, s) }); errors.Is(err, loop.ErrTimeout) {
-		_, _ = h.fetchTable(t, log, s) // Without it the handover is only slower.
+		_ = h.fetchTable(t, log, s) // Without it the handover is only slower.
 	}
 }
 
@@ -192,23 +195,23 @@ func (h *Host) awaitLedger(t *loop.Task, log *virtuallog.Log, s *role) error {
 	}
 }
 
-func (h *Host) fetchTable(t *loop.Task, log *virtuallog.Log, s *role) (size int, err error) {
+func (h *Host) fetchTable(t *loop.Task, log *virtuallog.Log, s *role) error {
 	open := log.Chain.Open()
 	reply, err := snapshotMethod.Call(t, h.Endpoint, open.Sequencer, addressOf(log), warmPatience)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if len(reply.Blobs) != 1 || s.segment != open.ID {
-		return 0, errSucceeded
+		return errSucceeded
 	}
 	table, err := writers.Restore(reply.Blobs[0])
 	if err == nil {
 		s.reading.Cancel()
-		s.ledger = &ledger{table: table, at: virtuallog.Bookmark{Segment: open.Number, Offset: reply.Mark.Offset}}
+		s.ledger = &ledger{table: table, at: virtuallog.Bookmark{Segment: open.Number, Offset: reply.Mark.Offset}, fetched: len(reply.Blobs[0])}
 		log.Publish(open.ID, reply.Mark)
 		h.arrange(log)
 	}
-	return len(reply.Blobs[0]), err
+	return err
 }
 
 var errNotHere = errors.New("this process does not sequence that segment")

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,12 +15,23 @@ import (
 // has to replay when it takes over, and saves it a question for every batch.
 const standbyPace = 25 * time.Millisecond
 
+// A standby that has fallen behind reads from a busy disk or link, and may never
+// catch up. It fetches the table instead, once that is much the smaller of the two.
+const (
+	maxBehind   = 16 << 20
+	fetchFactor = 8
+)
+
+var errFarBehind = errors.New("the ledger is far behind the log")
+
 // A ledger is the writers' table as of a place in the committed log. It is cold,
 // with no table, until it has read a checkpoint.
 type ledger struct {
 	table *writers.Table
 	at    virtuallog.Bookmark
 	parts []byte // of the checkpoint, while cold
+	// fetched is the size that the table had, if it came from a sequencer.
+	fetched int
 }
 
 // catchUp brings the ledger to the beginning of the open segment.
@@ -72,9 +84,19 @@ func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, rest fu
 		l.at = page.Next
 		if l.caughtUp(log) {
 			rest()
+		} else if until == virtuallog.Forever && l.farBehind(log, page) {
+			return errFarBehind
 		}
 	}
 	return nil
+}
+
+func (l *ledger) farBehind(log *virtuallog.Log, read virtuallog.Page) bool {
+	behind := log.Mark().Bytes
+	if read.Next.Segment == log.Chain.Open().Number {
+		behind -= read.Batches[len(read.Batches)-1].End().Bytes
+	}
+	return behind > uint64(max(maxBehind, fetchFactor*l.fetched))
 }
 
 func (l *ledger) apply(b batch.Batch) (err error) {

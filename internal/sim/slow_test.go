@@ -108,3 +108,18 @@ func TestASlowReplicaIsStillBetterThanNone(t *testing.T) {
 		s.expect(s.handovers(chain.ForFailure) >= 4, "it was tried again only %d times", s.handovers(chain.ForFailure))
 	})
 }
+
+func TestAStandbyThatFallsFarBehindFetchesTheTable(t *testing.T) {
+	tell(t, setting{large: true}, func(s *story) {
+		fetched := false
+		s.at(messages("sequencer.snapshot.reply", "n1", "n2"), func() bool { fetched = true; return false })
+		release := s.hold(messages("sequencer.mark.reply", "n1", "n2"))
+		skipped := s.write(s.n1)
+		s.flood(s.n1, 20)
+		release()
+		s.soon(time.Second, "the standby has fetched the table", func() bool { return fetched })
+		first, later := skipped.position(), s.write(s.n1)
+		s.n1.kill()
+		s.expect(s.retry(skipped, s.n2).Value == uint64(first) && s.write(s.n2).position() == later.position()+1, "a retry landed again")
+	})
+}
