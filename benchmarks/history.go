@@ -109,7 +109,7 @@ func (r *rig) swapsAndIdle(chain string) error {
 	})
 	load.Stop()
 	result, checkErr := load.Wait()
-	r.add(chain+"_idle_percent", r.idlePercent(10*time.Second))
+	r.add(chain+"_idle_percent", r.idlePercent(70*time.Second)) // by when the disks and etcd have tidied up
 	return errors.Join(err, checkErr, judge(result))
 }
 
