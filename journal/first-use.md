@@ -42,12 +42,12 @@ that share the machines' cores. Under a second `bench`, one node was rolled back
 | Stumble | Now |
 |---|---|
 | In the upgrade's loop, `status --wait` said healthy 0.1 s after a restart, and still gave that node's old version: it had not finished joining. The loop could have stopped the next member too soon | The loop waits for `/readyz` first. `status` is unchanged |
+| The first estimate of a retirement was "26h11m25s to go", less than three seconds before the end | There is none until about a tenth has moved, or a gigabyte and a minute has passed |
 | Each founder logs an `ERROR` about etcd's storage version at its first start | The production page says so |
 
 ## Seen and left
 
 - When a dead member of the metadata store has retired, `status` is unhealthy until its successor votes. The runbook now waits for that.
-- The first estimate of a retirement can be absurd: "26h11m25s to go", less than three seconds before the end.
 - A wrong `--ca` still takes `--timeout` if one of the endpoints is down. The Python client was not changed.
 
 ## Not tried

@@ -31,7 +31,7 @@ Five nodes shared one disk and 32 cores with other work, at a load average of 40
 | 6,306 segments of one log | 27 s | 4.3 and 7.7 ms | 1% and 2% |
 | 1,000 logs, 2,568 segments in all | 8 s | 7.7 and 11.6 ms | 2% and 4% |
 
-The second row is from before the resting described below. A chain of 10,000 was not reached.
+The second row is from before the resting described below. For a chain of 10,000, see [long chains](long-chains.md).
 
 Pace: 50,000 appends/s of 1 KiB, in alternate windows of 3 s with and without a retirement of 64 MiB segments.
 
@@ -48,6 +48,11 @@ than repair did, and that needs a quiet machine. A third run, at a load average 
 
 - Resting starved repair on a saturated machine: about 20 MiB/s for the whole cluster, whatever `--repair-rate` said, and `verify`
   ran out of patience. A copy now rests only down to a quarter of that rate. At the default, chunks that take under 12 ms rest as before.
+- One seed had not moved 47 segments to `quorum` after 90 s, at 1 MiB/s a node. Each of the three new copies read the source for itself, and
+  was charged to the rate. They now share one read, and from the same state of that run the move took 61 s. So the rate counts
+  what a node reads, and a move to another protocol writes that to each new copy. Any change to the code gives a seed another run, so
+  700 more with large entries and that rate were tried too, and passed.
+- On real file systems, a log left a disk that had no byte free, and a trim revived one that had filled all three. Nothing needed fixing.
 - Counting the open segment's copies truthfully showed that a cluster with no spare node never let a restarted replica back
   in. The controller held its failure against it anew at every look.
 - A copy on a stalled disk was found unfillable, and then never replaced: the lane that replaces was not told.

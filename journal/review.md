@@ -23,18 +23,30 @@ each run name its predecessor would close the gap for any number of restarts, at
 enough. Keeping more runs took the package's tests to 15 s, nearly all in rebuilding the record at each start. Taking it as
 found brought them to 1.6 s.
 
+## Closed later
+
+The review left these open. Each now has a test that fails without its fix.
+
+| What could happen | Fix | Test |
+|---|---|---|
+| **A retried trim, cursor or policy reached the next log of that name** | The clients first ask which log has the name, and every attempt says so | `TestARetriedChangeSparesTheNextLogOfThatName` |
+| A read that was resumed went on in the next log of that name | The same, from the read's first response | `TestAResumedReadDoesNotGoOnInTheNextLogOfThatName` |
+| A node that had not heard of a deletion served the old log | Every read begins with a tail check or, failing that, asks the store | `TestANodeThatHasNotHeardOfADeletionServesNothingOfTheOldLog` |
+| **`accept-loss --yes` cut more than its dry run had shown** | It must name exactly what is lost, and the node refuses to cut from any earlier | `TestNoMoreIsGivenUpThanTheOperatorWasShown` |
+| **A segment landed on a node just as it was marked retired** | Landing on a retiring node rewrites its record, so the mark's compare-and-swap fails | `TestANodeIsNotMarkedRetiredOnALookThatASegmentHasOvertaken` |
+| A move whose half-made target was damaged or gone never ended | It is placed anew at the second such failure, and ever more rarely after that | `TestAMoveWhoseTargetIsDamagedIsPlacedAnew` |
+| Damage in a segment that waited for an absent node was not mended | Its holder tells whoever fills the segment | `TestDamageIsMendedThoughTheSegmentWaitsForAnAbsentNode` |
+
+Remembering requests' IDs, as deletions do, would not cover a first attempt that never arrived. Taking the identity from a tail check would
+stop trims on a log whose disks are full. Forbidding segments on a retiring node would stop a cluster that has no spare.
+
+**The price for reads:** a node that reaches neither a log's sequencer nor the metadata store begins no read of it, even of sealed segments.
+
 ## Left open
 
-These come from reading, and none has a test.
-
-- `accept-loss --yes` cuts whatever in its range the asked node cannot read in three tries, which may be more than the dry run
-  showed. It now refuses on a node that others see past, and cuts an archived segment only if `--to` names it.
-- A move whose half-made target is damaged in an archive, or gone from the `etcd` loglet after a restore, is retried and
-  never placed anew. `status` says so, and cancelling the move clears it.
-- Damage found in a segment that already waits for an absent node is mended only when some node next comes or goes.
-- A segment can land on a retiring node just as it is marked retired. If that is its only copy, nothing moves it.
-- A node that has not heard of a log's deletion still serves bounded reads of the old log, and the retry of a trim or of a
-  cursor's change can reach the next log of that name.
+- An append that is retried across a deletion can land in the next log of that name, and a swap or a move can reach it. None of them loses an entry.
+- Over HTTP, and from a client of one's own that sends no `log_id`, a request goes to whichever log has the name.
+- A target that is gone from the `etcd` loglet takes the same path as a damaged archive, but only the archive is tested.
 
 ## Two tests that were changed
 
