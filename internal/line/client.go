@@ -31,7 +31,10 @@ const maxLines = 8
 // no line carries its method, all are in use, or the server has none.
 var ErrNoLine = errors.New("no line is to be had")
 
-var errClosed = status.Error(codes.Canceled, "the connection is closed")
+var (
+	errClosed     = status.Error(codes.Canceled, "the connection is closed")
+	errNoResponse = status.Error(codes.Internal, "the call ended without a response")
+)
 
 // A Client makes calls to one server. It is a [grpc.ClientConnInterface] that takes no call options.
 type Client struct {
@@ -131,13 +134,17 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		return err
 	}
 	_ = s.SendMsg(request) // RecvMsg says what went wrong.
-	if err = s.RecvMsg(response); err == nil {
-		err = s.RecvMsg(response)
+	switch err := s.RecvMsg(response); err {
+	case nil:
+	case io.EOF:
+		return errNoResponse
+	default:
+		return err
 	}
-	if err == io.EOF {
-		return nil
+	if err := s.RecvMsg(response); err != io.EOF {
+		return err
 	}
-	return err
+	return nil
 }
 
 // NewStream begins a call, which holds its line until it has a status or ctx ends.

@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -235,4 +237,38 @@ func TestNonsenseIsHungUpOn(t *testing.T) {
 		conn.Close()
 		require.Contains(t, string(answer), want, "%q", sent)
 	}
+}
+
+// gRPC clears a connection's deadline as it lets go, which may be after the line has set one.
+func TestAStrangerIsHungUpOnThoughTheDeadlineIsCleared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewServer(encoding.GetCodecV2(proto.Name), Guards{Admit: func(context.Context, *tap.Info) (context.Context, error) {
+			return nil, status.Error(codes.Unauthenticated, "a stranger")
+		}})
+		defer s.Stop()
+		near, far := net.Pipe()
+		s.adopt(far, far, nil)
+		c := &Client{
+			Transport: insecure.NewCredentials(), Codec: encoding.GetCodecV2(proto.Name),
+			Dial: func(context.Context, string) (net.Conn, error) { return unclosable{near}, nil },
+		}
+		_, err := api.NewLogClient(c).Tail(t.Context(), new(api.TailRequest))
+		require.Equal(t, codes.Unauthenticated, status.Code(err))
+
+		require.NoError(t, far.SetDeadline(time.Time{}))
+		require.NoError(t, near.SetDeadline(time.Now().Add(time.Hour)))
+		_, err = near.Read(make([]byte, 1))
+		require.Equal(t, io.EOF, err)
+	})
+}
+
+type unclosable struct{ net.Conn }
+
+func (unclosable) Close() error { return nil }
+
+func TestACallWithoutAResponseIsNoSuccess(t *testing.T) {
+	r := start(t, Guards{}, true)
+	r.lines.methods[api.Log_Tail_FullMethodName] = method{handle: func(s *serverStream) error { return s.RecvMsg(new(api.TailRequest)) }}
+	_, err := r.api.Tail(t.Context(), new(api.TailRequest))
+	require.Equal(t, codes.Internal, status.Code(err))
 }

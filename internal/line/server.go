@@ -117,8 +117,8 @@ func (s *Server) adopt(raw, conn net.Conn, auth credentials.AuthInfo) {
 		defer context.AfterFunc(s.ctx, func() { raw.Close() })()
 		l := newLine(conn, s.codec)
 		// A deadline would not do: gRPC clears it as it lets go of the connection.
-		silent := time.AfterFunc(firstCallLimit, func() { raw.Close() })
-		defer silent.Stop()
+		hangUp := time.AfterFunc(firstCallLimit, func() { raw.Close() })
+		defer hangUp.Stop()
 		if ok, _ := l.readPreface(); !ok {
 			return
 		}
@@ -128,16 +128,15 @@ func (s *Server) adopt(raw, conn net.Conn, auth credentials.AuthInfo) {
 		ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: auth})
 		for {
 			kind, call, err := l.read(maxCallBytes, nil)
-			if err != nil || kind != kindCall || !silent.Stop() || !s.serveCall(ctx, &l, string(call.ReadOnlyData())) {
+			if err != nil || kind != kindCall || !hangUp.Stop() || !s.serveCall(ctx, &l, string(call.ReadOnlyData()), hangUp) {
 				return
 			}
-			silent.Reset(idleLimit)
 		}
 	})
 }
 
-// serveCall reports whether the line can take another.
-func (s *Server) serveCall(ctx context.Context, l *line, call string) bool {
+// serveCall reports whether the line can take another. It sets the timer that hangs up as soon as the handler returns.
+func (s *Server) serveCall(ctx context.Context, l *line, call string, hangUp *time.Timer) bool {
 	fields := strings.Split(call, "\x00")
 	if len(fields)%2 != 1 {
 		return false
@@ -154,11 +153,13 @@ func (s *Server) serveCall(ctx context.Context, l *line, call string) bool {
 	}
 	stream.cancel()
 	if err == nil && !m.streaming {
+		hangUp.Reset(idleLimit)
 		return stream.sendStatus(nil) == nil
 	}
 
 	// To close with input unread would reset the connection, and the status could be lost.
-	l.conn.SetDeadline(time.Now().Add(lastWords))
+	hangUp.Reset(lastWords)
+	l.conn.SetDeadline(time.Time{})
 	if stream.sendStatus(err) == nil {
 		stream.receiving.Lock()
 		defer stream.receiving.Unlock()
