@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"flag"
+	"fmt"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +20,20 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/line"
 )
+
+// onlyGRPC is set while the tests run for the second time.
+var onlyGRPC bool
+
+// TestMain runs every test by line, and then by gRPC alone.
+func TestMain(m *testing.M) {
+	code := m.Run()
+	if onlyGRPC = true; code == 0 && flag.Lookup("test.fuzz").Value.String() == "" {
+		if code = m.Run(); code != 0 {
+			fmt.Println("That was by gRPC alone. By line every test passed.")
+		}
+	}
+	os.Exit(code)
+}
 
 // A fakeCluster is one log in memory, served over real sockets by nodes that a
 // test can break. It uses the generated codec, and so checks the client's.
@@ -58,7 +75,7 @@ type fakeNode struct {
 	onTail    func() // between reading the tail and answering
 	onDelete  func() error
 
-	conns, streams, landed, tails, swaps atomic.Int64
+	accepted, conns, streams, landed, tails, swaps atomic.Int64
 }
 
 // A gate blocks those who pass while it is shut.
@@ -88,6 +105,7 @@ func (l fakeListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.node.accepted.Add(1)
 	l.node.conns.Add(1)
 	return &fakeConn{Conn: c, node: l.node}, nil
 }
@@ -153,7 +171,7 @@ func (f *fakeCluster) dial(t testing.TB, shorten ...func(*timing)) *Client {
 		endpoints = append(endpoints, node.endpoint)
 	}
 	c, err := Dial(endpoints, InOrder(), func(o *options) {
-		o.timing = timing{time.Hour, time.Hour, time.Hour, time.Hour}
+		o.timing, o.onlyGRPC = timing{time.Hour, time.Hour, time.Hour, time.Hour}, onlyGRPC
 		for _, f := range shorten {
 			f(&o.timing)
 		}

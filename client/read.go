@@ -170,7 +170,12 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 
 		if len(chunk.Entries) > 0 {
 			r.placed, r.retry, idleSince = true, retrier{}, time.Time{}
-			if !r.yield(chunk, nil) || r.next >= r.to {
+			if !r.yield(chunk, nil) {
+				return nil
+			}
+			if r.next >= r.to {
+				dog.start(ns.silence)
+				_ = stream.RecvMsg(&r.response) // The status is next, and a line left before it is hung up.
 				return nil
 			}
 		} else if idleSince.IsZero() {

@@ -59,6 +59,18 @@ func TestReadRanges(t *testing.T) {
 	}
 }
 
+func TestBoundedReadsShareAConnection(t *testing.T) {
+	f := startFake(t, 1)
+	f.fill(20)
+	log := f.dial(t).Log("log")
+	for p := range uint64(20) {
+		wantRange(t, log, p, p+1, nil, From(p), To(p+1))
+	}
+	if n := f.nodes[0].accepted.Load(); n != 1 {
+		t.Errorf("they took %d connections", n)
+	}
+}
+
 func TestReaderLeavesAFailedNode(t *testing.T) {
 	for name, test := range map[string]struct {
 		timing func(*timing)
