@@ -98,8 +98,30 @@ func TestAccess(t *testing.T) {
 		requireError(t, api.Error_FORBIDDEN, err)
 	})
 
+	for transport, options := range map[string][]client.Option{"line": nil, "grpc": {client.WithDialOptions()}} {
+		t.Run("lapses by "+transport, func(t *testing.T) { testLapses(t, &secureCluster{c.cluster, c.trust, options}, transport) })
+	}
+
+	t.Run("the commands", func(t *testing.T) {
+		run, ca := c.command(t), "--ca="+c.Manifest().CA
+		assert.Contains(t, run.fails("log", "list"), "needs TLS")
+		assert.Contains(t, run.fails("log", "list", ca), "needs an access token")
+		created := run.json("access", "create", "root", "--grant", "cluster", "--as-node", n1.Certs)
+		root, id := "--access-token="+created["text"].(string), created["access_token"].(map[string]any)["id"].(string)
+		assert.Regexp(t, id+` +root +cluster +node:n1 .* valid`, run.ok("access", "list", ca, root))
+		assert.Contains(t, run.fails("access", "create", "p", "--grant", "write:a", ca, root), "is not a grant")
+		admin := "--access-token-file=" + c.Manifest().AccessTokenFile
+		run.ok("access", "revoke", id, ca, admin)
+		assert.NotContains(t, run.ok("access", "list", ca, admin), id)
+		assert.Regexp(t, id+`.* revoked`, run.ok("access", "list", "--all", ca, admin))
+	})
+}
+
+// testLapses ends tokens under calls in progress. Each transport has its own way to cut a call off.
+func testLapses(t *testing.T, c *secureCluster, transport string) {
 	t.Run("followers are cut off", func(t *testing.T) {
-		c.createLog(t, "followed", nil, "x")
+		name := "followed-" + transport
+		c.createLog(t, name, nil, "x")
 		for _, reason := range []string{"revoked", "expired"} {
 			ttl := map[string]time.Duration{"revoked": time.Hour, "expired": 500 * time.Millisecond}[reason]
 			var (
@@ -107,11 +129,11 @@ func TestAccess(t *testing.T) {
 				response *http.Response
 			)
 			for ; response == nil || response.StatusCode != http.StatusOK; ttl *= 2 { // until one is let in before it expires
-				token = c.issueFor(t, ttl, "p", "read:followed")
-				response = c.request(t, n1, token, "GET /v1/logs/followed/entries?follow=true", "")
+				token = c.issueFor(t, ttl, "p", "read:"+name)
+				response = c.request(t, c.Node("n1"), token, "GET /v1/logs/"+name+"/entries?follow=true", "")
 			}
 			var last error
-			for _, last = range c.as(t, token.option()).Log("followed").Read(bounded(t), client.Follow()) {
+			for _, last = range c.as(t, token.option()).Log(name).Read(bounded(t), client.Follow()) {
 				if last == nil && reason == "revoked" {
 					c.revoke(t, token)
 				}
@@ -126,7 +148,7 @@ func TestAccess(t *testing.T) {
 
 	t.Run("no append that landed is called refused", func(t *testing.T) {
 		for round := range 5 {
-			log := c.createLog(t, fmt.Sprint("cut", round), nil)
+			log := c.createLog(t, fmt.Sprint("cut", transport, round), nil)
 			token := c.issue(t, "p", "append:cut*")
 			p := pour(t, c.as(t, token.option()).Log(log.Name()))
 			p.awaitMore(t)
@@ -146,15 +168,16 @@ func TestAccess(t *testing.T) {
 	})
 
 	t.Run("a writer carries on through the rotation of its token", func(t *testing.T) {
-		log, path := c.createLog(t, "rotated", nil), filepath.Join(t.TempDir(), "token")
-		old := c.issue(t, "p", "append:rotated")
+		name := "rotated-" + transport
+		log, path := c.createLog(t, name, nil), filepath.Join(t.TempDir(), "token")
+		old := c.issue(t, "p", "append:"+name)
 		require.NoError(t, os.WriteFile(path, []byte(old.text), 0o600))
 		own := c.as(t, client.WithAccessTokenFile(path))
-		p := pour(t, own.Log("rotated"))
+		p := pour(t, own.Log(name))
 		p.awaitMore(t)
-		require.NoError(t, os.WriteFile(path, []byte(c.issue(t, "p", "append:rotated", "read:rotated").text), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(c.issue(t, "p", "append:"+name, "read:"+name).text), 0o600))
 		await(t, "the client has the new token", func() bool {
-			_, err := own.Log("rotated").Chain(bounded(t))
+			_, err := own.Log(name).Chain(bounded(t))
 			return err == nil
 		})
 		c.revoke(t, old)
@@ -165,20 +188,6 @@ func TestAccess(t *testing.T) {
 			want = append(want, fmt.Sprint(i))
 		}
 		requireEntries(t, want, readAll(t, log), "the reader")
-	})
-
-	t.Run("the commands", func(t *testing.T) {
-		run, ca := c.command(t), "--ca="+c.Manifest().CA
-		assert.Contains(t, run.fails("log", "list"), "needs TLS")
-		assert.Contains(t, run.fails("log", "list", ca), "needs an access token")
-		created := run.json("access", "create", "root", "--grant", "cluster", "--as-node", n1.Certs)
-		root, id := "--access-token="+created["text"].(string), created["access_token"].(map[string]any)["id"].(string)
-		assert.Regexp(t, id+` +root +cluster +node:n1 .* valid`, run.ok("access", "list", ca, root))
-		assert.Contains(t, run.fails("access", "create", "p", "--grant", "write:a", ca, root), "is not a grant")
-		admin := "--access-token-file=" + c.Manifest().AccessTokenFile
-		run.ok("access", "revoke", id, ca, admin)
-		assert.NotContains(t, run.ok("access", "list", ca, admin), id)
-		assert.Regexp(t, id+`.* revoked`, run.ok("access", "list", "--all", ca, admin))
 	})
 }
 

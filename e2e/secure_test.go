@@ -26,6 +26,8 @@ import (
 type secureCluster struct {
 	*cluster
 	trust *tls.Config
+	// options are for the clients that tests dial.
+	options []client.Option
 }
 
 func startSecure(t *testing.T, config local.Config) *secureCluster {
@@ -34,7 +36,7 @@ func startSecure(t *testing.T, config local.Config) *secureCluster {
 	c := localtest.Start(t, config)
 	admin := must(client.Dial(c.Endpoints(), c.ClientOptions()...))(t)
 	t.Cleanup(func() { admin.Close() })
-	return &secureCluster{&cluster{c, admin}, &tls.Config{RootCAs: must(certs.ReadAuthorities(c.Manifest().CA))(t)}}
+	return &secureCluster{&cluster{c, admin}, &tls.Config{RootCAs: must(certs.ReadAuthorities(c.Manifest().CA))(t)}, nil}
 }
 
 func must[T any](value T, err error) func(*testing.T) T {
@@ -98,7 +100,7 @@ func (c *secureCluster) as(t *testing.T, credentials client.Option, endpoints ..
 	if endpoints == nil {
 		endpoints = c.Endpoints()
 	}
-	dialed := must(client.Dial(endpoints, client.WithTLS(c.trust), credentials))(t)
+	dialed := must(client.Dial(endpoints, append([]client.Option{client.WithTLS(c.trust), credentials}, c.options...)...))(t)
 	t.Cleanup(func() { dialed.Close() })
 	return dialed
 }

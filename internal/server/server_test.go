@@ -12,15 +12,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/line"
+	"github.com/switchyard-log/switchyard/internal/tcp"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-// A door is bare gRPC to n1, which sequences the log "log".
+// A door is a bare connection to n1, which sequences the log "log".
 type door struct {
 	api.LogClient
+	conn    *grpc.ClientConn
 	t       *testing.T
 	ctx     context.Context
 	cluster *switchyardtest.Cluster
@@ -36,9 +40,28 @@ func start(t *testing.T) *door {
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	require.NoError(t, cluster.Client().CreateLog(ctx, "log", &api.Layout{Nodes: []string{"n1"}}))
-	d := &door{api.NewLogClient(conn), t, ctx, cluster}
+	d := &door{api.NewLogClient(conn), conn, t, ctx, cluster}
 	d.tail()
 	return d
+}
+
+// byEither runs a test by gRPC, and again with each of its streams on a line.
+func byEither(t *testing.T, test func(*testing.T, *door)) {
+	t.Parallel()
+	t.Run("grpc", func(t *testing.T) { test(t, start(t)) })
+	t.Run("line", func(t *testing.T) {
+		d := start(t)
+		d.LogClient = api.NewLogClient(streamsByLine{d.conn})
+		test(t, d)
+	})
+}
+
+type streamsByLine struct{ *grpc.ClientConn }
+
+func (c streamsByLine) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	lines := &line.Client{Endpoint: c.Target(), Dial: tcp.Dial, Transport: insecure.NewCredentials(), Codec: encoding.GetCodecV2("proto")}
+	context.AfterFunc(ctx, lines.Close)
+	return lines.NewStream(ctx, desc, method)
 }
 
 func (d *door) tail() uint64 {
@@ -111,44 +134,46 @@ func batch(sequence uint64, entries ...string) *api.Batch {
 }
 
 func TestAStreamAnswersEachBatchInOrderAndGoesOnAfterAFailedOne(t *testing.T) {
-	d := start(t)
-	conditional := batch(1, "no")
-	conditional.ExpectTail = new(uint64(0))
-	fence := &api.Batch{Sequence: 3, Fence: 2}
-	batches := []*api.Batch{batch(0, "a", ""), conditional, batch(9, "no"), batch(2, "c"), batch(2, "no"), fence, batch(4, "no")}
-	for range 2 {
-		d.expect(d.send("w", batches...), 0, "0", "WRONG_TAIL", "OUT_OF_SEQUENCE", "2", "TOKEN_REUSED", "3", "FENCED")
-	}
-	require.Equal(t, []string{"a", "", "c"}, d.readAll())
+	byEither(t, func(t *testing.T, d *door) {
+		conditional := batch(1, "no")
+		conditional.ExpectTail = new(uint64(0))
+		fence := &api.Batch{Sequence: 3, Fence: 2}
+		batches := []*api.Batch{batch(0, "a", ""), conditional, batch(9, "no"), batch(2, "c"), batch(2, "no"), fence, batch(4, "no")}
+		for range 2 {
+			d.expect(d.send("w", batches...), 0, "0", "WRONG_TAIL", "OUT_OF_SEQUENCE", "2", "TOKEN_REUSED", "3", "FENCED")
+		}
+		require.Equal(t, []string{"a", "", "c"}, d.readAll())
+	})
 }
 
 func TestStreamsWithoutTokensLandEverythingOnceAndInOrderThroughSwaps(t *testing.T) {
-	const each = 300
-	d := start(t)
-	log := d.cluster.Client().Log("log")
-	// Whatever sequence numbers they carry are ignored.
-	streams := []api.Log_AppendStreamClient{d.send(""), d.send("")}
-	for i := range each {
+	byEither(t, func(t *testing.T, d *door) {
+		const each = 300
+		log := d.cluster.Client().Log("log")
+		// Whatever sequence numbers they carry are ignored.
+		streams := []api.Log_AppendStreamClient{d.send(""), d.send("")}
+		for i := range each {
+			for s, stream := range streams {
+				require.NoError(t, stream.Send(&api.AppendStreamRequest{Batches: []*api.Batch{batch(7, fmt.Sprint(s, "/", i))}}))
+			}
+			if i%50 == 25 {
+				_, err := log.Swap(d.ctx, &api.Layout{Nodes: []string{fmt.Sprint("n", 1+i%3)}})
+				require.NoError(t, err)
+			}
+		}
+		var answers [2][]string
 		for s, stream := range streams {
-			require.NoError(t, stream.Send(&api.AppendStreamRequest{Batches: []*api.Batch{batch(7, fmt.Sprint(s, "/", i))}}))
+			answers[s], _ = outcomes(stream)
 		}
-		if i%50 == 25 {
-			_, err := log.Swap(d.ctx, &api.Layout{Nodes: []string{fmt.Sprint("n", 1+i%3)}})
-			require.NoError(t, err)
+		var found [2][]string
+		for position, entry := range d.readAll() {
+			s := entry[0] - '0'
+			require.Equal(t, fmt.Sprint(s, "/", len(found[s])), entry)
+			found[s] = append(found[s], fmt.Sprint(position))
 		}
-	}
-	var answers [2][]string
-	for s, stream := range streams {
-		answers[s], _ = outcomes(stream)
-	}
-	var found [2][]string
-	for position, entry := range d.readAll() {
-		s := entry[0] - '0'
-		require.Equal(t, fmt.Sprint(s, "/", len(found[s])), entry)
-		found[s] = append(found[s], fmt.Sprint(position))
-	}
-	require.Equal(t, found, answers)
-	require.EqualValues(t, 2*each, d.tail())
+		require.Equal(t, found, answers)
+		require.EqualValues(t, 2*each, d.tail())
+	})
 }
 
 func TestIdenticalCallsWithoutTokensAllLand(t *testing.T) {
@@ -168,110 +193,115 @@ func TestIdenticalCallsWithoutTokensAllLand(t *testing.T) {
 }
 
 func TestAStreamTakesWhatIsAtItsLimitsAndEndsAtWhatIsOver(t *testing.T) {
-	d := start(t)
-	fullest := &api.Batch{Entries: slices.Repeat([][]byte{make([]byte, api.MaxBatchBytes/api.MaxBatchEntries)}, api.MaxBatchEntries)}
-	d.expect(d.send("", fullest, fullest, fullest, fullest), 0, "0", "8192", "16384", "24576")
-	answers, end := outcomes(d.send("", slices.Repeat([]*api.Batch{{}}, api.MaxUnanswered)...))
-	require.Len(t, answers, api.MaxUnanswered)
-	require.Zero(t, end)
+	byEither(t, func(t *testing.T, d *door) {
+		fullest := &api.Batch{Entries: slices.Repeat([][]byte{make([]byte, api.MaxBatchBytes/api.MaxBatchEntries)}, api.MaxBatchEntries)}
+		d.expect(d.send("", fullest, fullest, fullest, fullest), 0, "0", "8192", "16384", "24576")
+		answers, end := outcomes(d.send("", slices.Repeat([]*api.Batch{{}}, api.MaxUnanswered)...))
+		require.Len(t, answers, api.MaxUnanswered)
+		require.Zero(t, end)
 
-	large, long := &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes+1)}}, &api.Batch{Entries: make([][]byte, api.MaxBatchEntries+1)}
-	d.expect(d.send("", batch(0, "before"), large, batch(0, "after")), api.Error_TOO_LARGE, "32768")
-	d.expect(d.send("", long), api.Error_TOO_LARGE)
-	answers, end = outcomes(d.send("", slices.Repeat([]*api.Batch{batch(0, "x")}, api.MaxUnanswered+1)...))
-	require.Equal(t, api.Error_TOO_LARGE, end)
-	require.Equal(t, api.MaxUnanswered, len(answers))
-	require.Equal(t, 32769+api.MaxUnanswered, len(d.readAll()))
+		large, long := &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes+1)}}, &api.Batch{Entries: make([][]byte, api.MaxBatchEntries+1)}
+		d.expect(d.send("", batch(0, "before"), large, batch(0, "after")), api.Error_TOO_LARGE, "32768")
+		d.expect(d.send("", long), api.Error_TOO_LARGE)
+		answers, end = outcomes(d.send("", slices.Repeat([]*api.Batch{batch(0, "x")}, api.MaxUnanswered+1)...))
+		require.Equal(t, api.Error_TOO_LARGE, end)
+		require.Equal(t, api.MaxUnanswered, len(answers))
+		require.Equal(t, 32769+api.MaxUnanswered, len(d.readAll()))
+	})
 }
 
 func TestAReaderHearsWhereItIsAtOnceAndWhileNothingHappens(t *testing.T) {
-	d := start(t)
-	d.expect(d.send("", batch(0, "a", "b")), 0, "0")
-	stream, err := d.Read(d.ctx, &api.ReadRequest{Log: "log", From: new(uint64(1)), Follow: true})
-	require.NoError(t, err)
-	response, err := stream.Recv()
-	require.NoError(t, err)
-	require.EqualValues(t, 1, response.Position)
-	require.Empty(t, response.Entries)
-	for next, heartbeats := uint64(1), 0; heartbeats < 3; next += uint64(len(response.Entries)) {
-		response, err = stream.Recv()
+	byEither(t, func(t *testing.T, d *door) {
+		d.expect(d.send("", batch(0, "a", "b")), 0, "0")
+		stream, err := d.Read(d.ctx, &api.ReadRequest{Log: "log", From: new(uint64(1)), Follow: true})
 		require.NoError(t, err)
-		require.Equal(t, next, response.Position)
-		if next == 2 {
-			heartbeats++
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.EqualValues(t, 1, response.Position)
+		require.Empty(t, response.Entries)
+		for next, heartbeats := uint64(1), 0; heartbeats < 3; next += uint64(len(response.Entries)) {
+			response, err = stream.Recv()
+			require.NoError(t, err)
+			require.Equal(t, next, response.Position)
+			if next == 2 {
+				heartbeats++
+			}
 		}
-	}
+	})
 }
 
 func TestAHeldAppendHasHeartbeatsAndThenIsUnknown(t *testing.T) {
-	d := start(t)
-	d.cluster.Kill("n2", "n3")
-	stream := d.send("w", batch(0, "held"))
-	for range 3 {
-		response, err := stream.Recv()
-		require.NoError(t, err)
-		require.Empty(t, response.Outcomes)
-	}
-	d.expect(stream, api.Error_UNKNOWN)
+	byEither(t, func(t *testing.T, d *door) {
+		d.cluster.Kill("n2", "n3")
+		stream := d.send("w", batch(0, "held"))
+		for range 3 {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			require.Empty(t, response.Outcomes)
+		}
+		d.expect(stream, api.Error_UNKNOWN)
 
-	d.cluster.Restart("n2", "n3")
-	_, err := d.Append(d.ctx, &api.AppendRequest{Log: "log", Writer: &api.Writer{Name: "w"}, Batch: batch(0, "held")})
-	require.NoError(t, err)
-	require.Equal(t, []string{"held"}, d.readAll())
+		d.cluster.Restart("n2", "n3")
+		_, err := d.Append(d.ctx, &api.AppendRequest{Log: "log", Writer: &api.Writer{Name: "w"}, Batch: batch(0, "held")})
+		require.NoError(t, err)
+		require.Equal(t, []string{"held"}, d.readAll())
+	})
 }
 
 func TestStreamsAreRefusedWhileTheNodeIsFullAndNotAfterwards(t *testing.T) {
-	const flood = 256 // streams of 4 MiB, which is more than a node may hold
-	d := start(t)
-	d.cluster.Kill("n2", "n3")
-	var request []*api.Batch
-	for sequence := range uint64(4) {
-		request = append(request, &api.Batch{Sequence: sequence, Entries: [][]byte{make([]byte, api.MaxBatchBytes)}})
-	}
-	var (
-		ends    = make(chan api.Error_Code, flood)
-		refused = make(chan string, flood)
-		sent    int
-	)
-	for ; len(refused) == 0; sent++ {
-		require.Less(t, sent, flood, "nothing was refused")
-		writer := fmt.Sprint("w", sent)
-		stream := d.send(writer, request...)
-		_, err := stream.Recv() // A heartbeat says that the request has been taken.
-		go func() {
-			end := api.AsError(err).GetCode()
-			if err == nil {
-				_, end = outcomes(stream)
-			}
-			if end == api.Error_REFUSED {
-				refused <- writer
-			}
-			ends <- end
-		}()
-	}
-	for range sent {
-		require.Contains(t, []api.Error_Code{api.Error_REFUSED, api.Error_UNKNOWN}, <-ends)
-	}
+	byEither(t, func(t *testing.T, d *door) {
+		const flood = 256 // streams of 4 MiB, which is more than a node may hold
+		d.cluster.Kill("n2", "n3")
+		var request []*api.Batch
+		for sequence := range uint64(4) {
+			request = append(request, &api.Batch{Sequence: sequence, Entries: [][]byte{make([]byte, api.MaxBatchBytes)}})
+		}
+		var (
+			ends    = make(chan api.Error_Code, flood)
+			refused = make(chan string, flood)
+			sent    int
+		)
+		for ; len(refused) == 0; sent++ {
+			require.Less(t, sent, flood, "nothing was refused")
+			writer := fmt.Sprint("w", sent)
+			stream := d.send(writer, request...)
+			_, err := stream.Recv() // A heartbeat says that the request has been taken.
+			go func() {
+				end := api.AsError(err).GetCode()
+				if err == nil {
+					_, end = outcomes(stream)
+				}
+				if end == api.Error_REFUSED {
+					refused <- writer
+				}
+				ends <- end
+			}()
+		}
+		for range sent {
+			require.Contains(t, []api.Error_Code{api.Error_REFUSED, api.Error_UNKNOWN}, <-ends)
+		}
 
-	// A refusal spent no token, and the failures have given their memory back.
-	d.cluster.Restart("n2", "n3")
-	_, err := d.Append(d.ctx, &api.AppendRequest{Log: "log", Writer: &api.Writer{Name: <-refused}, Batch: batch(0, "other bytes")})
-	require.NoError(t, err)
-	answers, end := outcomes(d.send("late", request...))
-	require.Len(t, answers, len(request))
-	require.Zero(t, end)
+		// A refusal spent no token, and the failures have given their memory back.
+		d.cluster.Restart("n2", "n3")
+		_, err := d.Append(d.ctx, &api.AppendRequest{Log: "log", Writer: &api.Writer{Name: <-refused}, Batch: batch(0, "other bytes")})
+		require.NoError(t, err)
+		answers, end := outcomes(d.send("late", request...))
+		require.Len(t, answers, len(request))
+		require.Zero(t, end)
+	})
 }
 
 func TestAReaderAndAWriterThatStopListeningHoldUpNobody(t *testing.T) {
-	d := start(t)
-	_, err := d.Read(d.ctx, &api.ReadRequest{Log: "log", Follow: true})
-	require.NoError(t, err)
-	d.send("deaf", slices.Repeat([]*api.Batch{{}}, api.MaxUnanswered)...)
-	large := &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes)}}
-	for i := range 40 {
-		d.expect(d.send("", large), 0, fmt.Sprint(i))
-	}
-	require.Len(t, d.readAll(), 40)
+	byEither(t, func(t *testing.T, d *door) {
+		_, err := d.Read(d.ctx, &api.ReadRequest{Log: "log", Follow: true})
+		require.NoError(t, err)
+		d.send("deaf", slices.Repeat([]*api.Batch{{}}, api.MaxUnanswered)...)
+		large := &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes)}}
+		for i := range 40 {
+			d.expect(d.send("", large), 0, fmt.Sprint(i))
+		}
+		require.Len(t, d.readAll(), 40)
+	})
 }
 
 func TestARetriedDeletionSparesTheNextLogOfThatName(t *testing.T) {
