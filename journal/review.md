@@ -55,3 +55,27 @@ stop trims on a log whose disks are full. Forbidding segments on a retiring node
   at 40 s. It no longer requires each keep-alive to arrive, which the mesh does not promise.
 - The test of bad requests had become weaker: to let `TOKEN_REUSED` carry a value, it skipped the value of every row that
   expected zero. It now checks the value in every row, and expects the next sequence number there.
+
+## A second review, of lines and the work on latency
+
+Another reader took `internal/line`, the senders that start on demand at both ends, the disk's buffers, the windows, the rules
+for slow machines, the chain's trie, the keeper's lanes and the log IDs. No order of events was found that loses, repeats or
+reorders an entry, or that passes the gate. Three smaller faults were, each with a test that failed first.
+
+| What happened | Fix | Test |
+|---|---|---|
+| A read that reached its `To` left before the status, which hangs up a line: 20 reads took 20 connections | It takes the status first | `TestBoundedReadsShareAConnection` |
+| A stranger who had been refused could keep its connection, if gRPC cleared the socket's deadline just after the line set it | A timer hangs up | `TestAStrangerIsHungUpOnThoughTheDeadlineIsCleared` |
+| A success without a response would have been taken for a tail of 0. No handler sends one | It is an error | `TestACallWithoutAResponseIsNoSuccess` |
+
+Lines had also taken tests away from gRPC without changing a word of them. The client's tests now run once by each, and so do
+those in which a token lapses under a call. The server's tests of streams, which spoke only gRPC, now speak both.
+
+One limit was raised: a mirror that catches up with a change reads four keys, not three. The fourth is the head, which it now
+reads first so as not to scan a long chain. The test fails at three, so the limit is still exact.
+
+Left open, from reading:
+
+- A line has TCP's keep-alive but no pings. A reader whose process is frozen keeps its connection and its read-ahead until its token lapses, if ever.
+- A caller that has been let in makes the node allocate a message's whole length, up to 4.25 MiB, on its header alone.
+- The nodes that the tests start have `GOGC=100`, so only `internal/heap`'s own test covers the heap's floor.

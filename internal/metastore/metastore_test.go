@@ -257,7 +257,7 @@ func TestAChangeCostsTheSameHoweverLongTheChain(t *testing.T) {
 		for id := range uint64(300) {
 			s.extend(s.a, 2+id)
 			s.b.kv.Read = 0
-			s.must(s.b.Refresh(s.Task, "log"))
+			s.must(s.b.Refresh(s.Task, "log")) // It reads the head, and then the three keys that changed.
 			if written := s.store.History[len(s.store.History)-1]; len(written) > 3 || len(written[0].Value) > 200 || s.b.kv.Read > 4 {
 				t.Fatalf("change %d wrote %d keys, with a head of %d bytes, and took %d to catch up with", id, len(written), len(written[0].Value), s.b.kv.Read)
 			}
