@@ -13,8 +13,9 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// sealPatience is how long a seal may take before the sequencer is asked to close the segment instead.
-const sealPatience = 50 * time.Millisecond
+// sealPatience is how long a seal may take before the sequencer is asked to close the
+// segment as well. One that must repair waits for a disk, and closing does not.
+const sealPatience = time.Millisecond
 
 // attempt replaces the open segment, or has the next sequencer do so.
 func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
