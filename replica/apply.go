@@ -60,7 +60,7 @@ func (r *Replica[R]) applyAll(entries [][]byte) error {
 			r.compare(string(e.data), e.a, e.b)
 		case kindClaim:
 			if string(e.data) == r.config.Cursor {
-				r.turn.claimed(r.Position)
+				r.turn.claimed(r.Position, e.a)
 			}
 		case kindForeign:
 		default:

@@ -9,7 +9,7 @@ import "encoding/binary"
 //	kind      a            b           data
 //	command   proposer     sequence    the command
 //	report    position     checksum    the replica's name
-//	claim                              the cursor's name
+//	claim     position                 the cursor's name
 //
 // An entry without the magic was appended by mistake, and is skipped. An unknown
 // kind comes from a later version, and stops the replica.

@@ -11,11 +11,10 @@ import (
 // due appends a claim, and the first claim in the log wins. Nothing but effort
 // rests on that: if the winner dies, the next turn comes all the same.
 type turn struct {
-	// bytes counts the commands since the last claim, which was at since.
+	// bytes counts the commands since the last claim that won, which was at since.
 	bytes int64
 	since time.Time
-	// winner is the position + 1 of the first claim since this replica made its own.
-	winner uint64
+	began uint64 // the position after that claim
 }
 
 const turnCheckInterval = 50 * time.Millisecond
@@ -24,10 +23,10 @@ func (t *turn) due(c *Config) bool {
 	return t.bytes >= c.SnapshotBytes || t.bytes > 0 && time.Since(t.since) >= c.SnapshotInterval
 }
 
-func (t *turn) claimed(position uint64) {
-	t.bytes, t.since = 0, time.Now()
-	if t.winner == 0 {
-		t.winner = position + 1
+// claimed takes no notice of a claim that was made in an earlier turn, however late it lands.
+func (t *turn) claimed(position, madeAt uint64) {
+	if madeAt >= t.began {
+		*t = turn{since: time.Now(), began: position + 1}
 	}
 }
 
@@ -51,23 +50,22 @@ func (r *Replica[R]) takeTurns() {
 }
 
 func (r *Replica[R]) claim() (won bool, err error) {
-	// A replica that is behind would spoil the turn that the others have begun.
+	// A replica that is behind would claim a turn that is over.
 	if err := r.Sync(r.ctx); err != nil {
 		return false, err
 	}
-	r.mu.Lock()
-	r.turn.winner = 0
-	due := r.turn.due(&r.config)
-	r.mu.Unlock()
+	r.mu.RLock()
+	due, madeAt := r.turn.due(&r.config), r.Position
+	r.mu.RUnlock()
 	if !due {
 		return false, nil
 	}
-	claim := entry{kind: kindClaim, data: []byte(r.config.Cursor)}
+	claim := entry{kind: kindClaim, a: madeAt, data: []byte(r.config.Cursor)}
 	position, err := r.writer.Append(r.ctx, client.Batch{Entries: [][]byte{claim.appendTo(nil)}})
 	if err == nil {
 		err = r.await(r.ctx, position+1)
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return err == nil && r.turn.winner == position+1, err
+	return err == nil && r.turn.began == position+1, err
 }
