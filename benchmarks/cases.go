@@ -124,7 +124,7 @@ func overload(r *rig) error {
 		next() // and never again
 		from := time.Now()
 		modest, err := bench.Run(r.ctx, bench.Config{
-			Endpoints: r.cluster.Endpoints(), Options: r.cluster.ClientOptions(), Log: "modest", Rate: 1000, Duration: scaled(30 * time.Second),
+			Endpoints: r.cluster.Endpoints(), Options: r.clientOptions(), Log: "modest", Rate: 1000, Duration: scaled(30 * time.Second),
 			Layout: &api.Layout{Nodes: open.Nodes},
 		})
 		if modest != nil {
@@ -185,7 +185,7 @@ func (r *rig) swap(layout *api.Layout) func() error {
 
 func etcd(r *rig) error {
 	most, err := bench.Run(r.ctx, bench.Config{
-		Endpoints: r.cluster.Endpoints(), Options: r.cluster.ClientOptions(), Log: "most", Layout: &api.Layout{Protocol: "etcd"},
+		Endpoints: r.cluster.Endpoints(), Options: r.clientOptions(), Log: "most", Layout: &api.Layout{Protocol: "etcd"},
 		Warmup: 2 * time.Second, Duration: scaled(15 * time.Second),
 	})
 	if err != nil {

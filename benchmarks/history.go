@@ -15,7 +15,7 @@ import (
 func (r *rig) fill(name string, gigabytes int) (*client.Log, error) {
 	const perSecond = 250_000
 	result, err := bench.Run(r.ctx, bench.Config{
-		Endpoints: r.cluster.Endpoints(), Options: r.cluster.ClientOptions(), Log: name, Rate: perSecond, Clients: 2,
+		Endpoints: r.cluster.Endpoints(), Options: r.clientOptions(), Log: name, Rate: perSecond, Clients: 2,
 		Duration: time.Duration(gigabytes) * 1e6 * time.Second / perSecond,
 	})
 	if err != nil {
@@ -99,7 +99,7 @@ func manySegments(r *rig) error {
 // swapsAndIdle times swaps under a light load, as the chain is now, and then lets the nodes rest.
 func (r *rig) swapsAndIdle(chain string) error {
 	load, err := bench.Start(r.ctx, bench.Config{
-		Endpoints: r.cluster.Endpoints(), Options: r.cluster.ClientOptions(), Log: logName, Rate: 1000,
+		Endpoints: r.cluster.Endpoints(), Options: r.clientOptions(), Log: logName, Rate: 1000,
 	})
 	if err != nil {
 		return err

@@ -26,6 +26,7 @@ var (
 	scale     = flag.Float64("scale", 1, "multiplies each case's length, or its number of faults")
 	rate      = flag.Float64("peak", 150_000, "appends a second at peak")
 	secure    = flag.Bool("secure", false, "use TLS everywhere, and access tokens")
+	onlyGRPC  = flag.Bool("grpc", false, "speak only gRPC, as clients in other languages do")
 	crowdSize = flag.Int("crowd", 60_000, "how many clients a crowd has")
 	runs      = flag.Int("runs", 1, "how often to run each case")
 )

@@ -72,13 +72,21 @@ func startRig(ctx context.Context, name string) (*rig, error) {
 	if r.cluster, err = local.Start(ctx, local.Config{Binary: path, Dir: dir, Nodes: 5, Secure: *secure, NoEtcdLoglet: name != "etcd"}); err != nil {
 		return nil, err
 	}
-	if r.client, err = client.Dial(r.cluster.Endpoints(), r.cluster.ClientOptions()...); err != nil {
+	if r.client, err = client.Dial(r.cluster.Endpoints(), r.clientOptions()...); err != nil {
 		r.cluster.Stop()
 		return nil, err
 	}
 	r.ctx, r.cancel = context.WithTimeout(ctx, 30*time.Minute)
 	r.log = r.client.Log(logName)
+	r.sleep(3 * time.Second) // Nodes that have just started are still touching their heaps.
 	return r, nil
+}
+
+func (r *rig) clientOptions() []client.Option {
+	if *onlyGRPC {
+		return append(r.cluster.ClientOptions(), client.WithDialOptions())
+	}
+	return r.cluster.ClientOptions()
 }
 
 func (r *rig) close(keepLogs bool) {
@@ -121,7 +129,7 @@ func scaled[T time.Duration | int](n T) T { return max(1, T(float64(n)**scale)) 
 // load runs a load for as long as during takes, after its warm-up, and reports
 // its figures and what it cost the nodes.
 func (r *rig) load(config bench.Config, during func(*bench.Load) error) (*bench.Result, error) {
-	config.Endpoints, config.Options, config.Log = r.cluster.Endpoints(), r.cluster.ClientOptions(), logName
+	config.Endpoints, config.Options, config.Log = r.cluster.Endpoints(), r.clientOptions(), logName
 	load, err := bench.Start(r.ctx, config)
 	if err != nil {
 		return nil, err

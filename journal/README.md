@@ -24,6 +24,9 @@ One page for each decision: the problem, what was tried, and what failed.
 | Speed | |
 |---|---|
 | [The data path](data-path.md) | Where an append's time goes |
+| [Lines](lines.md) | The Go client's hot calls each get a connection, and skip HTTP/2 |
+| [After the pause](backlog.md) | Half of a swap's wait was the backlog, and the seal's repair |
+| [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |
 | [Crowds](crowds.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The baseline](baseline.md) | The first whole version, and its figures |
 | [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |

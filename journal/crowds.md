@@ -28,5 +28,16 @@ goroutine wake-ups on each side, and a cache miss at every step, since no connec
 of 6.7 ms and p99 of 90 ms. The tail looks like collections: a node has 235 MB of goroutine stacks to scan. 150,000 a second
 does not fit on this machine together with its clients, and when it is offered, nodes miss heartbeats and hand over needlessly.
 
-Not tried: serving `AppendStream` from an event loop with its own HTTP/2, which would remove the five goroutines of each
-connection on the server, and nothing on the client.
+## With lines
+
+[Lines](lines.md) took a node from five goroutines for each connection to two, and starting the sender only when there is something to send, to one.
+These runs had 24 of the cores, for the nodes and the clients together.
+
+- At 120,000/s an append costs about 170 µs, 70 of them in the client. The kernel's share is 46. The rest is spread thin, over cache misses of 0.5 µs each on
+  the twenty or so objects of a connection that nobody has touched lately.
+- The nodes used as many cores at 80,000/s as at 120,000, so much of that is waking threads, and shrinks with the load.
+- **The tail is the collector.** Each node collected every 0.55 s, for 30 to 70 ms on all its threads. The heap's [floor](memory.md) now rises with the stacks that there are to
+  scan. At 100,000/s that took the median from 12 ms to 4.8, and p99 from 107 to 64, in one run each, for 180 MiB more on each node.
+- A roll costs 20 to 30 ms more than with few writers, to encode and commit a checkpoint of 60,000. At peak that alone is nearly 1% of the time.
+
+A p99 of 15 ms would need both gone: pooled buffers, so that collections are rare, and a checkpoint that is mostly made before the seal. Neither was built.
