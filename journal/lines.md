@@ -13,7 +13,7 @@ for each, and scanning their stacks was most of a collection.
 | **One call to a connection** | The caller and the handler use the socket. TCP does the flow control, and to cancel is to hang up |
 
 A line implements gRPC's own stream interfaces, on gRPC's port and after its handshake. So the generated stubs, the handlers, the codecs and the access gate are
-shared, and a line is about 700 lines of framing. The API is still gRPC: every other language uses that, and so does the Go client beyond eight calls at once to one node, when a
+shared, and a line is under 800 lines of framing. The API is still gRPC: every other language uses that, and so does the Go client beyond eight calls at once to one node, when a
 shared connection batches better. The design had clients speak only gRPC, and this departs from it.
 
 FIGURES
@@ -23,4 +23,4 @@ FIGURES
 - That gRPC was most of a light append's wait. The first line took 1.23 ms to 1.19. A trace of system calls showed 0.3 ms in the disk, where three copies queue, and
   about 0.08 for each hop, two of them because only a writer of many *bytes* moved to the sequencer's node. One with many *answers* now moves too.
 - That gRPC's deadline for a handshake would cover a caller who sends half a preface. gRPC clears it as it lets go of the connection, and the test of the doors caught that.
-- That one core for a node would save the wake-ups. At 1,000/s it used as much CPU, and at peak the median doubled.
+- That one core for a node would save the wake-ups. It used as much CPU, at 1,000/s and at peak.
