@@ -39,5 +39,6 @@ These runs had 24 of the cores, for the nodes and the clients together.
 - **The tail is the collector.** Each node collected every 0.55 s, for 30 to 70 ms on all its threads. The heap's [floor](memory.md) now rises with the stacks that there are to
   scan. At 100,000/s that took the median from 12 ms to 4.8, and p99 from 107 to 64, in one run each, for 180 MiB more on each node.
 - A roll costs 20 to 30 ms more than with few writers, to encode and commit a checkpoint of 60,000. At peak that alone is nearly 1% of the time.
+  Keeping the writers in blocks took the encoding from 22 ms to between 14 and 17 (`BenchmarkCrowd`, with cold caches). Larger blocks did no better.
 
 A p99 of 15 ms would need both gone: pooled buffers, so that collections are rare, and a checkpoint that is mostly made before the seal. Neither was built.

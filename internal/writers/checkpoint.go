@@ -15,7 +15,14 @@ import (
 //	writer: id (16 bytes), birth, idle seconds, next sequence, count, then each answer
 //	answer: digest (4 bytes), verdict, value
 func (t *Table) Checkpoint() []byte {
-	b := make([]byte, 0, 64+32*len(t.writers)+12*(t.born.answers+t.unborn.answers))
+	// Counting in order of address also fetches the writers, far faster than the rolls would.
+	size := 64
+	for _, block := range t.blocks {
+		for i := range block {
+			size += 32 + 12*len(block[i].answers)
+		}
+	}
+	b := make([]byte, 0, size)
 	put := func(values ...uint64) {
 		for _, v := range values {
 			b = binary.AppendUvarint(b, v)
@@ -47,14 +54,13 @@ func Restore(checkpoint []byte) (*Table, error) {
 	t.Tail, t.Fence, t.horizon, t.clock = batch.Position(d.number()), d.number(), batch.Position(d.number()), int64(d.number())
 	for _, r := range []*roll{&t.born, &t.unborn} {
 		for n := d.count(); n > 0 && !d.failed; n-- {
-			w := &writer{id: batch.WriterID(d.bytes(16)), birth: batch.Position(d.number()), used: t.clock - int64(d.number())}
-			w.sequence = d.number()
+			w := t.add(batch.WriterID(d.bytes(16)), batch.Position(d.number()))
+			w.used, w.sequence = t.clock-int64(d.number()), d.number()
 			for n := d.count(); n > 0 && !d.failed; n-- {
 				digest, verdict := binary.LittleEndian.Uint32(d.bytes(4)), d.number()
 				d.failed = d.failed || verdict > uint64(batch.Fenced)
 				w.answers = append(w.answers, remembered{d.number(), digest, batch.Verdict(verdict)})
 			}
-			t.writers[w.id] = w
 			r.push(w)
 		}
 	}

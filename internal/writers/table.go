@@ -41,7 +41,14 @@ type Table struct {
 	clock        int64 // the latest batch's time, in Unix seconds
 	writers      map[batch.WriterID]*writer
 	born, unborn roll
+
+	// Writers are made in blocks, since visiting 60,000 that are strewn over the heap
+	// is one cache miss after another. Those not in use are listed in spare.
+	blocks []*[blockWriters]writer
+	spare  *writer
 }
+
+const blockWriters = 32
 
 type writer struct {
 	id    batch.WriterID
@@ -51,6 +58,23 @@ type writer struct {
 
 	roll       *roll
 	prev, next *writer
+	room       [2]remembered // for its answers, while they are few
+}
+
+// add makes a writer, which is in no roll yet.
+func (t *Table) add(id batch.WriterID, birth batch.Position) *writer {
+	if t.spare == nil {
+		block := new([blockWriters]writer)
+		for i := range block {
+			block[i].next, t.spare = t.spare, &block[i]
+		}
+		t.blocks = append(t.blocks, block)
+	}
+	w := t.spare
+	t.spare = w.next
+	*w = writer{id: id, birth: birth}
+	w.answers, t.writers[id] = w.room[:0], w
+	return w
 }
 
 // A history is a writer's latest answers. They are consecutive and end just before sequence.
@@ -123,7 +147,7 @@ func (r *roll) shed(spare int) {
 	for w := r.oldest; w != nil && r.answers-r.count > spare-spare/4; w = w.next {
 		if n := len(w.answers); n > 1 {
 			r.answers -= n - 1
-			w.answers = []remembered{w.answers[n-1]}
+			w.answers = append(w.room[:0], w.answers[n-1])
 		}
 	}
 }
@@ -148,11 +172,10 @@ func (t *Table) Apply(b batch.Batch) {
 	for r := range b.Records() {
 		w := t.writers[r.Writer]
 		if w == nil {
-			w = &writer{id: r.Writer, birth: r.Birth, roll: &t.unborn}
-			if r.Born {
+			w = t.add(r.Writer, r.Birth)
+			if w.roll = &t.unborn; r.Born {
 				w.roll = &t.born
 			}
-			t.writers[r.Writer] = w
 		} else {
 			w.roll.remove(w)
 		}
@@ -203,4 +226,5 @@ func (t *Table) forget() {
 func (t *Table) drop(w *writer) {
 	w.roll.remove(w)
 	delete(t.writers, w.id)
+	*w, t.spare = writer{next: t.spare}, w
 }
