@@ -14,10 +14,7 @@ import (
 const (
 	// maxRead bounds one read from the disk.
 	maxRead = 4 << 20
-	// For this long after a write, reads take turns, so that the next finds the device's
-	// queue short. They do not give way to a backlog, or a reader could never gain on the log.
-	yieldFor = 50 * time.Millisecond
-	// A scrub reads at most 100 MiB a second.
+	// A scrub reads at most 100 MiB a second, and a quarter of that beside writes.
 	scrubBytes = 1 << 20
 	scrubPause = 10 * time.Millisecond
 )
@@ -62,10 +59,7 @@ func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
 
 func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
 	s := c.store
-	if s.loop.Since(s.wrote) < yieldFor && s.loop.Since(s.backlogged) >= yieldFor {
-		s.yielding.wait(t)
-		defer s.yielding.leave()
-	}
+	defer s.takeTurn(t)()
 	if err := c.acquire(t, &s.reads); err != nil {
 		return nil, err
 	}
@@ -102,7 +96,9 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 			err  error
 		)
 		for rest.From < rest.To && err == nil {
-			t.Sleep(scrubPause)
+			if t.Sleep(scrubPause); s.busy() {
+				t.Sleep(3 * scrubPause)
+			}
 			rest, err = c.scrubSome(t, rest)
 		}
 		s.scrubs.leave()

@@ -47,7 +47,7 @@ func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit lo
 	s.written++
 	c := s.ensure(id, false)
 	w := write{from: from, batches: slices.Clone(batches), commit: commit, began: s.loop.Now(), done: done}
-	s.wrote = w.began
+	s.sharing.wrote = w.began
 	if len(c.queue) == 0 {
 		s.writing[c] = struct{}{}
 	}
@@ -156,9 +156,6 @@ func (c *copyFile) nextGroup() *group {
 		w := &c.queue[c.grouped]
 		for ; c.partly < len(w.batches); c.partly++ {
 			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], min(limit, room), c.store.opts.FrameBytes) {
-				if limit >= smallGroup {
-					c.store.backlogged = c.store.loop.Now()
-				}
 				if room < limit {
 					c.store.makeLarge()
 				}

@@ -95,7 +95,7 @@ func (l *Log) Read(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, er
 			batches, err := out[0].batches.Wait(t)
 			out[0].from.Offset += loglet.Offset(len(batches))
 			page := Page{batches, out[0].from}
-			pace.observe(page, *out[0].took)
+			pace.observe(page, *out[0].took, l.growth())
 			if err == nil && page.Next.Offset < out[0].to {
 				out[0] = l.start(t, out[0])
 			} else {
