@@ -74,6 +74,9 @@ those in which a token lapses under a call. The server's tests of streams, which
 One limit was raised: a mirror that catches up with a change reads four keys, not three. The fourth is the head, which it now
 reads first so as not to scan a long chain. The test fails at three, so the limit is still exact.
 
+A close now races the seal after 1 ms, not 50, which could have hidden the seal's mistakes from the simulator. Ten planted bugs, nine
+of them about seals, were run again, and all are still caught. `stripes-end-at-last-batch` took 252 seeds, where it had taken 45.
+
 Left open, from reading:
 
 - A line has TCP's keep-alive but no pings. A reader whose process is frozen keeps its connection and its read-ahead until its token lapses, if ever.
