@@ -43,11 +43,13 @@ Pace: 50,000 appends/s of 1 KiB, in alternate windows of 3 s with and without a 
 A fixed rate more than doubled the p99 in two of the four quiet pairs, so the resting was added. It brought the p50 to within
 a third of calm, at a third of the speed. **It is not shown that the p99 at most doubles:** the other work moved it by far more
 than repair did, and that needs a quiet machine. A third run, at a load average of 370, said nothing.
+On [a quiet one](catch-up.md), four of six runs stayed within double, and two had a p99 of about 300 ms.
 
 ## What the tests found
 
 - Resting starved repair on a saturated machine: about 20 MiB/s for the whole cluster, whatever `--repair-rate` said, and `verify`
-  ran out of patience. A copy now rests only down to a quarter of that rate. At the default, chunks that take under 12 ms rest as before.
+  ran out of patience. A copy now rests only down to half of that rate, and takes chunks of up to 4 MiB where queues are long.
+  That alone was not enough: appends [had to give way too](catch-up.md).
 - One seed had not moved 47 segments to `quorum` after 90 s, at 1 MiB/s a node. Each of the three new copies read the source for itself, and
   was charged to the rate. They now share one read, and from the same state of that run the move took 61 s. So the rate counts
   what a node reads, and a move to another protocol writes that to each new copy. Any change to the code gives a seed another run, so

@@ -107,10 +107,12 @@ Seeds 24 to 26 were cut short because seed 23 was filling the disk.
 
 After a wipe, 2.6 GiB were to be copied, and 1.7 were left when the 60 s of patience ran out. The cluster was taking about 50,000 of
 the 150,000 appends/s. Repair was not stuck but yielding, at 20 MiB/s in all, and `--repair-rate` could not have raised that: a copy
-rested up to 100 ms after each MiB. It now rests only down to a quarter of that rate.
+rested up to 100 ms after each MiB. It was given a floor.
 
 The same run then failed again. The checker's trims had fallen behind, so the wipe left 5.5 GiB to copy, and the disk filled before
-it was done. It was not tried a third time. Whether the new floor is enough needs a machine with more room.
+it was done. With more room it went on failing, for the cause was that appends starved the readers, the checker's trimmer among them.
+Appends now give way to starved readers. With the test unchanged, two builds on the way there failed and the two with that change passed:
+[every run, and what is still wrong](catch-up.md).
 
 ### Seed 4: two voters
 
