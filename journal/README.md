@@ -34,6 +34,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Filling early](early-fill.md) | A swap could be 2 ms shorter, but would leak data |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
 | [Separate machines](separate-machines.md) | What changes when links cost something, and power really goes |
+| [Slow machines](slow-machines.md) | Telling a slow sequencer from a slow replica, and from too much load |
 
 | Around the log | |
 |---|---|

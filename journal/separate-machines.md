@@ -78,49 +78,71 @@ It replayed and checked **216,000,000 entries, 221 GB, across 859 segments** wit
 median and 13.3 s at most. Disk use peaked at 20,906 MiB and a node's memory at 367 MiB. Appends waited 1.8 ms at the median,
 100 ms at p99 and 917 ms at worst, with everything on eight cores and one disk. All 858 handovers were rolls or swaps.
 
-## One log at 150,000 appends/s
+## One log, through swaps and losses (c9655de)
 
-    switchyard bench --rate 150000 --clients 12 --retain 3s
-    switchyard swap bench --nodes d,e,a      # every 1.3 s, each time to another sequencer
+    switchyard bench --rate 120000 --clients 12 --retain 3s
+    switchyard swap bench --nodes d,e,a      # every 1.4 s, each time to another sequencer
 
-The sequencer's machine takes in 154 MB/s and sends twice that, and most machines could send about 500 MB/s. An earlier
-build topped out near 180,000/s. So there was little room to work off a backlog, and the longest wait is often several
-times the pause that caused it. No run lost, repeated or misplaced an entry. Waits are in milliseconds.
+**The links are the limit.** A connection carried about 200 MB/s and a machine sent 410–620 in all, and the sequencer sends twice
+what it takes. Flat out, the log took 161,000 to 237,000 appends/s, depending on which machine was the sequencer, and at times the
+weakest could not hold 120,000, which is the rate here. Slower machines had been exchanged until five were alike.
+No run lost, repeated or misplaced an entry. Waits are in milliseconds, and there were three runs of each case.
 
-| Machines and build | Calm: p50, p99, worst | Worst wait in each swap | Sequencer killed | Sequencer silently cut off |
-|---|---|---|---|---|
-| Five, one with a slow link (d02a5fe) | 4.8, 74, 392 | 30 swaps: 30 to 2,174 | 307, 97, 90, 166, 322, 288 | 1,552, 186, 358, 641, 583 |
-| The other four (3e353d5) | 4.3, 24, 220 | 24 swaps: median 42; six over 250, worst 499 | | |
-| Those, 2 ms more round trip | 8.6, 20, 45 | 8 swaps: 48 to 66 | 314, 122 | 252, 302 |
-| Those, syncs of 2.3–3.1 ms | 14, 53, 202 | 8 swaps: 54 to 102 | 117, 109 | 271 |
-| Five others, one very slow (6d00b05) | **only 53,792/s** | 30 swaps: up to 4,550 | | |
+| Case | Target | Worst wait |
+|---|---|---|
+| Calm, 25 s | | 102, 262, 248; p50 12, 6.4, 6.9; p99 49, 51, 31 |
+| 22 swaps | median 10, none over 30 | median 41, 41, 40; worst 252, 252, 210 |
+| 22 swaps, f957998 | | median 28, 28, 29; worst 51, 55, 50 |
+| Sequencer killed, 17 times in all | 100 | median 95; five over 100, worst 285 |
+| and it led the metadata store, 11 times | 500 | 93 to 322 |
+| One run of ten kills, f957998 | | 72 to 101; with the metadata leader 105 to 139 |
+| Sequencer silently cut off, 20 times | 250 | median 207; two over 250, worst 284 |
+| and it led the metadata store, 10 times | 500 | 280 to 384 |
 
-In the first row the handover itself took 34–72 ms in five of the kills and 246 ms in one, and 153–263 ms
-in the cuts. The fourth and sixth kills, and the first and fourth cuts, also took the metadata leader. Syncs were slowed by capping the disks at 1,200
-operations a second.
+The later build races a slow seal with a close at once. Its runs had no dropouts, so the machines may also have been steadier by then.
+After 27 of the 30 cuts every wait was under 50 ms again within a second. Two more kills are left out, because the log had just
+left that machine as [too slow](slow-machines.md). At 150,000/s, shortly before this build, 25 swaps had a median of 49 and a worst
+of 264, and 20 kills a median of 110 and a worst of 198. Another run at that rate was more than its sequencers could send, and waits passed a second.
 
-**A slow machine is the main hazard, and is not handled.** One could take about 105 MB/s on a connection, less than the log
-needed. Each time that it was made a replica it fell 48 MiB behind and was replaced, about every 4 s, mostly at 5–15 ms a time. Its
-probation lasts 2 s, and it is the emptiest node, so it is soon chosen again. When a swap made it the sequencer, waits
-grew until the next swap. In the last row a machine that took in 63 MB/s was the sequencer from the start. It stayed so,
-refused most of the load, and in 30 s replaced a sound replica 12 times. Nothing moves a sequencer that is merely slow;
-`swap --nodes` does.
+### Where the time went
 
-**Unexplained:** in the second row four swaps paused for 461–486 ms, where the usual was 8–22 ms, and the probe saw no gap
-between the nodes then. They came within 31 s of a one-second silence between two metadata members. The last row had pauses of 542 and
-795 ms. Cutting the link between two members for a second, three times during about 90 swaps at 40,000/s, did not bring it back.
+The line that a node logs for each handover now gives the time of each step. Most of what follows was found with it.
+
+| What was seen | Cause | Change |
+|---|---|---|
+| Some swaps paused for about 470 ms. We suspected etcd's 500 ms retry | Not the store: `warm=1s start=470ms`. The successor read the log more slowly than it grew, gave up after a second, sealed, and replayed the rest in the pause | It fetches the writers' table just before the seal. Reads also spare the sequencer's link. Four such pauses in 20 swaps became none in 25 |
+| One takeover spent 981 ms after the chain was written | Probably a standby that had fallen a segment behind. It was not seen again in 20 tries | A standby that is 16 MiB behind fetches the table |
+| After a cut, the worst wait was about 100 ms more than the pause | Clients scattered over the gateways, so their backlog crossed two links, and again when they moved | A busy writer goes straight to the standby. In ten cuts on the same machines the median went from 284 to 242 and the worst from 790 to 333, together with the next change and a new transport |
+| Silences of 200–300 ms, in runs whose TCP counters showed timeouts | Linux waits 200 ms before it resends a burst's last packet | Sockets ask for 50 ms, which needs Linux 6.15. With 0.2% loss the worst wait in a run was 142 before, and 59 in a trial with 20 ms |
+| Most of a cut's pause was noticing it | 120 ms of silence | 100 ms, so the standby is nearly ready when the clients arrive |
+| A swap to a lagging replica answered nothing for about 300 ms | Up to 48 MiB for the sealed segment was queued ahead on the link | At most 16 MiB is out to a replica: about 180 ms |
+
+Calls that hang on the cut machine, hedged reads and the gateway's resend were suspects, and no trace pointed to them.
+A swap's usual pause is 10–20 ms. The rest of its wait is a backlog that crosses links with little to spare.
+
+**Unexplained:** a few times a minute, even when calm, some clients wait 100–250 ms while the others go on. The links' own silences
+would look like that. We suspected BBR, which these machines use, but with cubic the worst wait of a run was 174 against 203.
 
 ### Needless handovers
 
 | Run | Time | Handovers that nobody asked for |
 |---|---|---|
-| Five, one with a slow link, calm | 62 s | 10: nine for the slow machine, one in a 130 ms silence of a link |
-| Four, calm | 32 s | 2, in silences of 131 ms and 1 s that the probe also saw |
-| Four, swaps | 35 s | 4: three just after the long pauses above, one in a silence of 157 ms |
-| 2 ms more round trip | 79 s | 0 |
-| Slow syncs | 64 s | 1, of a sequencer; cause not found |
+| Calm | 75 s | 3: two replicas dropped out, and one missed its pings |
+| Swaps | 93 s | 11, each a dropout of the same replica, which the swaps kept asking for; none with f957998 |
+| A round trip of 4 ms in place of 1, at 100,000/s | 60 s | 0; p50 11, p99 84, worst 205 |
+| Syncs of 2.4 ms, by capping the disks at 1,200 operations a second | 60 s | 0; p50 18, p99 73, worst 281 |
 
-So delay alone does not make the detector flap. A link that is silent for over 120 ms does set it off, as it is meant to.
+So delay alone does not make the detector flap. A link that is silent for over 100 ms does set it off, as it is meant to.
+
+### 60,000 connections
+
+Four more machines each ran `bench --clients 15000 --skew 0.5`, and read the log back afterwards. One run each.
+
+At 60,000 appends/s (f957998) p50 was 8 ms, and p99 31 over a run with eight swaps. Their worst waits were 47 to 116 ms, with a median of 79.
+A node used 1.2–1.7 cores and 625–690 MiB, which is about 56 KiB for each connection, all told.
+
+**120,000/s was not carried** (c9655de). About 86,000/s was, waits grew to 50 s, and there were 20 handovers that nobody asked for.
+The nodes used only 2–2.4 cores each while the sequencers choked, so the tunnels are the likely limit. Nothing acknowledged was lost.
 
 ## Stripes, where disks are the limit
 

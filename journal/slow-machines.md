@@ -26,3 +26,23 @@ A load that is too much for every link cannot be told from one slow link without
 by the same growing terms, a node sheds one log in 2 s at most, and none goes to a node that has itself been choked lately.
 
 `internal/sim/slow_test.go` tells each of these stories.
+
+## Measured
+
+One of five machines was capped at 700 Mbit/s, under 120,000 appends/s. One run each.
+
+| It was made | Before | After |
+|---|---|---|
+| A replica, 45 s | replaced 7 times | twice |
+| The sequencer, 20 s | 40,000/s, waits of 16 s, and it stayed | the full rate; worst wait 2.0 s |
+
+The capped sequencer was in fact left after 0.8 s for missing its pings. The new rule showed itself on machines that were slow by
+nature: the log left them about 2 s after they choked, with pauses of 20–75 ms. The 2.0 s were those of clients that stayed on the capped node as their gateway, too
+starved to count as heavy writers. One that is 4 MiB behind now moves too; that was not measured again.
+
+## Not handled
+
+- A sequencer that is slow only to receive, or short of processor, shows none of these signs.
+- Two slow replicas of three look like a slow sequencer, which costs a move.
+- Light writers and readers stay on a slow node.
+- A replica that drops out is replaced at once, however overloaded the cluster, so an overload still causes a handover every second or two.
