@@ -15,7 +15,7 @@ The price is that enough readers on slow disks slow the appends, even readers of
 
 ## Seed 23
 
-Every run, each on a 32-core machine that ran nothing else, with 79 GB free. These four builds also had counters compiled in.
+Every run, each on a 32-core machine that ran nothing else, with 79 GB free. The first four builds also had counters compiled in.
 
 | Build | Disk: overwrite, read (GB/s) | Result | Most disk used | Largest node |
 |---|---|---|---|---|
@@ -23,13 +23,16 @@ Every run, each on a 32-core machine that ran nothing else, with 79 GB free. The
 | And a reader keeps gaining, a crowd takes no turns, a slower scrub | 2.1, 4.2 | **failed** "service resumes"; stopped at 201 s | 63 GB | 617 MiB |
 | And the narrow window, from the first slow read in a crowd | 1.7, 3.1 | passed, 16.1 million appends | 39 GB | 553 MiB |
 | The narrow window only after 300 ms, as chosen | 2.8, 2.8 | passed, 14.6 million appends | 28 GB | 538 MiB |
+| The same change, as `452fa16` | 2.5, 1.9 | **failed** "service resumes": one segment of 166 MiB was left after 60 s | 48 GB | 568 MiB |
 
 In the second, the trimmer had all eight reads out and still got 73 MB/s over 65 s: reading further ahead is not enough, and the appends
 have to give way. The third let one healthy reader count as a crowd, and the appends' p99 beside it was 7.7 and 62 ms.
 
-Letting short fills go before long ones was not tried. The cluster is whole only when the long ones are done too, and most fresh segments lacked nothing.
+Letting short fills go before long ones was not tried. Most fresh segments lacked nothing, but it might have saved the last run.
 
-**Still wrong.** A node passes 512 MiB under this overload, mostly in buffers of reads and of messages. In both runs that passed, one wait to become whole
+**Still wrong.** Seed 23 still fails at times, though in the last run reads finished and the disk did not fill. For much of its long wait
+the disk wrote only 400 to 500 MB/s and read about 200, as it did in stretches of the other runs. Why is not known.
+A node passes 512 MiB under this overload, mostly in buffers of reads and of messages. In both runs that passed, one wait to become whole
 took over 15 s of the 60 allowed. A disk of 1 GB/s, on which the failure was seen, was not tried again.
 
 ## Beside peak
