@@ -23,7 +23,7 @@ Every run, each on a 32-core machine that ran nothing else, with 79 GB free. The
 | And a reader keeps gaining, a crowd takes no turns, a slower scrub | 2.1, 4.2 | **failed** "service resumes"; stopped at 201 s | 63 GB | 617 MiB |
 | And the narrow window, from the first slow read in a crowd | 1.7, 3.1 | passed, 16.1 million appends | 39 GB | 553 MiB |
 | The narrow window only after 300 ms, as chosen | 2.8, 2.8 | passed, 14.6 million appends | 28 GB | 538 MiB |
-| The same change, as `452fa16` | 2.5, 1.9 | **failed** "service resumes": one segment of 166 MiB was left after 60 s | 48 GB | 568 MiB |
+| The same change, as `db9e0df` | 2.5, 1.9 | **failed** "service resumes": one segment of 166 MiB was left after 60 s | 48 GB | 568 MiB |
 
 In the second, the trimmer had all eight reads out and still got 73 MB/s over 65 s: reading further ahead is not enough, and the appends
 have to give way. The third let one healthy reader count as a crowd, and the appends' p99 beside it was 7.7 and 62 ms.
@@ -57,7 +57,7 @@ queue for distance. Now it forgets only after it has drawn right back to no avai
 | `16f444d` | 1,745 | 1,234 | 10.4 | 8.6 | 5.0 | 28 |
 | | 1,920 | 1,396 | 10.2 | 11.2 | **287** | 50 |
 | | 1,986 | 1,144 | 3.8 | **10.0** | 4.4 | 40 |
-| `452fa16` | 1,428 | 637 | 36.9 | 15.4 | 17.4 | 42 |
+| `db9e0df` | 1,428 | 637 | 36.9 | 15.4 | 17.4 | 42 |
 | | 1,562 | 794 | 3.5 | 5.2 | 3.8 | 42 |
 | | 1,516 | 853 | 4.0 | **8.5** | **336** | 50 |
 

@@ -92,10 +92,10 @@ No run lost, repeated or misplaced an entry. Waits are in milliseconds, and ther
 |---|---|---|
 | Calm, 25 s | | 102, 262, 248; p50 12, 6.4, 6.9; p99 49, 51, 31 |
 | 22 swaps | median 10, none over 30 | median 41, 41, 40; worst 252, 252, 210 |
-| 22 swaps, f957998 | | median 28, 28, 29; worst 51, 55, 50 |
+| 22 swaps, 3b58540 | | median 28, 28, 29; worst 51, 55, 50 |
 | Sequencer killed, 17 times in all | 100 | median 95; five over 100, worst 285 |
 | and it led the metadata store, 11 times | 500 | 93 to 322 |
-| One run of ten kills, f957998 | | 72 to 101; with the metadata leader 105 to 139 |
+| One run of ten kills, 3b58540 | | 72 to 101; with the metadata leader 105 to 139 |
 | Sequencer silently cut off, 20 times | 250 | median 207; two over 250, worst 284 |
 | and it led the metadata store, 10 times | 500 | 280 to 384 |
 
@@ -128,7 +128,7 @@ would look like that. We suspected BBR, which these machines use, but with cubic
 | Run | Time | Handovers that nobody asked for |
 |---|---|---|
 | Calm | 75 s | 3: two replicas dropped out, and one missed its pings |
-| Swaps | 93 s | 11, each a dropout of the same replica, which the swaps kept asking for; none with f957998 |
+| Swaps | 93 s | 11, each a dropout of the same replica, which the swaps kept asking for; none with 3b58540 |
 | A round trip of 4 ms in place of 1, at 100,000/s | 60 s | 0; p50 11, p99 84, worst 205 |
 | Syncs of 2.4 ms, by capping the disks at 1,200 operations a second | 60 s | 0; p50 18, p99 73, worst 281 |
 
@@ -138,7 +138,7 @@ So delay alone does not make the detector flap. A link that is silent for over 1
 
 Four more machines each ran `bench --clients 15000 --skew 0.5`, and read the log back afterwards. One run each.
 
-At 60,000 appends/s (f957998) p50 was 8 ms, and p99 31 over a run with eight swaps. Their worst waits were 47 to 116 ms, with a median of 79.
+At 60,000 appends/s (3b58540) p50 was 8 ms, and p99 31 over a run with eight swaps. Their worst waits were 47 to 116 ms, with a median of 79.
 A node used 1.2–1.7 cores and 625–690 MiB, which is about 56 KiB for each connection, all told.
 
 **120,000/s was not carried** (c9655de). About 86,000/s was, waits grew to 50 s, and there were 20 handovers that nobody asked for.
