@@ -110,10 +110,3 @@ func Choked(a Appender) bool {
 	c, ok := a.(interface{ Choked() bool })
 	return ok && c.Choked()
 }
-
-// Starves reports whether an appender's writes leave readers too little of the same disks.
-// One that can tell has a method of this name, and is then given less at a time.
-func Starves(a Appender) bool {
-	s, ok := a.(interface{ Starves() bool })
-	return ok && s.Starves()
-}

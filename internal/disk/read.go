@@ -14,6 +14,8 @@ import (
 const (
 	// maxRead bounds one read from the disk.
 	maxRead = 4 << 20
+	// For this long after a write, reads take turns, so that the next finds the device's queue short.
+	yieldFor = 50 * time.Millisecond
 	// A scrub reads at most 100 MiB a second, and a quarter of that beside writes.
 	scrubBytes = 1 << 20
 	scrubPause = 10 * time.Millisecond
@@ -59,7 +61,10 @@ func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
 
 func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
 	s := c.store
-	defer s.takeTurn(t)()
+	if s.busy() {
+		s.yielding.wait(t)
+		defer s.yielding.leave()
+	}
 	if err := c.acquire(t, &s.reads); err != nil {
 		return nil, err
 	}
@@ -80,6 +85,9 @@ func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
 	}
 	return nil, ErrAbsent
 }
+
+// busy reports whether the store is being written.
+func (s *Store) busy() bool { return s.loop.Since(s.wrote) < yieldFor }
 
 // Scrub is [Store.Inspect] after reading every batch from the disk, slowly and
 // one copy at a time, so that damage is found before the batches are needed.

@@ -98,13 +98,13 @@ type Store struct {
 	buffers buffers
 	space   space
 	spares  spares
-	sharing sharing
 
 	// Each kind of blocking work has its own bound, so none waits for another.
 	writes, reads, yielding, loads, sidecars, scrubs, deletes gate
 
-	written  uint64 // see [Store.Writes]
-	failure  error  // the last write or sync that failed
+	written  uint64    // see [Store.Writes]
+	wrote    time.Time // when the last write was asked for
+	failure  error     // the last write or sync that failed
 	failedAt time.Time
 	closed   bool
 	onMiss   func(id uint64)

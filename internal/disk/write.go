@@ -47,7 +47,7 @@ func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit lo
 	s.written++
 	c := s.ensure(id, false)
 	w := write{from: from, batches: slices.Clone(batches), commit: commit, began: s.loop.Now(), done: done}
-	s.sharing.wrote = w.began
+	s.wrote = w.began
 	if len(c.queue) == 0 {
 		s.writing[c] = struct{}{}
 	}

@@ -31,10 +31,6 @@ const (
 	windowBytes = 12 << 20
 )
 
-// A full disk queue serves each by what it has out. So while the loglet starves its
-// readers, the window is a small part of what one of them may read ahead.
-const narrowWindow = 512 << 10
-
 // ErrClosed means that the sequencer was asked to stop at its mark. See [Close].
 var ErrClosed = errors.New("the sequencer has closed the segment")
 
@@ -151,9 +147,6 @@ func (s *Sequencer) cutSoon() {
 
 func (s *Sequencer) mayCut() bool {
 	if s.Err != nil || s.appender == nil || len(s.queue) == 0 || s.window.Full(s.out, windowBytes) {
-		return false
-	}
-	if s.out >= narrowWindow && loglet.Starves(s.appender) {
 		return false
 	}
 	out := len(s.flights)

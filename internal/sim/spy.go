@@ -78,8 +78,7 @@ type spiedAppender struct {
 	*dossier
 }
 
-func (a *spiedAppender) Choked() bool  { return loglet.Choked(a.Appender) }
-func (a *spiedAppender) Starves() bool { return loglet.Starves(a.Appender) }
+func (a *spiedAppender) Choked() bool { return loglet.Choked(a.Appender) }
 
 func (a *spiedAppender) Append(raw []byte, done func(error)) {
 	a.batches = append(a.batches, raw)

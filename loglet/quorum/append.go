@@ -49,7 +49,6 @@ type stream struct {
 	// progress is when it last acknowledged anything, or the majority left it behind.
 	// Time that the majority took too is not held against it.
 	progress time.Time
-	starved  bool  // as of its last answer
 	err      error // why it dropped out; it never comes back
 }
 
@@ -99,7 +98,6 @@ func (a *appender) send(s *stream) {
 			case offset < s.synced:
 			case err == nil:
 				s.synced, s.syncedBytes, s.progress = offset+1, sent, a.endpoint.Now()
-				s.starved = reply.Starved
 				a.send(s)
 			case s.err == nil:
 				s.err, s.held = err, nil
@@ -172,17 +170,6 @@ func (a *appender) Choked() bool {
 		}
 	}
 	return near < majority(a.placement)
-}
-
-// Starves serves [loglet.Starves]. A minority does not count, since the others can be read.
-func (a *appender) Starves() bool {
-	starved := 0
-	for _, s := range a.streams {
-		if s.starved && s.err == nil {
-			starved++
-		}
-	}
-	return starved >= majority(a.placement)
 }
 
 func (a *appender) Close() { a.closed = true }

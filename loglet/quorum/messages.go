@@ -38,8 +38,6 @@ type writeRequest struct {
 
 type openReply struct {
 	Sealed bool
-	// Starved means that the member's readers get too little of its disk.
-	Starved bool `cbor:",omitempty"`
 }
 
 func (r *openReply) failure(err error) error {

@@ -89,7 +89,7 @@ func (r *Replica) append(_ string, req *writeRequest, reply func(*openReply, err
 		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) {
 			// A seal that came during the sync reported a tail without this batch.
 			c.failed = cmp.Or(c.failed, err)
-			reply(&openReply{Sealed: c.sealed, Starved: r.Store.Starved()}, c.failed)
+			reply(&openReply{Sealed: c.sealed}, c.failed)
 		})
 	}
 }

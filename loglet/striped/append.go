@@ -68,9 +68,6 @@ func (a *appender) Failing() []string {
 
 func (a *appender) Choked() bool { return slices.ContainsFunc(a.children, loglet.Choked) }
 
-// Starves serves [loglet.Starves].
-func (a *appender) Starves() bool { return slices.ContainsFunc(a.children, loglet.Starves) }
-
 func (a *appender) Close() {
 	a.closed = true
 	for _, child := range a.children {

@@ -20,7 +20,7 @@ var bugs = []bug{
 		{replica, "cmp.Or(c.failed, err)", "cmp.Or(err)"},
 	}},
 	{"seal-checked-on-receipt", "BUG_SEAL_CHECKED_ON_RECEIPT", []edit{
-		{replica, "reply(&openReply{Sealed: c.sealed, Starved: r.Store.Starved()}, c.failed)", "reply(&openReply{}, c.failed)"},
+		{replica, "reply(&openReply{Sealed: c.sealed}, c.failed)", "reply(&openReply{}, c.failed)"},
 	}},
 	{"restart-forgets-seal", "BUG_STRANGER_IS_OPEN", []edit{
 		{replica, "sealed: m.Run != r.Run", "sealed: m.Run == 0"},
