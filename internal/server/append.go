@@ -43,12 +43,12 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, s.unlessReplaced(ctx, log, err)
 	}
 	w.stamp(&record, settled)
 	answer, err := s.appendOne(ctx, log, record, share)
 	if err != nil {
-		return nil, public(err)
+		return nil, s.unlessReplaced(ctx, log, err)
 	}
 	failure := w.explain(answer.Err())
 	if w.own && !failure.Retryable() {
@@ -90,6 +90,21 @@ func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batc
 			return writers.Answer{}, ctx.Err()
 		}
 	}
+}
+
+// unlessReplaced returns an append's error, but does not say that there is no log
+// if another has the name: this node may have been behind when it chose the old one.
+func (s *Server) unlessReplaced(ctx context.Context, log *virtuallog.Log, failure error) error {
+	if !errors.Is(failure, api.Errorf(api.Error_NO_SUCH_LOG, "")) {
+		return public(failure)
+	}
+	_, err := call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) {
+		if _, err := s.Engine.Logs.Latest(t, log.Name()); err != nil {
+			return nil, err
+		}
+		return nil, api.Errorf(api.Error_UNKNOWN, "log %q has been deleted, and another has its name", log.Name())
+	})
+	return err
 }
 
 // worthWaiting reports whether the gateway gave up before the caller's deadline did.

@@ -7,7 +7,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/gateway"
-	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -93,16 +92,20 @@ func (s *Server) read(t *loop.Task, req *api.ReadRequest, client string, deliver
 // Tail implements [api.LogServer].
 func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.TailResponse, error) {
-		log, err := s.find(t, req.Log)
-		var tail *sequencer.Tail
-		if err == nil {
-			tail, err = s.Engine.Gateway.Tail(t, log)
+		for {
+			log, err := s.find(t, req.Log)
+			if err != nil {
+				return nil, err
+			}
+			tail, err := s.Engine.Gateway.Tail(t, log)
+			if err != nil && log.Deleted {
+				continue // Another log may have had the name all along.
+			} else if err != nil {
+				return nil, err
+			}
+			trim := min(log.Chain.Trim, tail.Mark.Position)
+			return &api.TailResponse{Tail: uint64(tail.Mark.Position), TrimPoint: uint64(trim), Fence: tail.Fence}, nil
 		}
-		if err != nil {
-			return nil, err
-		}
-		trim := min(log.Chain.Trim, tail.Mark.Position)
-		return &api.TailResponse{Tail: uint64(tail.Mark.Position), TrimPoint: uint64(trim), Fence: tail.Fence}, nil
 	})
 }
 

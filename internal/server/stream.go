@@ -49,6 +49,8 @@ type appendStream struct {
 	beating, beatDue          bool
 	// closing ends the stream once all before it is answered, and failure at once.
 	closing, failure error
+	// unproven is the log, until an answer shows that it was not deleted before the stream began.
+	unproven *virtuallog.Log
 }
 
 // AppendStream implements [api.LogServer].
@@ -73,10 +75,17 @@ func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
 		a.pace(false)
 	})
 	a.sender.Wait()
-	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+	a.mu.Lock()
+	unproven := a.unproven
+	a.mu.Unlock()
+	switch err := context.Cause(ctx); {
+	case errors.Is(err, io.EOF):
+		return nil
+	case unproven != nil:
+		return s.unlessReplaced(stream.Context(), unproven, err)
+	default:
 		return public(err)
 	}
-	return nil
 }
 
 // update makes a change, and has whatever follows from it sent.
@@ -137,6 +146,9 @@ func (a *appendStream) pace(sent bool) {
 
 func (a *appendStream) open(ctx context.Context, req *appendRequest) (err error) {
 	a.log, err = call(ctx, a.Server, func(t *loop.Task) (*virtuallog.Log, error) { return a.find(t, req.Log) })
+	a.mu.Lock()
+	a.unproven = a.log
+	a.mu.Unlock()
 	if err == nil && req.Writer != nil {
 		a.writer, err = callersWriter(ctx, req.Writer)
 	}
@@ -203,7 +215,9 @@ func (a *appendStream) answer(w *writer, cost int, answers []writers.Answer, err
 		if a.failure != nil {
 			return
 		}
-		a.failure = err
+		if a.failure = err; err == nil {
+			a.unproven = nil
+		}
 		if a.response == nil {
 			a.response = new(api.AppendStreamResponse)
 		}
