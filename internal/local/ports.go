@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"syscall"
 )
@@ -13,11 +14,22 @@ const (
 	// RangeSize is how many consecutive ports a cluster may use.
 	RangeSize = 200
 
-	// Free ranges lie below the ephemeral ports of Linux and macOS. Among those,
-	// any outgoing connection could take a node's port while the node is down.
+	// Free ranges lie below the ephemeral ports. Among those, any outgoing
+	// connection could take a node's port while the node is down.
 	lowestPort = 10_000
-	ranges     = (32_768 - lowestPort) / RangeSize
+	// usualEphemeral is where they start on Linux by default, and lower than on macOS.
+	usualEphemeral = 32_768
 )
+
+// firstEphemeral is where this machine's ephemeral ports start, if that leaves room below.
+func firstEphemeral() int {
+	var first int
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Only Linux has it.
+	if _, err := fmt.Sscan(string(setting), &first); err != nil || first < lowestPort+10*RangeSize {
+		return usualEphemeral
+	}
+	return min(first, usualEphemeral)
+}
 
 // Ports is a range of loopback ports that no other caller of ReservePorts, in any
 // process, gets until it is released. The reservation is a listener on the
@@ -30,7 +42,7 @@ type Ports struct {
 
 // ReservePorts finds a range in which nothing listens.
 func ReservePorts() (*Ports, error) {
-	for _, i := range rand.Perm(ranges) {
+	for _, i := range rand.Perm((firstEphemeral() - lowestPort) / RangeSize) {
 		first := lowestPort + i*RangeSize
 		claim, err := net.Listen("tcp", loopback(first+RangeSize-1))
 		if err != nil {
