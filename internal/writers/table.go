@@ -168,7 +168,7 @@ func (t *Table) Apply(b batch.Batch) {
 	if b.Kind() != batch.Records {
 		return
 	}
-	t.clock = max(t.clock, b.Time().Unix())
+	t.tick(b.Time().Unix())
 	for r := range b.Records() {
 		w := t.writers[r.Writer]
 		if w == nil {
@@ -185,6 +185,17 @@ func (t *Table) Apply(b batch.Batch) {
 		w.roll.push(w)
 	}
 	t.forget()
+}
+
+// tick moves the clock forward. A leap may be only a sequencer whose clock is
+// wrong, so it counts for at most half of the time that a writer may be idle.
+func (t *Table) tick(now int64) {
+	if excess := now - t.clock - int64(t.limits.Idle/time.Second)/2; excess > 0 {
+		for w := t.born.oldest; w != nil; w = w.next {
+			w.used += excess
+		}
+	}
+	t.clock = max(t.clock, now)
 }
 
 // Skip moves the table past positions whose batches are lost. Any writer may have
