@@ -143,3 +143,54 @@ for health here was a repair under way, and a repeat of that run had none, so sl
 | `TestARollingRestartUnderLoad` | Rules out a lost seat, which it had assumed | Kept; `verify` covers lost seats |
 | A request of 4,097 batches | Another answer, but as exact: the batches before the limit land, as before any bad one | Kept |
 | `awaitMembers`, bad requests, `TestDamageIsRepaired`, waiting for health before a story begins | As strict, or more | Kept |
+
+## The check after the work on latency
+
+Lines, smaller batches, the early close and the rest came after `f5a4526`, so someone who wrote none of it checked again, from `82d243f`.
+**No entry was lost, moved or doubled, and no tail was stale. Two errors were given that should not have been.** Both were found by a new
+recorder on separate machines, by faults that `verify` does not make. Each fix has a test that failed first.
+
+| Found | Cause | Now |
+|---|---|---|
+| `NO_SUCH_LOG` for a log that had been deleted, made again and appended to: 4 times in 380 | A node that was behind waited on the old log, and then reported its deletion. Only reads looked again | A tail check looks again. An append gets `UNKNOWN` if another log has the name |
+| `EXPIRED` for nine appends of busy writers, one of which had landed | A sequencer whose clock was an hour ahead made every writer look idle | One leap counts for half of the idle limit at most |
+
+### `verify` and the simulator
+
+Each run had a machine of 8 cores, and lasted 180 s, or 120 s at 30,000/s. There were ten settings: the default; three and seven nodes; `--secure`; 150,000/s of
+32 or 64 B on five nodes, on three, and with `--secure`; 1 KB at 30,000/s, and at 15,000/s on three secure nodes; and storms of swaps with kills, freezes and cuts.
+
+| Commit | Seeds | Runs | Failed | Millions of appends | Faults | Swaps | Seals with appends in flight | Simulator's seeds, none failed |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `82d243f`, ports clashing | among 7061–7154 | 34 | **23** | | | | | |
+| `82d243f` | 40 among 7061–7154 | 40 | 0 | 382 | 4,981 | 25,727 | 19,485 | 28,000 |
+| `4d795cc` | 7062–7064, and among 8061–8173 | 27 | 0 | 281 | 3,247 | 16,107 | 12,413 | |
+| **`ab15cdc`**, after the last fix | among 9061–9152 | 20 | 0 | 192 | 2,460 | 10,464 | 8,572 | 20,000 |
+
+These machines' ephemeral ports start at 16,384, and local clusters assumed 32,768. So in the first row 17 runs could not start, and six
+(7064, 7081, 7101, 7111, 7134, 7141) broke *service resumes*, each with a process that had ended because its port was taken. Two of those also could not
+finish reading. Six passed, and five were stopped. The second row is the same seeds with the usual ports. From `4d795cc` on, the machine's own range is read.
+
+### Five machines, and a recorder on a sixth
+
+The recorder shares no code with `internal/history`, and is not in the repository. It has twenty Go clients, half by line and half by gRPC alone, and
+half of each tied to one node. They pipeline, race conditions and fences, send one token through two nodes, check tails, follow, swap, and make and delete
+one name again and again. In the end each log must be exactly the acknowledged appends, through every node. It caught four lies planted in each record.
+
+Every run had cuts of power that dropped unsynced writes, 20 of them on all five machines at once, and one-way partitions.
+
+| Commit | Load | Seconds | Also | Millions of appends | Result |
+|---|---|--:|---|--:|---|
+| `82d243f` | 50,000/s of 48 B | 220 | kills, pauses, partitions | 11.1 | **`NO_SUCH_LOG`** |
+| `82d243f` | 12,000/s of 1 KB | 200 | slow disks, slow and lossy links, stops | 2.5 | passed |
+| `4d795cc` | 50,000/s of 48 B | 220 | the first run's faults again | 11.1 | passed |
+| `4d795cc` | 150,000/s of 24 B | 180 | clocks an hour out; a founder that stays away after the cut, and returns empty | 26.8 | **`EXPIRED`** |
+| `ab15cdc` | 150,000/s of 24 B | 180 | those faults again, but the fast clock never sequenced the log that had failed | 26.8 | passed |
+| `ab15cdc` | 8,000/s of 1 KB | 200 | so every clock leaps, twice; kills, pauses, partitions, a slow disk and link | 1.7 | passed |
+
+### What this check does not cover
+
+- 150,000/s of 1 KB, so seed 23 stays open. Nor how long any pause is, 60,000 connections, or more than seven nodes.
+- A cut of power under the `etcd` or `archive` loglet, with TLS, or during a trim of any size. Only the simulator tears a write.
+- Damaged and full disks, restores, accepted losses, access control, the config database, HTTP and Python: they have stories in the suite, and were not run here.
+- Mixed versions, an operator's own etcd, and more writers than a log remembers.
