@@ -49,7 +49,7 @@ On [a quiet one](catch-up.md), four of six runs stayed within double, and two ha
 
 - Resting starved repair on a saturated machine: about 20 MiB/s for the whole cluster, whatever `--repair-rate` said, and `verify`
   ran out of patience. A copy now rests only down to half of that rate, and takes chunks of up to 4 MiB where queues are long.
-  That alone was not enough: appends [had to give way too](catch-up.md).
+  On a disk that the appends alone fill, [that is not enough](catch-up.md).
 - One seed had not moved 47 segments to `quorum` after 90 s, at 1 MiB/s a node. Each of the three new copies read the source for itself, and
   was charged to the rate. They now share one read, and from the same state of that run the move took 61 s. So the rate counts
   what a node reads, and a move to another protocol writes that to each new copy. Any change to the code gives a seed another run, so

@@ -111,9 +111,8 @@ rested up to 100 ms after each MiB. It was given a floor.
 
 The same run then failed again. The checker's trims had fallen behind, so the wipe left 5.5 GiB to copy, and the disk filled before
 it was done. With more room it went on failing, for the cause was that appends starved the readers, the checker's trimmer among them.
-Appends now give way to starved readers. With the test unchanged, two builds on the way there failed. Of three runs with that change two passed, and
-**the last failed**, with one segment still to repair after 60 s. So this is still open:
-[every run, and what is still wrong](catch-up.md).
+Having appends give way to them passed two runs of three, and was taken out, since any twelve readers could then stop a log. The test is unchanged, and
+**this is still open**: [every run, and what is still wrong](catch-up.md).
 
 ### Seed 4: two voters
 
