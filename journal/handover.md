@@ -4,7 +4,7 @@
 to every handover, and a way to move the writers' table. The standby already has the table and is already watching the sequencer.
 
 **Planned swaps seal too.** A live sequencer could simply close at its mark and skip the seal, which saves a round trip. Then
-the seal and its repair would run only in failures. Closing is kept for when the seal cannot finish.
+the seal and its repair would run only in failures. Closing is kept for when the seal cannot finish, or [takes over a millisecond](backlog.md).
 
 **Winning starts nothing.** A node takes its part from the chain, never from the result of its own compare-and-swap. A swap
 that timed out can win later, and with an earlier tail than the one that its driver found on a second try.

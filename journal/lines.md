@@ -16,7 +16,10 @@ A line implements gRPC's own stream interfaces, on gRPC's port and after its han
 shared, and a line is under 800 lines of framing. The API is still gRPC: every other language uses that, and so does the Go client beyond eight calls at once to one node, when a
 shared connection batches better. The design had clients speak only gRPC, and this departs from it.
 
-FIGURES
+**With few clients the gain is small**, and within the spread of three runs. [The table](../docs/performance.md#beside-the-baseline-and-other-systems) has both: at peak the nodes used 2.1 to 2.2 cores
+against 2.3, and at 1,000/s the median was 0.76 to 1.08 ms against 0.90 to 1.19. Lines were kept for the crowd. With gRPC, 60,000 connections at 150,000/s had collapsed in every run.
+With lines, and the other changes in [crowds](crowds.md), that rate is carried. On one build, `ab15cdc`, a run by line had a p99 of 57 ms, another
+26 ms but an incomplete check, and the run by gRPC left at least three of its five load processes with some 200,000 appends unanswered.
 
 **Wrong guesses.**
 
