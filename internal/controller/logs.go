@@ -79,6 +79,9 @@ func (c *Controller) Create(t *loop.Task, name string, wish chain.Wish) (*virtua
 	return log, err
 }
 
+// greetingPatience is how long a creation waits for enough nodes to answer.
+const greetingPatience = 500 * time.Millisecond
+
 func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtuallog.Log, error) {
 	// In a cluster that is just starting, this node may not have heard of the others.
 	if err := c.logs.Store.Sync(t); err != nil {
@@ -88,6 +91,11 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 		wish.Nodes = c.leastLoaded()
 	}
 	candidates, err := c.settle(&wish, defaultLayout)
+	// Nor may they have answered a ping yet.
+	for began := t.Now(); api.AsError(err).Retryable() && t.Since(began) < greetingPatience; {
+		t.Sleep(pollEvery / 10)
+		candidates, err = c.settle(&wish, defaultLayout)
+	}
 	if err != nil {
 		return nil, err
 	}
