@@ -1,7 +1,6 @@
 package certs
 
 import (
-	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -12,6 +11,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/credentials"
+
+	"github.com/switchyard-log/switchyard/internal/tcp"
 )
 
 // handshakePatience bounds how long a stranger can hold a connection without finishing a handshake.
@@ -89,8 +90,8 @@ func (l listener) Accept() (net.Conn, error) {
 // accept makes the server's half of a handshake, and logs why if it fails.
 func (id *Identity) accept(raw net.Conn, adjust func(*tls.Config)) (_ *tls.Conn, err error) {
 	timer := time.AfterFunc(handshakePatience, func() { raw.Close() })
-	first := make([]byte, 1)
-	if _, err := io.ReadFull(raw, first); err != nil {
+	first, whole, err := tcp.Peek(raw)
+	if err != nil {
 		timer.Stop()
 		return nil, err // Probes of the port say nothing, and are not worth a line.
 	}
@@ -105,9 +106,8 @@ func (id *Identity) accept(raw net.Conn, adjust func(*tls.Config)) (_ *tls.Conn,
 		}
 	}()
 
-	whole := replayed{raw, io.MultiReader(bytes.NewReader(first), raw)}
 	const handshakeRecord = 22
-	if first[0] != handshakeRecord {
+	if first != handshakeRecord {
 		demandTLS(whole)
 		return nil, errClear
 	}
@@ -121,14 +121,7 @@ func (id *Identity) accept(raw net.Conn, adjust func(*tls.Config)) (_ *tls.Conn,
 // close it with input unread would reset it, and the reason could be lost.
 func linger(raw net.Conn) {
 	defer raw.Close()
-	if tcp, ok := raw.(*net.TCPConn); ok && tcp.CloseWrite() == nil && tcp.SetReadDeadline(time.Now().Add(time.Second)) == nil {
-		_, _ = io.CopyN(io.Discard, tcp, 256<<10)
+	if socket, ok := raw.(*net.TCPConn); ok && socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(time.Second)) == nil {
+		_, _ = io.CopyN(io.Discard, socket, 256<<10)
 	}
 }
-
-type replayed struct {
-	net.Conn
-	input io.Reader
-}
-
-func (r replayed) Read(p []byte) (int, error) { return r.input.Read(p) }

@@ -1,12 +1,12 @@
 package line
 
 import (
-	"bytes"
-	"io"
 	"net"
 	"syscall"
 
 	"google.golang.org/grpc/credentials"
+
+	"github.com/switchyard-log/switchyard/internal/tcp"
 )
 
 // Beside returns the credentials for a gRPC server that is to share its port with s.
@@ -35,15 +35,13 @@ func (p sharedPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	return nil, nil, credentials.ErrConnDispatched
 }
 
-// peek returns a connection's first byte, and a connection that still has it. A
-// plain socket stays one, since both gRPC and lines do better with those.
+// peek is [tcp.Peek], but a plain socket stays one, since both gRPC and lines do better with those.
 func peek(conn net.Conn) (byte, net.Conn, error) {
-	first := make([]byte, 1)
 	plain, ok := conn.(*net.TCPConn)
 	if !ok {
-		_, err := io.ReadFull(conn, first)
-		return first[0], replayed{conn, io.MultiReader(bytes.NewReader(first), conn)}, err
+		return tcp.Peek(conn)
 	}
+	first := make([]byte, 1)
 	socket, err := plain.SyscallConn()
 	if err == nil {
 		err = socket.Read(func(fd uintptr) bool { // gRPC meets any other error again.
@@ -53,10 +51,3 @@ func peek(conn net.Conn) (byte, net.Conn, error) {
 	}
 	return first[0], conn, err
 }
-
-type replayed struct {
-	net.Conn
-	input io.Reader
-}
-
-func (r replayed) Read(p []byte) (int, error) { return r.input.Read(p) }
