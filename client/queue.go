@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// A request is full at either of these, and so is a batch that joins Sends.
-	fullBytes   = 256 << 10
+	// A request is full at this or at [api.StepBytes], and so is a batch that joins Sends.
 	fullBatches = 512
 
 	// A request that is not full waits until fewer than this many are unanswered.
@@ -140,7 +139,7 @@ func (q *queue) joinable(in Batch, size int) *batch {
 	}
 	b := q.batches[len(q.batches)-1]
 	if b.shared != nil || b.conditional || in.ExpectTail != nil || b.fence != in.Fence ||
-		b.bytes+size > fullBytes || b.entries+len(in.Entries) > api.MaxBatchEntries {
+		b.bytes+size > api.StepBytes || b.entries+len(in.Entries) > api.MaxBatchEntries {
 		return nil
 	}
 	return b
@@ -152,18 +151,18 @@ func (q *queue) ready() bool {
 	if waiting == 0 || q.sent >= api.MaxUnanswered || q.sentBytes >= maxSentBytes {
 		return false
 	}
-	if q.quiet && q.join && q.requests > 0 && q.bytes-q.sentBytes < fullBytes {
+	if q.quiet && q.join && q.requests > 0 && q.bytes-q.sentBytes < api.StepBytes {
 		return false // A crowd of these then asks for less when the cluster is slow, not for more.
 	}
 	return q.requests < fewRequests || q.requests < manyRequests && time.Since(q.lastTaken) >= requestGap ||
-		waiting >= fullBatches || q.bytes-q.sentBytes >= fullBytes
+		waiting >= fullBatches || q.bytes-q.sentBytes >= api.StepBytes
 }
 
 // take returns the batches of the next request, and the first one's number.
 func (q *queue) take() ([]*batch, uint64) {
 	from, size := q.sent, 0
 	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, api.MaxUnanswered)] {
-		if q.sent > from && size+b.bytes > fullBytes {
+		if q.sent > from && size+b.bytes > api.StepBytes {
 			break
 		}
 		b.attempts++

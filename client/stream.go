@@ -277,7 +277,7 @@ func (s *appendStream) followSequencer() {
 
 // moveIfDue ends the stream if there is a better node, and little to send again. The writer's lock is held.
 func (s *appendStream) moveIfDue() {
-	if s.better != nil && (s.w.queue.bytes <= 2*fullBytes || time.Since(s.scouted) > movePatience) {
+	if s.better != nil && (s.w.queue.bytes <= 2*api.StepBytes || time.Since(s.scouted) > movePatience) {
 		s.cancel(errMoving)
 	}
 }

@@ -19,8 +19,7 @@ const (
 	fewFlights      = 3
 	manyFlights     = 16
 	flightGap       = 300 * time.Microsecond
-	largeSubmission = 128 << 10
-	maxSubmission   = 256 << 10
+	largeSubmission = api.StepBytes / 2
 	windowBytes     = 16 << 20
 
 	// A stream that has had no answer for resendAfter is started anew.
@@ -130,7 +129,7 @@ func (o *outbox) sendSoon() {
 func (o *outbox) send() {
 	f := &flight{sent: o.endpoint.Now()}
 	var records []batch.Record
-	for ; o.sent < len(o.queue) && (f.bytes == 0 || f.bytes+o.queue[o.sent].bytes <= maxSubmission); o.sent++ {
+	for ; o.sent < len(o.queue) && (f.bytes == 0 || f.bytes+o.queue[o.sent].bytes <= api.StepBytes); o.sent++ {
 		r := o.queue[o.sent]
 		r.attempts++
 		records = append(records, r.records...)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
@@ -20,14 +21,12 @@ import (
 
 // A batch is whatever has arrived while earlier ones were out. Only a few small
 // ones may be out at once, so that they grow with the load, and one more for
-// each slowGap that a slow network or disk holds them. Large ones are limited
-// only by the window, which is also the most that a seal must repair. Only a
-// single append makes one larger still, so the oldest of a backlog never wait for the rest.
+// each slowGap that a slow network or disk holds them. Those of [api.StepBytes] are
+// limited only by the window, which is also the most that a seal must repair.
 const (
 	fewFlights  = 2
 	slowFlights = 8
 	slowGap     = time.Millisecond
-	largeBatch  = 256 << 10
 	windowBytes = 12 << 20
 )
 
@@ -150,7 +149,7 @@ func (s *Sequencer) mayCut() bool {
 		return false
 	}
 	out := len(s.flights)
-	return out < fewFlights || s.queuedBytes >= largeBatch || out < slowFlights && s.host.Since(s.lastCut) >= slowGap
+	return out < fewFlights || s.queuedBytes >= api.StepBytes || out < slowFlights && s.host.Since(s.lastCut) >= slowGap
 }
 
 // cut decides appends until the batch is full, and sends it. It is sent even if
@@ -160,7 +159,7 @@ func (s *Sequencer) cut() {
 	s.lastCut = s.host.Now()
 	used, whole := 0, 0
 	for _, sub := range s.queue {
-		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= largeBatch); sub.records = sub.records[1:] {
+		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= api.StepBytes); sub.records = sub.records[1:] {
 			record := sub.records[0]
 			s.queuedBytes -= record.MaxSize()
 			answer, fresh := s.draft.Decide(&record)
