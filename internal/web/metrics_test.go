@@ -13,9 +13,11 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"sigs.k8s.io/yaml"
 
-	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -42,8 +44,10 @@ func TestMetricsCountWhatHappened(t *testing.T) {
 	s := sites["n1"]
 	s.ok(t, "PUT /v1/logs/a", `{"nodes": ["n1", "n2", "n4"]}`)
 	stop := s.follow(t, "a")
-	c := cluster.Client(client.InOrder())
-	_, err := c.Log("a").Tail(t.Context())
+	// The Go client would open more connections, or leave, if the node were slow.
+	c, err := grpc.NewClient(cluster.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	_, err = api.NewLogClient(c).Tail(t.Context(), &api.TailRequest{Log: "a"})
 	require.NoError(t, err)
 	s.ok(t, "POST /v1/logs/a/entries", `{"entries": ["x", "y", "z"]}`)
 	s.do(t, "POST /v1/logs/a/entries", `{"entries": ["x"], "expect_tail": 0}`)
