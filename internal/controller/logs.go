@@ -21,6 +21,8 @@ const (
 	maxStripes      = 16
 	// A swap waits this long for each earlier one, before it takes its place.
 	wishPatience = 3 * time.Second
+	// A wish waits this long for enough nodes to answer, before it is refused.
+	nodePatience = 500 * time.Millisecond
 )
 
 var (
@@ -64,6 +66,17 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, e
 	return candidates, err
 }
 
+// awaitNodes keeps a wish from being judged on an opinion that is about to change. Just
+// after a start some nodes have yet to answer, and others were tried before they listened.
+// A handover never waits here: it makes do with the nodes that it has, or tries again.
+func (c *Controller) awaitNodes(t *loop.Task, wish chain.Wish, base chain.Layout) {
+	for began := t.Now(); t.Since(began) < nodePatience; t.Sleep(pollEvery / 10) {
+		if _, err := c.settle(&wish, base); c.peers.Acquainted() && !api.AsError(err).Retryable() {
+			return
+		}
+	}
+}
+
 // Create makes a log. Repeating a wish is not an error.
 func (c *Controller) Create(t *loop.Task, name string, wish chain.Wish) (*virtuallog.Log, error) {
 	if err := CheckName("log", name); err != nil {
@@ -79,23 +92,16 @@ func (c *Controller) Create(t *loop.Task, name string, wish chain.Wish) (*virtua
 	return log, err
 }
 
-// greetingPatience is how long a creation waits for enough nodes to answer.
-const greetingPatience = 500 * time.Millisecond
-
 func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtuallog.Log, error) {
 	// In a cluster that is just starting, this node may not have heard of the others.
 	if err := c.logs.Store.Sync(t); err != nil {
 		return nil, err
 	}
+	c.awaitNodes(t, wish, defaultLayout)
 	if len(wish.Nodes) == 0 {
 		wish.Nodes = c.leastLoaded()
 	}
 	candidates, err := c.settle(&wish, defaultLayout)
-	// Nor may they have answered a ping yet.
-	for began := t.Now(); api.AsError(err).Retryable() && t.Since(began) < greetingPatience; {
-		t.Sleep(pollEvery / 10)
-		candidates, err = c.settle(&wish, defaultLayout)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +153,7 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 			return nil, err
 		}
 	}
+	c.awaitNodes(t, wish, log.Chain.Layout)
 	for !log.Chain.Heard(wish.ID) {
 		settled, asked := wish, false
 		if _, err := c.settle(&settled, log.Chain.Layout); err != nil {

@@ -8,14 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/server"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -76,11 +74,7 @@ func (m *Monitor) Live() error {
 
 // Ready fails if clients would be better off at another node.
 func (m *Monitor) Ready() error {
-	e := m.server.Engine
-	alone, err := look(m, "ready", func(*loop.Task) bool {
-		all := e.Peers.All()
-		return len(all) > 1 && !slices.ContainsFunc(all, func(p *peers.Peer) bool { return p.Name != e.Name && !p.Down })
-	})
+	alone, err := look(m, "ready", func(*loop.Task) bool { return m.server.Engine.Peers.Alone() })
 	if alone {
 		return errors.New("this node reaches no other")
 	}

@@ -121,6 +121,16 @@ func (t *Table) Get(name string) *Peer {
 	return &Peer{Name: name, Down: true}
 }
 
+// Alone reports whether there are other nodes, and none of them is known to answer.
+func (t *Table) Alone() bool {
+	return len(t.peers) > 1 && !slices.ContainsFunc(t.peers, func(p *Peer) bool { return p.Up && p.Name != t.endpoint.Name })
+}
+
+// Acquainted reports whether every node has been found to be up or down, which takes a few ticks at most.
+func (t *Table) Acquainted() bool {
+	return !slices.ContainsFunc(t.peers, func(p *Peer) bool { return !p.Up && !p.Down })
+}
+
 // Watch says that something depends on a node now, so its loss must be noticed quickly.
 func (t *Table) Watch(name string) {
 	if p := t.find(name); p != nil {

@@ -168,3 +168,22 @@ func TestIdleNodesPingAtTheSameMomentsWheneverTheyMet(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeIsAloneUntilAnotherAnswersAndAStrangerIsNotAwaitedForLong(t *testing.T) {
+	story(t, func(p *pair) {
+		c := New(p.Join("c"), func() Report { return Report{Run: 1} })
+		if c.Alone() {
+			t.Error("the only node of its cluster misses others")
+		}
+		p.Isolate("b")
+		if c.SetNodes([]string{"a", "b"}); !c.Alone() || c.Acquainted() {
+			t.Errorf("before any answer, c knows %+v", c.Get("a"))
+		}
+		if p.Sleep(tick); c.Alone() || c.Acquainted() {
+			t.Errorf("after one answer, c knows %+v and %+v", c.Get("a"), c.Get("b"))
+		}
+		if p.Sleep((minPatience + 1) * tick); c.Alone() || !c.Acquainted() {
+			t.Errorf("after a silence, c knows %+v and %+v", c.Get("a"), c.Get("b"))
+		}
+	})
+}
