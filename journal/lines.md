@@ -21,6 +21,11 @@ against 2.3, and at 1,000/s the median was 0.76 to 1.08 ms against 0.90 to 1.19.
 With lines, and the other changes in [crowds](crowds.md), that rate is carried. On one build, `ab15cdc`, a run by line had a p99 of 57 ms, another
 26 ms but an incomplete check, and the run by gRPC left at least three of its five load processes with some 200,000 appends unanswered.
 
+**What HTTP/2 had done unasked.** It takes memory as a message's bytes arrive, where a line took up to 4.25 MiB on a header's word. A line now has a credit, of 16 KiB and
+all that it has carried, and a message beyond that is read in doubling steps. So only a line's first large messages are copied, where a fixed threshold would have copied them all
+or left the hole open. (The first try grew by 16 KiB a step, and the test of a flooded node timed out.) HTTP/2 also pings. Go's TCP keepalive does that for an idle line, but not for a reader, to whom heartbeats are always on their way. A line's socket now gives up
+when its caller has taken nothing for a minute. TCP cannot tell that from a reader that has stopped with its buffers full, whose client then carries on from where it was.
+
 **Wrong guesses.**
 
 - That gRPC was most of a light append's wait. The first line took 1.23 ms to 1.19. A trace of system calls showed 0.3 ms in the disk, where three copies queue, and

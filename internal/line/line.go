@@ -46,6 +46,8 @@ const (
 	maxCallBytes = 16 << 10
 	// readBuffer lets a small message be read with one system call. There is one for each connection.
 	readBuffer = 2 << 10
+	// firstCredit is the most memory that a new line is given on a header's word.
+	firstCredit = 16 << 10
 	// A smaller write is cheaper to copy together than to gather.
 	minGathered = 16 << 10
 )
@@ -68,10 +70,12 @@ type line struct {
 	conn  net.Conn // perhaps through TLS
 	codec encoding.CodecV2
 	in    *bufio.Reader
+	// credit is the most memory that a header alone is given. It grows by what has been received.
+	credit int
 }
 
 func newLine(conn net.Conn, codec encoding.CodecV2) line {
-	return line{conn, codec, bufio.NewReaderSize(conn, readBuffer)}
+	return line{conn, codec, bufio.NewReaderSize(conn, readBuffer), firstCredit}
 }
 
 // readPreface reports whether the other end began as a line does.
@@ -96,12 +100,24 @@ func (l *line) read(limit int, pool mem.BufferPool) (kind byte, payload mem.Buff
 	}
 	_, _ = l.in.Discard(headerSize) // They are in the buffer.
 	if pool == nil || mem.IsBelowBufferPoolingThreshold(size) {
-		payload = make(mem.SliceBuffer, size)
+		payload, err = l.readOnCredit(size)
 	} else {
 		payload = mem.NewBuffer(pool.Get(size), pool)
+		_, err = io.ReadFull(l.in, payload.ReadOnlyData())
 	}
-	_, err = io.ReadFull(l.in, payload.ReadOnlyData())
 	return kind, payload, err
+}
+
+// readOnCredit takes memory only as fast as bytes arrive, so a caller cannot hold much
+// by sending little. A busy line soon has the credit to read every message in place.
+func (l *line) readOnCredit(size int) (payload mem.SliceBuffer, err error) {
+	for len(payload) < size && err == nil {
+		grown := make(mem.SliceBuffer, min(size, len(payload)+l.credit))
+		var n int
+		n, err = io.ReadFull(l.in, grown[copy(grown, payload):])
+		payload, l.credit = grown, min(l.credit+n, api.MaxMessageBytes)
+	}
+	return payload, err
 }
 
 func (l *line) decode(payload mem.Buffer, message any) error {

@@ -3,9 +3,11 @@ package line
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -237,6 +240,43 @@ func TestNonsenseIsHungUpOn(t *testing.T) {
 		conn.Close()
 		require.Contains(t, string(answer), want, "%q", sent)
 	}
+}
+
+// A meteredConn plays back what was sent, and notes the room that each read offers.
+type meteredConn struct {
+	net.Conn
+	sent io.Reader
+	room []int
+}
+
+func (c *meteredConn) Read(p []byte) (int, error) {
+	c.room = append(c.room, len(p))
+	return c.sent.Read(p)
+}
+
+func TestMemoryIsGivenForBytesAndNotForAHeader(t *testing.T) {
+	payload := make([]byte, api.MaxMessageBytes)
+	rand.Read(payload)
+	frame := mem.BufferSlice(frames{}.add(kindMessage, mem.SliceBuffer(payload))).Materialize()
+
+	for _, sent := range []int{headerSize, 100 << 10} {
+		conn := &meteredConn{sent: bytes.NewReader(frame[:sent])}
+		l := newLine(conn, nil)
+		_, _, err := l.read(api.MaxMessageBytes, nil)
+		require.Error(t, err)
+		require.LessOrEqual(t, slices.Max(conn.room), sent+firstCredit)
+	}
+
+	conn := &meteredConn{sent: bytes.NewReader(slices.Concat(frame, frame))}
+	l := newLine(conn, nil)
+	for range 2 {
+		conn.room = nil
+		_, got, err := l.read(api.MaxMessageBytes, nil)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(payload, got.ReadOnlyData()))
+		require.Less(t, len(conn.room), 16, "the steps must double, since each copies all before it")
+	}
+	require.Len(t, conn.room, 2, "once a line has carried as much, a message is read in place, after its header")
 }
 
 // gRPC clears a connection's deadline as it lets go, which may be after the line has set one.

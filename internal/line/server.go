@@ -21,12 +21,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/tcp"
 )
 
 const (
 	// A line may go this long without a call: at first, and after one.
 	firstCallLimit = 10 * time.Second
 	idleLimit      = time.Minute
+	// deafLimit is how long a caller may take nothing that is sent to it, because it has
+	// vanished or does not read. A line has no pings, so it is TCP that finds out.
+	deafLimit = time.Minute
 	// lastWords is how long a line that is to close has for its status to be read.
 	lastWords = time.Second
 )
@@ -45,9 +49,10 @@ type Guards struct {
 // Nobody reads a line while its handler does not, so a handler learns that its
 // caller has gone only when it next sends or receives.
 type Server struct {
-	codec   encoding.CodecV2
-	guards  Guards
-	methods map[string]method
+	codec     encoding.CodecV2
+	guards    Guards
+	methods   map[string]method
+	deafLimit time.Duration
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -62,7 +67,7 @@ type method struct {
 
 // NewServer returns a server without methods. Messages that the codec decodes are its own to keep.
 func NewServer(codec encoding.CodecV2, guards Guards) *Server {
-	s := &Server{codec: codec, guards: guards, methods: map[string]method{}}
+	s := &Server{codec: codec, guards: guards, methods: map[string]method{}, deafLimit: deafLimit}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -112,6 +117,7 @@ func (s *Server) adopt(raw, conn net.Conn, auth credentials.AuthInfo) {
 		raw.Close()
 		return
 	}
+	tcp.GiveUpAfter(raw, s.deafLimit)
 	s.serving.Go(func() {
 		defer raw.Close()
 		defer context.AfterFunc(s.ctx, func() { raw.Close() })()

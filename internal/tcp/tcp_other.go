@@ -2,6 +2,13 @@
 
 package tcp
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+	"time"
+)
 
 func hasten(string, string, syscall.RawConn) error { return nil }
+
+// GiveUpAfter does nothing but on Linux, and leaves the system's own limits.
+func GiveUpAfter(net.Conn, time.Duration) {}
