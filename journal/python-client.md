@@ -11,6 +11,8 @@ The problem: give Python the Go client's tokens, order and failover, both blocki
 - **A tail check goes before a stream that has nothing in doubt.** The first version let the stream report a bad access token. Of 150 such appends, 51 came back
   as `Unknown` instead of `Unauthenticated`: a node that turns a stream away at once can fail its first write, gRPC then reports that instead, and the
   batch is in doubt from there on. With the check, all 150 are `Unauthenticated`.
+- **It ignores `standby_endpoint`.** The hint only spares a hop for the backlog of a heavy writer that was on the sequencer's node. This client never moves there,
+  and any other node holds its appends through the takeover just as well.
 - **The stubs are committed**, so that pip needs no generator, and `make python` fails when they drift. The price is that users need a gRPC as new as the generator.
 
 The fault test was checked against a planted mistake: a writer that takes a new identity after a failure makes it fail.
