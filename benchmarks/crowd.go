@@ -38,7 +38,10 @@ func (r *rig) startCrowd(clients int) (*crowd, error) {
 		cmd := exec.CommandContext(r.ctx, *binary, "bench", "--json", "--log", logName, "--duration", "0",
 			"--endpoints", strings.Join(r.cluster.Endpoints(), ","), "--sources", fmt.Sprintf("127.0.%d.1,127.0.%[1]d.2", i+1),
 			"--clients", fmt.Sprint(clients/crowdProcesses), "--rate", fmt.Sprint(*rate/crowdProcesses), "--skew", "0.7", fmt.Sprint("--grpc=", *onlyGRPC),
-			"--warmup", (2 * warmup).String(), "--retain", (3 * retain).String())
+			"--warmup", (2 * warmup).String(), "--cursor", fmt.Sprint("crowd-", i))
+		if i == 0 { // It trims for all, as far as their cursors allow.
+			cmd.Args = append(cmd.Args, "--retain", (3 * retain).String())
+		}
 		output := new(bytes.Buffer)
 		cmd.Stdout, cmd.Stderr = output, os.Stderr
 		if err := cmd.Start(); err != nil {

@@ -8,6 +8,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -64,8 +65,8 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		l.end = config.Warmup + config.Duration
 	}
 	if err := l.connect(ctx); err != nil {
-		l.hangUp()
-		return nil, err
+		defer l.hangUp()
+		return nil, errors.Join(err, l.deleteCursors(ctx))
 	}
 	runtime.GC() // of what connecting left behind
 	l.stopped, l.stop = context.WithCancel(context.Background())
@@ -73,7 +74,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	go func() {
 		defer close(l.done)
 		defer l.hangUp()
-		l.err = l.run(ctx)
+		l.err = errors.Join(l.run(ctx), l.deleteCursors(ctx))
 		l.result = l.summarize()
 	}()
 	return l, nil
@@ -131,6 +132,9 @@ func (l *Load) run(ctx context.Context) error {
 		}
 		if l.config.Retain > 0 {
 			group.Go(func() error { return l.trim(answering, log) })
+		}
+		if l.config.Cursor != "" {
+			group.Go(func() error { return l.moveCursor(ctx, answering, log) })
 		}
 	}
 

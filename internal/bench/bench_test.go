@@ -79,6 +79,33 @@ func TestAgainstACluster(t *testing.T) {
 		require.GreaterOrEqual(t, load.Window(r.Started, stopped).ReaderLag.P99, float64(behind.Milliseconds()))
 	})
 
+	t.Run("a cursor keeps another load from trimming what is yet to be checked", func(t *testing.T) {
+		trimmer, err := bench.Start(t.Context(), bench.Config{Endpoints: endpoints, Log: "held", Rate: 1000, Retain: 10 * time.Millisecond})
+		require.NoError(t, err)
+		laggard, err := bench.Start(t.Context(), bench.Config{
+			Endpoints: endpoints, Log: "held", Rate: 1000, Behind: 500 * time.Millisecond, Cursor: "laggard",
+		})
+		require.NoError(t, err)
+		trimmedPast := func(position uint64) func() bool {
+			return func() bool {
+				bounds, err := c.Log("held").Bounds(t.Context())
+				return err == nil && bounds.TrimPoint > position
+			}
+		}
+		finish := func(load *bench.Load) {
+			load.Stop()
+			r, err := load.Wait()
+			require.NoError(t, err)
+			require.Empty(t, r.Examples)
+		}
+		require.Eventually(t, trimmedPast(2000), time.Minute, 10*time.Millisecond, "the cursor must move")
+		finish(laggard)
+		tail, err := c.Log("held").Tail(t.Context())
+		require.NoError(t, err)
+		require.Eventually(t, trimmedPast(tail), time.Minute, 10*time.Millisecond, "the cursor must be gone")
+		finish(trimmer)
+	})
+
 	t.Run("a false position is caught", func(t *testing.T) {
 		var lied atomic.Bool
 		lie := func(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {

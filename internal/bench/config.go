@@ -44,7 +44,7 @@ type Config struct {
 	Warmup, Duration time.Duration
 
 	// Readers follow each log, and each checks all that it reads. With none, the
-	// check comes after the load, or beside it if the log is being trimmed.
+	// check comes after the load, or beside it with Retain or Cursor.
 	Readers int
 	// Behind, if set, keeps the readers from following. They replay instead, again
 	// and again, whatever is at least this old.
@@ -52,8 +52,11 @@ type Config struct {
 	// TailRate is tail checks a second.
 	TailRate float64
 	// Retain, if set, trims what every reader checked at least this long ago.
-	// Other loads on the same log must then keep within this of the tail.
+	// Other loads on the same log must then keep within this of the tail, or have a Cursor.
 	Retain time.Duration
+	// Cursor, if set, names a cursor that keeps anyone from trimming what this load
+	// has yet to check. It is deleted when the load ends.
+	Cursor string
 
 	// Progress, if set, is given each second's figures, by one goroutine.
 	Progress func(Figures)

@@ -62,10 +62,7 @@ func (l *Load) connect(ctx context.Context) error {
 	}
 
 	// Connecting a crowd takes long enough for another load to have trimmed the log.
-	err = l.each(ctx, c.Logs, func(ctx context.Context, i int) (err error) {
-		l.logs[i].start, err = l.logs[i].Tail(ctx)
-		return err
-	})
+	err = l.each(ctx, c.Logs, func(ctx context.Context, i int) error { return l.logs[i].begin(ctx, c.Cursor) })
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (l *Load) keepUp(ctx, following context.Context, r *reader, turns chan stru
 	if l.config.Readers > 0 {
 		lag = l.meter
 	}
-	if l.config.Readers > 0 || l.config.Retain > 0 {
+	if l.config.Readers > 0 || l.config.Retain > 0 || l.config.Cursor != "" {
 		if err := r.follow(following, lag, l.config.Behind); following.Err() == nil {
 			return err
 		}
@@ -102,33 +102,6 @@ func (l *Load) keepUp(ctx, following context.Context, r *reader, turns chan stru
 		return err
 	}
 	r.checker.finish()
-	return nil
-}
-
-// trim keeps trimming the log to where its slowest reader was a while ago.
-func (l *Load) trim(ctx context.Context, log *loadedLog) error {
-	type mark struct {
-		at       time.Time
-		position uint64
-	}
-	var marks []mark
-	for every := min(l.config.Retain, time.Second); sleep.For(ctx, every); {
-		slowest := log.readers[0].next.Load()
-		for _, r := range log.readers {
-			slowest = min(slowest, r.next.Load())
-		}
-		marks = append(marks, mark{time.Now(), slowest})
-		var before uint64
-		for len(marks) > 0 && time.Since(marks[0].at) >= l.config.Retain {
-			before, marks = marks[0].position, marks[1:]
-		}
-		if before == 0 {
-			continue
-		}
-		if _, err := log.Trim(ctx, before); err != nil && ctx.Err() == nil {
-			return fmt.Errorf("trim %s: %w", log.Name(), err)
-		}
-	}
 	return nil
 }
 

@@ -26,9 +26,10 @@ The load is open loop: an append's wait, and a reader's lag, count from when the
 append was due, however late it was sent. An append is refused, and counted apart,
 when its writer already holds too much unanswered.
 
-The log is created if it is missing. Several benches may share one. An interrupt
-ends the load early, and the check still runs. The exit code is non-zero if the
-check found a violation or could not finish.`,
+The log is created if it is missing. Several benches may share one; if any trims it,
+give each a --cursor of its own. An interrupt ends the load early, and the check
+still runs. The exit code is non-zero if the check found a violation or could not
+finish.`,
 		Example: `  switchyard bench --rate 150000 --duration 1m --readers 12 --retain 10s
   switchyard bench --rate 0 --clients 4 --json
   switchyard bench --rate 40000 --clients 15000 --skew 1 --mixed`,
@@ -56,6 +57,7 @@ check found a violation or could not finish.`,
 	f.DurationVar(&config.Behind, "behind", 0, "have the readers replay what is at least this old, instead of following")
 	f.Float64Var(&config.TailRate, "tail-rate", 0, "tail checks a second")
 	f.DurationVar(&config.Retain, "retain", 0, "trim what was checked this long ago, and all before it; 0 keeps everything")
+	f.StringVar(&config.Cursor, "cursor", "", "keep a cursor of this `name` during the run, so that nobody trims what is yet to be checked")
 	f.BoolVar(&onlyGRPC, "grpc", false, "speak only gRPC, as clients in other languages do")
 	flags := addClientFlags(cmd)
 
