@@ -42,3 +42,7 @@ Timers around each step of 60 swaps at peak showed at least four in which the ne
 moved. A node that was not the standby began by reading the open segment from its start, so it had a table and did not fetch one,
 and it then caught up to a mark that was by then old. It now fetches the table, and catches up to fresh marks until that takes no time.
 The other long waits of that run were writes and syncs that took 12 to 126 ms on all three replicas at once: they share one disk.
+
+**A quick rolling restart ended in a failover.** A node that has returned is on probation for 2 s. A sequencer that was stopped within that time counted too few fit nodes
+to hand over to, left at once, and was taken over by those same nodes, after 134 ms in the run that showed it. With data in memory, the rolling restart's test failed 4 runs of 16.
+A stopping sequencer now takes a node on probation as a last resort, and 16 runs of 16 passed.

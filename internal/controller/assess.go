@@ -97,7 +97,7 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 			return !slices.Contains(taken, p.Name) && s.fitness(p.Name) <= distrusted
 		})
 	}
-	if why := s.unwell(s.Name); why != nil && spare(s.Name) {
+	if why := s.unwell(s.Name); why != nil && (spare(s.Name) || s.lastResort() != s.Name) {
 		return why
 	}
 	var (

@@ -45,6 +45,18 @@ func (s *steward) nextSequencer(cause *cause) string {
 			return c.Node
 		}
 	}
+	return s.lastResort()
+}
+
+// lastResort names the node to which this one, if it is stopping, gives the log when none is fit. Failing that it names this one.
+func (s *steward) lastResort() string {
+	if s.peers.Get(s.Name).Draining {
+		for _, c := range s.Candidates(s.log.Chain.Open().Standby) {
+			if c.Well() && !s.declined[c.Node] {
+				return c.Node
+			}
+		}
+	}
 	return s.Name
 }
 

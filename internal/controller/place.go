@@ -70,6 +70,10 @@ type Candidate struct {
 // Fit reports whether the node can take a segment now, if perhaps slowly.
 func (c Candidate) Fit() bool { return c.fitness <= distrusted }
 
+// Well reports whether the node is fit but for probation. That is enough for a sequencer
+// that is stopping, which would otherwise be lost and be taken over by the same nodes.
+func (c Candidate) Well() bool { return c.fitness <= onProbation }
+
 // Candidates returns the nodes, best first, after those that are preferred and answer.
 func (c *Controller) Candidates(preferred ...string) []Candidate {
 	var all []Candidate

@@ -121,16 +121,19 @@ func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
 
 // needed reports whether an open segment uses this node while another could take its place.
 func (e *Engine) needed() bool {
-	var others []string
+	var fit, well int // of the others
 	for _, c := range e.Controller.Candidates() {
 		if c.Fit() {
-			others = append(others, c.Node)
+			fit++
+		}
+		if c.Well() {
+			well++
 		}
 	}
 	for _, c := range e.Store.Chains() {
 		open := c.Open()
-		if open.Sequencer == e.Name && len(others) > c.Layout.Replicas/2 ||
-			slices.Contains(open.Placement.Nodes(), e.Name) && len(others) >= c.Layout.Replicas {
+		if open.Sequencer == e.Name && well > c.Layout.Replicas/2 ||
+			slices.Contains(open.Placement.Nodes(), e.Name) && fit >= c.Layout.Replicas {
 			return true
 		}
 	}

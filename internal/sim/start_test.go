@@ -7,6 +7,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // restart has a node serve clients again while the answers to its pings are held
@@ -61,5 +62,23 @@ func TestOnlyAMissingMajorityDelaysANewLogAndNotForLong(t *testing.T) {
 		began = s.now
 		err := s.newClient("third").create(s.task, s.n1, chain.Wish{ID: 3})
 		s.expect(err != nil && s.now-began < time.Second, "with two down it gave %v after %v", err, s.now-began)
+	})
+}
+
+func TestAStoppingSequencerHandsOverToNodesThatHaveJustReturned(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		for _, m := range []*machine{s.n2, s.n3} {
+			s.restart(m, "", 0)
+			s.wait(300 * time.Millisecond)
+		}
+		s.write(s.n2)
+		s.expect(s.chain().Open().Sequencer == "n1", "the log has moved already")
+		_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) {
+			n.engine.Drain(t, time.Second)
+			return nil, nil
+		})
+		s.succeed(err)
+		open := s.chain().Open()
+		s.expect(open.Sequencer != "n1" && open.Origin.Kind == chain.ForStopping, "the log is on %s, since %s", open.Sequencer, open.Origin.Reason)
 	})
 }
