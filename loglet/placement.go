@@ -17,6 +17,9 @@ type Placement struct {
 	Location string `json:"location,omitempty"`
 	// Busy hints that the segment is likely to fill up.
 	Busy bool `json:"busy,omitempty"`
+	// Rank is a hint to [Store.Read], and is never stored. It is zero unless the reader
+	// is catching up, and then lower for older history.
+	Rank int64 `json:"-"`
 }
 
 // A Member is one node's part in a placement.

@@ -71,18 +71,14 @@ func (c *copyFile) withFile(f func(error)) {
 	})
 }
 
-// acquire waits for the file and for room in g. Unless it fails, the caller
-// must leave g and release the copy.
-func (c *copyFile) acquire(t *loop.Task, g *gate) error {
-	g.wait(t)
+// acquire waits for the file. Unless it fails, the caller must release the copy.
+func (c *copyFile) acquire(t *loop.Task) error {
 	if c.deleted {
-		g.leave()
 		return ErrDeleted
 	}
 	c.users++
 	err := t.Wait(c.withFile)
 	if err != nil {
-		g.leave()
 		c.release()
 	}
 	return err

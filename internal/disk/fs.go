@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 )
 
 // An FS is one flat folder. Its methods block, and may be called at the same time.
@@ -115,25 +114,6 @@ func SyncDir(dir string) error {
 }
 
 type osFile struct{ *os.File }
-
-// A read reaches the device in pieces, so that a write waits for only one. But if a
-// piece is slow the queue is long without its help, and to join that again and
-// again would starve the reader.
-const (
-	readPiece = 256 << 10
-	slowPiece = 3 * time.Millisecond
-)
-
-func (f osFile) ReadAt(buf []byte, at int64) (read int, err error) {
-	for piece := readPiece; read < len(buf) && err == nil; {
-		n, began := 0, time.Now()
-		n, err = f.File.ReadAt(buf[read:min(read+piece, len(buf))], at+int64(read))
-		if read += n; time.Since(began) >= slowPiece {
-			piece = len(buf)
-		}
-	}
-	return read, err
-}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -91,14 +91,12 @@ func (x *index) lose(p point) {
 	}
 }
 
-// locate returns where to read the first batches at or after want.From: points
-// that follow each other, cut down to want. Unless
-// there is only one, they cover at most limit bytes.
+// locate returns where to read the first batches of want that the copy has: points
+// that follow each other. Unless there is only one, they cover at most limit bytes.
 func (x *index) locate(want Range, limit int64) []point {
 	var found []point
 	for _, p := range x.points[x.search(want.From):] {
-		p.Range = Range{max(p.From, want.From), min(p.To, want.To)}
-		if p.From >= p.To {
+		if p.From >= want.To {
 			break
 		}
 		if n := len(found); n > 0 && (!p.follows(found[n-1]) || p.end()-found[0].position > limit) {

@@ -12,22 +12,23 @@ import (
 )
 
 const (
-	// maxRead bounds one read from the disk.
+	// maxRead bounds the answer to one read.
 	maxRead = 4 << 20
-	// For this long after a write, reads take turns, so that the next finds the device's queue short.
-	yieldFor = 50 * time.Millisecond
-	// A scrub reads at most 100 MiB a second, and a quarter of that beside writes.
-	scrubBytes = 1 << 20
-	scrubPause = 10 * time.Millisecond
+	// A scrub reads at most 100 MiB a second. Beside writes that is a quarter as
+	// much, and it rests scrubRest times as long as it waited for the device.
+	scrubBytes = 256 << 10
+	scrubPause = 2500 * time.Microsecond
+	scrubRest  = 8
 )
 
 // Read returns consecutive batches from offset from on: at least one, none at
 // or beyond to, and no more once they reach limit bytes. It may return batches
-// that are not synced yet. The caller must not modify them.
+// that are not synced yet. The caller must not modify them. Where reads have to
+// wait for the disk, those of lower rank mostly go first.
 //
 // If the first batch is not to be had, the error is [ErrAbsent], or [ErrDamaged]
 // if the copy is damaged anywhere.
-func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, done func([][]byte, error)) {
+func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, rank int64, done func([][]byte, error)) {
 	c := s.copies[id]
 	if c == nil || c.deleted || from >= to {
 		s.onMiss(id)
@@ -44,7 +45,7 @@ func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, done func([][
 	case !c.made:
 		done(nil, ErrAbsent)
 	default:
-		s.loop.Go(func(t *loop.Task) { done(c.read(t, Range{from, to}, limit)) })
+		s.loop.Go(func(t *loop.Task) { done(c.read(t, Range{from, to}, limit, rank)) })
 	}
 }
 
@@ -59,25 +60,29 @@ func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
 	return batches
 }
 
-func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
+func (c *copyFile) read(t *loop.Task, want Range, limit int, rank int64) ([][]byte, error) {
 	s := c.store
-	if s.busy() {
-		s.yielding.wait(t)
-		defer s.yielding.leave()
-	}
-	if err := c.acquire(t, &s.reads); err != nil {
+	if err := c.acquire(t); err != nil {
 		return nil, err
 	}
 	defer c.release()
-	defer s.reads.leave()
-	if points := c.index.locate(want, int64(min(limit, maxRead))); len(points) > 0 && points[0].From == want.From {
-		batches, err := c.fetch(t, points)
+	var wanted []*piece
+	if points := c.index.locate(want, int64(min(limit, maxRead))); len(points) > 0 && points[0].From <= want.From {
+		for _, p := range points {
+			wanted = append(wanted, c.piece(p, rank))
+		}
+		s.giveTurns()
+	}
+	var batches [][]byte
+	for _, p := range wanted {
+		read, err := p.wait(t)
 		if err != nil {
 			return nil, err
 		}
-		if batches[0] != nil {
-			return prefix(batches, want.To-want.From, limit), nil
-		}
+		batches = append(batches, read[max(want.From, p.From)-p.From:]...)
+	}
+	if batches = prefix(batches, want.To-want.From, limit); len(batches) > 0 {
+		return batches, nil
 	}
 	s.onMiss(c.id)
 	if c.index.damaged {
@@ -85,9 +90,6 @@ func (c *copyFile) read(t *loop.Task, want Range, limit int) ([][]byte, error) {
 	}
 	return nil, ErrAbsent
 }
-
-// busy reports whether the store is being written.
-func (s *Store) busy() bool { return s.loop.Since(s.wrote) < yieldFor }
 
 // Scrub is [Store.Inspect] after reading every batch from the disk, slowly and
 // one copy at a time, so that damage is found before the batches are needed.
@@ -101,13 +103,16 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 		s.scrubs.wait(t)
 		var (
 			rest = Range{0, math.MaxUint64}
+			took time.Duration
 			err  error
 		)
 		for rest.From < rest.To && err == nil {
 			if t.Sleep(scrubPause); s.busy() {
-				t.Sleep(3 * scrubPause)
+				t.Sleep(max(3*scrubPause, scrubRest*took))
 			}
+			began := t.Now()
 			rest, err = c.scrubSome(t, rest)
+			took = t.Since(began)
 		}
 		s.scrubs.leave()
 		if err != nil {
@@ -120,12 +125,10 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 
 // scrubSome checks the first batches of rest, and returns what remains.
 func (c *copyFile) scrubSome(t *loop.Task, rest Range) (Range, error) {
-	s := c.store
-	if err := c.acquire(t, &s.reads); err != nil {
+	if err := c.acquire(t); err != nil {
 		return rest, err
 	}
 	defer c.release()
-	defer s.reads.leave()
 	if n := len(c.index.points); n > 0 {
 		rest.To = min(rest.To, c.index.points[n-1].To) // or it would chase the writer for ever
 	}

@@ -184,7 +184,7 @@ func (r *rig) delete(id uint64) error {
 }
 
 func (r *rig) read(id uint64, from, to loglet.Offset, limit int) ([][]byte, error) {
-	return await(r, func(done func([][]byte, error)) { r.store.Read(id, from, to, limit, done) })
+	return await(r, func(done func([][]byte, error)) { r.store.Read(id, from, to, limit, 0, done) })
 }
 
 func (r *rig) wantReadErr(id uint64, offset loglet.Offset, want error) {

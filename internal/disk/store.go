@@ -43,7 +43,7 @@ type Options struct {
 	GroupBytes   int64         // written between two syncs, at most
 	FrameBytes   int64         // covered by one point of the index
 	ZeroAhead    int64         // zeroed ahead of small writes
-	CacheBytes   int64         // of recent batches kept in memory, for all copies
+	CacheBytes   int64         // of batches lately written kept in memory, and half as many lately read
 	SidecarBytes int64         // written before the sidecar is brought up to date
 	SidecarAfter time.Duration // without a write before the same happens
 	SpareBytes   int64         // of deleted files kept for reuse
@@ -95,12 +95,14 @@ type Store struct {
 	writing map[*copyFile]struct{} // copies with an unanswered write
 
 	cache   cache
+	pieces  pieces
+	turns   turns
 	buffers buffers
 	space   space
 	spares  spares
 
 	// Each kind of blocking work has its own bound, so none waits for another.
-	writes, reads, yielding, loads, sidecars, scrubs, deletes gate
+	writes, loads, sidecars, scrubs, deletes gate
 
 	written  uint64    // see [Store.Writes]
 	wrote    time.Time // when the last write was asked for
@@ -131,11 +133,10 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		opts:     o.withDefaults(),
 		copies:   make(map[uint64]*copyFile, len(found.copies)),
 		writing:  make(map[*copyFile]struct{}),
+		pieces:   pieces{byKey: make(map[pieceKey]*piece)},
 		space:    space{free: free, measured: l.Now()},
 		onMiss:   func(uint64) {},
 		writes:   gate{free: 64},
-		reads:    gate{free: 4},
-		yielding: gate{free: 1},
 		loads:    gate{free: 4},
 		sidecars: gate{free: 1},
 		scrubs:   gate{free: 1},

@@ -41,11 +41,12 @@ func (c *copyFile) sidecarDue() bool { return c.index.end-c.savedEnd >= c.store.
 // save brings the sidecar up to date. If that fails, the old one is still true.
 func (c *copyFile) save(t *loop.Task) {
 	s := c.store
-	if c.acquire(t, &s.sidecars) != nil {
+	s.sidecars.wait(t)
+	defer s.sidecars.leave()
+	if c.acquire(t) != nil {
 		return
 	}
 	defer c.release()
-	defer s.sidecars.leave()
 	if !c.unsaved {
 		return
 	}

@@ -97,7 +97,7 @@ type job struct {
 	step step
 }
 
-// pick returns a round's worth of this node's most urgent jobs on a log, oldest first.
+// pick returns a round's worth of this node's most urgent jobs on a log.
 // It costs what has changed since the last time, however long the chain is.
 func (l *lane) pick(t *loop.Task, log *ticket) (jobs []job) {
 	looks := 0
@@ -119,9 +119,7 @@ func (l *lane) pick(t *loop.Task, log *ticket) (jobs []job) {
 		if step == rest || len(jobs) > 0 && step != jobs[0].step {
 			break
 		}
-		number := log.listed[step][0]
-		log.listed[step] = log.listed[step][1:]
-		if j := look(number); j.step == step {
+		if j := look(log.take(step)); j.step == step {
 			jobs, bytes = append(jobs, j), bytes+j.End.Bytes
 		} else {
 			log.list(j)
@@ -137,6 +135,18 @@ func (log *ticket) list(j job) {
 	if i, found := slices.BinarySearch(log.listed[j.step], j.Number); !found {
 		log.listed[j.step] = slices.Insert(log.listed[j.step], i, j.Number)
 	}
+}
+
+// take unlists the segment that is next for a step. Repair begins with the newest: fewest
+// readers have had it, and trimming, which comes from the other end, may spare it the rest.
+func (log *ticket) take(step step) (number uint64) {
+	list := log.listed[step]
+	if last := len(list) - 1; step == relocate {
+		number, log.listed[step] = list[0], list[1:]
+	} else {
+		number, log.listed[step] = list[last], list[:last]
+	}
+	return number
 }
 
 func (log *ticket) mostUrgent() step {

@@ -21,6 +21,8 @@ const (
 	maxPinned = 64
 	// minGain is how many times as fast as its log grows a reader may go, whatever the queues.
 	minGain = 3
+	// maxQueue is a wait so long that to read further ahead would only add to it.
+	maxQueue = 400 * time.Millisecond
 	// A log's growth is judged by the segments sealed within growthWindow, and at most growthSegments.
 	growthWindow   = 5 * time.Second
 	growthSegments = 64
@@ -41,9 +43,12 @@ func (p *pace) observe(page Page, took time.Duration, growth float64) {
 	if p.pinned++; !queued || p.ahead > 1 {
 		p.pinned = 0
 	}
-	if queued && float64(p.ahead*spanBytes) >= minGain*growth*took.Seconds() {
+	switch {
+	case float64(p.ahead*spanBytes) < minGain*growth*took.Seconds() && !(queued && took > maxQueue):
+		p.ahead = min(p.ahead+1, deepest-1)
+	case queued || p.ahead >= readerDepth:
 		p.ahead = max(p.ahead-1, 1)
-	} else {
+	default:
 		p.ahead = min(p.ahead+1, readerDepth-1)
 	}
 }

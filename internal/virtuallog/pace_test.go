@@ -30,5 +30,5 @@ func TestAReaderDrawsBackFromAQueueButNotFromDistance(t *testing.T) {
 func TestAReaderKeepsGainingOnItsLog(t *testing.T) {
 	p := pace{best: time.Millisecond}
 	queue := func(out int) time.Duration { return time.Duration(out) * 4 * time.Millisecond } // 250 MiB/s
-	require.Equal(t, readerDepth, settle(&p, 150<<20, queue))
+	require.Equal(t, deepest, settle(&p, 150<<20, queue))
 }

@@ -16,10 +16,12 @@ import (
 
 const (
 	// One read asks for about spanBytes, and a reader that is behind keeps up to
-	// readerDepth of them out, while the node has fewer than nodeDepth.
+	// readerDepth of them out, or deepest if it cannot otherwise gain on the log,
+	// while the node has fewer than nodeDepth.
 	spanBytes   = 1 << 20
 	spanBatches = 4096
 	readerDepth = 8
+	deepest     = 32
 	nodeDepth   = 48
 )
 
@@ -173,6 +175,10 @@ func (l *Log) fetch(t *loop.Task, from Bookmark, to loglet.Offset, limit int) ([
 		}
 		// Followers of the tail all want the same batches; a reader far behind would only flush them out.
 		recent := s.Number+1 >= l.Chain.Open().Number && to+recentBatches >= l.end(s).Offset
+		if !recent {
+			s = new(*s)
+			s.Placement.Rank = s.Origin.Time.UnixMilli()
+		}
 		batches, err := l.logs.cache.load(t, s.ID, from.Offset, to, recent, func() ([]batch.Batch, error) {
 			return l.logs.ReadSegment(t, s, from.Offset, to, limit)
 		})

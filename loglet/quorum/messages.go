@@ -51,6 +51,7 @@ type readRequest struct {
 	Copy     uint64
 	From, To loglet.Offset
 	Limit    int
+	Rank     int64 `cbor:",omitempty"`
 }
 
 type readReply struct {

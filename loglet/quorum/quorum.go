@@ -32,6 +32,8 @@ type Loglet struct {
 	peers    *peers.Table
 	// usualRead is how long another node has lately taken to answer a read, by lane.
 	usualRead [rpc.Lanes]time.Duration
+	// ownRead is the same for this node, and reads of history.
+	ownRead time.Duration
 }
 
 // New returns the loglet of a node.

@@ -1,8 +1,10 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,23 +24,28 @@ const (
 	hedgePerByte = 50 * time.Nanosecond
 )
 
+const (
+	// All readers ask the same member first for a stretch of this many batches.
+	stretch = 8
+	// A node whose own disk takes this long over history has more readers than it can serve.
+	slowRead = 20 * time.Millisecond
+)
+
 // Read implements [loglet.Store].
 func (q *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
 	method := readMethod
 	if limit >= loglet.BulkRead {
 		method = bulkReadMethod
 	}
-	return q.readAny(t, method, p.Members, from, to, limit)
+	return q.readAny(t, method, p.Members, readRequest{From: from, To: to, Limit: limit, Rank: p.Rank})
 }
 
 // readAny returns the first answer of any member.
-func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member,
-	from, to loglet.Offset, limit int,
-) ([][]byte, error) {
+func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member, want readRequest) ([][]byte, error) {
 	if len(members) == 0 {
 		return nil, errors.New("the segment has no members")
 	}
-	members = q.byPreference(members)
+	members = q.byPreference(members, want)
 	stopHedge := func() {}
 	defer func() { stopHedge() }()
 	return loop.Await(t, func(done func([][]byte, error)) {
@@ -55,14 +62,17 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 			asked++
 			stopHedge()
 			began, usual := t.Now(), &q.usualRead[method.Lane]
-			stopHedge = t.After(min(minHedge+time.Duration(limit)*hedgePerByte+hedgeFactor**usual, maxHedge), askNext)
-			request := &readRequest{Copy: m.Copy, From: from, To: to, Limit: limit}
-			method.Go(q.endpoint, m.Node, request, callTimeout, func(reply *readReply, err error) {
-				if err == nil && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > to-from) {
-					err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), from, to)
+			stopHedge = t.After(min(minHedge+time.Duration(want.Limit)*hedgePerByte+hedgeFactor**usual, maxHedge), askNext)
+			request := want
+			request.Copy = m.Copy
+			method.Go(q.endpoint, m.Node, &request, callTimeout, func(reply *readReply, err error) {
+				if err == nil && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > want.To-want.From) {
+					err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), want.From, want.To)
 				}
-				if err == nil && m.Node != q.endpoint.Name {
-					*usual += (min(t.Since(began), maxHedge) - *usual) / 8
+				if took := min(t.Since(began), maxHedge); err == nil && m.Node != q.endpoint.Name {
+					*usual += (took - *usual) / 8
+				} else if err == nil && want.Rank != 0 {
+					q.ownRead += (took - q.ownRead) / 8
 				}
 				if err == nil {
 					asked = len(members)
@@ -79,22 +89,23 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 }
 
 // byPreference puts this node first, and last the sequencers, whose links are the
-// fullest, and those that seem down. Equals are shuffled, so that a reader with
-// several reads out draws on several machines.
-func (q *Loglet) byPreference(members []loglet.Member) []loglet.Member {
+// fullest, and those that seem down. Equals take a stretch each, so that one reader
+// draws on several machines, and readers at one place share a read of the disk.
+// For that, a node whose disk is short of time is no better than the others.
+func (q *Loglet) byPreference(members []loglet.Member, want readRequest) []loglet.Member {
 	members = slices.Clone(members)
-	q.endpoint.Rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	rank := func(m loglet.Member) int {
+	lot := func(m loglet.Member) uint64 { return rand.NewPCG(m.Copy, uint64(want.From/stretch)).Uint64() }
+	class := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
 		case peer.Down || peer.Sick != "":
 			return 3
-		case m.Node == q.endpoint.Name:
+		case m.Node == q.endpoint.Name && (want.Rank == 0 || q.ownRead < slowRead):
 			return 0
 		case peer.Load > 0:
 			return 2
 		}
 		return 1
 	}
-	slices.SortStableFunc(members, func(a, b loglet.Member) int { return rank(a) - rank(b) })
+	slices.SortFunc(members, func(a, b loglet.Member) int { return cmp.Or(class(a)-class(b), cmp.Compare(lot(a), lot(b))) })
 	return members
 }

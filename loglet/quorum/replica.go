@@ -144,7 +144,7 @@ func (r *Replica) repair(_ string, req *writeRequest, reply func(*rpc.Nothing, e
 }
 
 func (r *Replica) read(_ string, req *readRequest, reply func(*readReply, error)) {
-	r.Store.Read(req.Copy, req.From, req.To, req.Limit, func(batches [][]byte, err error) {
+	r.Store.Read(req.Copy, req.From, req.To, req.Limit, req.Rank, func(batches [][]byte, err error) {
 		reply(&readReply{rpc.Payload{Blobs: batches}}, err)
 	})
 }

@@ -40,7 +40,7 @@ type stripe struct {
 func stripes(p loglet.Placement) []stripe {
 	all := make([]stripe, len(p.Children))
 	for i, child := range p.Children {
-		child.Busy = p.Busy
+		child.Busy, child.Rank = p.Busy, p.Rank
 		all[i] = stripe{child, loglet.Offset(i), loglet.Offset(len(all))}
 	}
 	return all
