@@ -48,7 +48,7 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	if heap.Floor(ctx, 160<<20, 400) { // This process's collections and page faults would count among the waits.
+	if heap.Keep(ctx, heap.Bounds{Floor: 160 << 20, Percent: 400}) { // This process's collections and page faults would count among the waits.
 		heap.Warm(ctx)
 	}
 

@@ -80,7 +80,7 @@ finish.`,
 		}
 		config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
 		// This process's collections and page faults would count among the waits.
-		if heap.Floor(cmd.Context(), 160<<20, 400) && (config.Rate == 0 || config.Rate > 20_000) {
+		if heap.Keep(cmd.Context(), heap.Bounds{Floor: 160 << 20, Percent: 400}) && (config.Rate == 0 || config.Rate > 20_000) {
 			heap.Warm(cmd.Context())
 		}
 		if config.Rate > 0 && config.Clients > 1000 {

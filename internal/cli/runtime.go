@@ -8,8 +8,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/heap"
 )
 
-// heapFloor is what a node at peak needs to collect only twice a second.
-const heapFloor = 256 << 20
+// A node at peak needs the floor to collect only twice a second. The ceiling keeps one
+// whose queues are all full, with what lies outside its heap, within 512 MiB.
+var nodeHeap = heap.Bounds{Floor: 256 << 20, Ceiling: 320 << 20, Percent: 100}
 
 // maxProcs is more cores than a node can use at the limit of a disk or a link.
 // With more, it only wakes more threads, and its collector crowds out its neighbours.
@@ -26,7 +27,7 @@ func limitProcs(n int) {
 // It is the command's business: a program that embeds a node has its own ideas.
 func tuneRuntime(ctx context.Context) {
 	limitProcs(maxProcs)
-	if heap.Floor(ctx, heapFloor, 100) {
+	if heap.Keep(ctx, nodeHeap) {
 		go heap.KeepWarm(ctx)
 	}
 }

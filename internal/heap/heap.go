@@ -20,13 +20,21 @@ import (
 const (
 	// The runtime gives back what a quiet process has not used for two minutes.
 	warmEvery = 45 * time.Second
-	// Stacks are the dearest thing to scan, so each byte of them raises the floor by this many.
+	// Stacks are the dearest thing to scan, so each byte of them raises the bounds by this many.
 	stackCost = 10
+	// To stay below its ceiling a heap grows by less, but never by less than this percentage.
+	minPercent = 25
 )
 
-// Floor lets the heap reach floor bytes before it is collected, or grow by percent
-// if that is more, until ctx ends. If GOGC is set it does nothing, and returns false.
-func Floor(ctx context.Context, floor uint64, percent int) bool {
+// Bounds say how far a heap may grow before it is collected: to Floor bytes, or by
+// Percent if that is more, but not beyond Ceiling bytes, if there is one.
+type Bounds struct {
+	Floor, Ceiling uint64
+	Percent        int
+}
+
+// Keep keeps the heap in bounds until ctx ends. If GOGC is set it does nothing, and returns false.
+func Keep(ctx context.Context, b Bounds) bool {
 	if os.Getenv("GOGC") != "" {
 		return false
 	}
@@ -39,8 +47,12 @@ func Floor(ctx context.Context, floor uint64, percent int) bool {
 		// The runtime takes a live heap to be at least 4 MiB.
 		live := max(read("/gc/heap/live:bytes"), 4<<20)
 		stacks := read("/gc/scan/stack:bytes")
-		goal := max(floor+stackCost*stacks, live)
-		next := max(percent, int(100*(goal-live)/(live+stacks+read("/gc/scan/globals:bytes"))))
+		roots := stacks + read("/gc/scan/globals:bytes")
+		reach := func(size uint64) int { return int(100 * (max(size+stackCost*stacks, live) - live) / (live + roots)) }
+		next := max(b.Percent, reach(b.Floor))
+		if b.Ceiling > 0 {
+			next = min(next, max(minPercent, reach(b.Ceiling)))
+		}
 		if 10*next < 9*last || 9*next > 10*last { // Each change stops the world.
 			debug.SetGCPercent(next)
 			last = next

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheHeapKeepsToItsFloorUntilItIsOutgrown(t *testing.T) {
+func TestTheHeapKeepsBetweenItsFloorAndItsCeiling(t *testing.T) {
 	const floor = 64 << 20
 	t.Setenv("GOGC", "")
-	require.True(t, Floor(t.Context(), floor, 100))
+	require.True(t, Keep(t.Context(), Bounds{Floor: floor, Ceiling: 3 * floor, Percent: 100}))
 	settlesAt := func(want uint64) {
 		t.Helper()
 		require.Eventually(t, func() bool {
@@ -29,6 +29,9 @@ func TestTheHeapKeepsToItsFloorUntilItIsOutgrown(t *testing.T) {
 	settlesAt(floor)
 	more := make([]byte, floor)
 	settlesAt(2 * (floor + floor/4))
+	most := make([]byte, floor)
+	settlesAt(3 * floor)
+	runtime.KeepAlive(most)
 	runtime.KeepAlive(some)
 	runtime.KeepAlive(more)
 }
