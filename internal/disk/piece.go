@@ -48,7 +48,7 @@ func (p *piece) load(t *loop.Task) {
 	p.done = true
 	p.changed.Broadcast()
 	s.pieces.keep(p, s.opts.CacheBytes/2)
-	s.endTurn(p, t.Since(began))
+	s.endTurn(t.Since(began))
 	c.release()
 }
 

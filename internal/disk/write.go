@@ -132,7 +132,6 @@ func (c *copyFile) writeGroup() {
 		c.pace(size, s.loop.Since(began))
 		c.finishGroup(g, err)
 		c.vacate()
-		s.earn(size)
 	})
 }
 

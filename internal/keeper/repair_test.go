@@ -59,6 +59,18 @@ func TestRepairWritesOnlyTheLostCopiesAndKeepsZonesApart(t *testing.T) {
 	}
 }
 
+func TestRepairBeginsWithWhatTrimmingWillReachLast(t *testing.T) {
+	story(t, slow, nodes(4), func(r *rig) {
+		r.create(chain.Layout{}, "n1", "n2", "n3")
+		r.grow(100, 1, "n1", "n2", "n3")
+		r.awaitRepaired()
+		r.kill("n3")
+		lost := func(i int) bool { return slices.Contains(r.sealed()[i].Placement.Nodes(), "n3") }
+		r.await("either end is repaired", func() bool { return !lost(0) || !lost(99) })
+		require.True(t, lost(0))
+	})
+}
+
 func TestABornSealedMemberIsFilledWhereItIs(t *testing.T) {
 	story(t, keeper.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{}, "n1")

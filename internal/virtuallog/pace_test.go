@@ -32,3 +32,9 @@ func TestAReaderKeepsGainingOnItsLog(t *testing.T) {
 	queue := func(out int) time.Duration { return time.Duration(out) * 4 * time.Millisecond } // 250 MiB/s
 	require.Equal(t, deepest, settle(&p, 150<<20, queue))
 }
+
+func TestAReaderDoesNotAddToAQueueThatIsVeryLong(t *testing.T) {
+	p := pace{best: time.Millisecond}
+	queue := func(out int) time.Duration { return time.Duration(out) * maxQueue / 10 }
+	require.Equal(t, 11, settle(&p, 150<<20, queue))
+}

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"time"
+
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -55,6 +57,8 @@ type readRequest struct {
 }
 
 type readReply struct {
+	// Took is how long the replica's disk took.
+	Took time.Duration
 	rpc.Payload
 }
 

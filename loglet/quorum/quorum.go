@@ -32,8 +32,8 @@ type Loglet struct {
 	peers    *peers.Table
 	// usualRead is how long another node has lately taken to answer a read, by lane.
 	usualRead [rpc.Lanes]time.Duration
-	// ownRead is the same for this node, and reads of history.
-	ownRead time.Duration
+	// usualDisk is how long reads of history have lately waited for a disk, here or there.
+	usualDisk time.Duration
 }
 
 // New returns the loglet of a node.

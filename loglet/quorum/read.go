@@ -27,8 +27,8 @@ const (
 const (
 	// All readers ask the same member first for a stretch of this many batches.
 	stretch = 8
-	// A node whose own disk takes this long over history has more readers than it can serve.
-	slowRead = 20 * time.Millisecond
+	// Disks that take this long over history have more readers than they can serve.
+	slowDisk = 20 * time.Millisecond
 )
 
 // Read implements [loglet.Store].
@@ -62,17 +62,22 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 			asked++
 			stopHedge()
 			began, usual := t.Now(), &q.usualRead[method.Lane]
-			stopHedge = t.After(min(minHedge+time.Duration(want.Limit)*hedgePerByte+hedgeFactor**usual, maxHedge), askNext)
+			patience := min(minHedge+time.Duration(want.Limit)*hedgePerByte+hedgeFactor**usual, maxHedge)
+			if q.crowded(want) {
+				patience = maxHedge
+			}
+			stopHedge = t.After(patience, askNext)
 			request := want
 			request.Copy = m.Copy
 			method.Go(q.endpoint, m.Node, &request, callTimeout, func(reply *readReply, err error) {
 				if err == nil && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > want.To-want.From) {
 					err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), want.From, want.To)
 				}
-				if took := min(t.Since(began), maxHedge); err == nil && m.Node != q.endpoint.Name {
-					*usual += (took - *usual) / 8
-				} else if err == nil && want.Rank != 0 {
-					q.ownRead += (took - q.ownRead) / 8
+				if err == nil && m.Node != q.endpoint.Name {
+					*usual += (min(t.Since(began), maxHedge) - *usual) / 8
+				}
+				if err == nil && want.Rank != 0 {
+					q.usualDisk += (min(reply.Took, maxHedge) - q.usualDisk) / 64
 				}
 				if err == nil {
 					asked = len(members)
@@ -88,10 +93,13 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 	})
 }
 
+// crowded reports whether a read is likely to queue at whichever disk it goes to.
+func (q *Loglet) crowded(want readRequest) bool { return want.Rank != 0 && q.usualDisk > slowDisk }
+
 // byPreference puts this node first, and last the sequencers, whose links are the
 // fullest, and those that seem down. Equals take a stretch each, so that one reader
 // draws on several machines, and readers at one place share a read of the disk.
-// For that, a node whose disk is short of time is no better than the others.
+// Where disks are crowded that counts for more than links, and all that are up are equal.
 func (q *Loglet) byPreference(members []loglet.Member, want readRequest) []loglet.Member {
 	members = slices.Clone(members)
 	lot := func(m loglet.Member) uint64 { return rand.NewPCG(m.Copy, uint64(want.From/stretch)).Uint64() }
@@ -99,7 +107,9 @@ func (q *Loglet) byPreference(members []loglet.Member, want readRequest) []logle
 		switch peer := q.peers.Get(m.Node); {
 		case peer.Down || peer.Sick != "":
 			return 3
-		case m.Node == q.endpoint.Name && (want.Rank == 0 || q.ownRead < slowRead):
+		case q.crowded(want) && !peer.Strained:
+			return 1
+		case m.Node == q.endpoint.Name:
 			return 0
 		case peer.Load > 0:
 			return 2

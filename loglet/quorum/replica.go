@@ -144,8 +144,9 @@ func (r *Replica) repair(_ string, req *writeRequest, reply func(*rpc.Nothing, e
 }
 
 func (r *Replica) read(_ string, req *readRequest, reply func(*readReply, error)) {
+	began := r.endpoint.Now()
 	r.Store.Read(req.Copy, req.From, req.To, req.Limit, req.Rank, func(batches [][]byte, err error) {
-		reply(&readReply{rpc.Payload{Blobs: batches}}, err)
+		reply(&readReply{r.endpoint.Since(began), rpc.Payload{Blobs: batches}}, err)
 	})
 }
 
