@@ -41,6 +41,7 @@ var cases = []benchmark{
 	{"overload", "three million a second offered, beside a modest writer and a stalled reader", overload},
 	{"logs", "1,000 logs: idle, and then losing a node", manyLogs},
 	{"catch-up", "a reader replays 8 GB, and a dead node is repaired, beside peak", catchUp},
+	{"replays", "twelve readers replay another log at once, beside peak", replays},
 	{"holdings", "memory and restart as the logs grow to 17 GB", holdings},
 	{"segments", "swaps, idle CPU, memory and restart with a chain of 10,000 segments", manySegments},
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
@@ -24,10 +26,10 @@ func (r *rig) fill(name string, gigabytes int) (*client.Log, error) {
 	return r.client.Log(name), judge(result)
 }
 
-// replay reads a whole log, and returns the megabytes a second.
-func (r *rig) replay(log *client.Log) (float64, error) {
+// replay reads a log, and returns the megabytes a second.
+func (r *rig) replay(log *client.Log, options ...client.ReadOption) (float64, error) {
 	began, bytes := time.Now(), 0
-	for chunk, err := range log.ReadChunks(r.ctx, client.Borrow()) {
+	for chunk, err := range log.ReadChunks(r.ctx, append(options, client.Borrow())...) {
 		if err != nil {
 			return 0, err
 		}
@@ -64,6 +66,49 @@ func catchUp(r *rig) error {
 				return err
 			}),
 			p99("repair", func() error { return r.retireHolder(old) }))
+	})
+	return err
+}
+
+// replays has twelve readers come back at once, through all the nodes: first each
+// to a part of its own, and then all to the same quarter.
+func replays(r *rig) error {
+	const readers = 12
+	old, err := r.fill("old", scaled(8))
+	if err != nil {
+		return err
+	}
+	tail, err := old.Tail(r.ctx)
+	if err != nil {
+		return err
+	}
+	_, err = r.load(peak(), func(load *bench.Load) error {
+		replayAll := func(name string, part func(reader uint64) (from, to uint64)) error {
+			var group errgroup.Group
+			began, speeds := time.Now(), make([]float64, readers)
+			r.mark(name)
+			for i := range speeds {
+				group.Go(func() error {
+					endpoints := r.cluster.Endpoints()
+					c, err := client.Dial(endpoints[i%len(endpoints):], append(r.clientOptions(), client.InOrder())...)
+					if err != nil {
+						return err
+					}
+					defer c.Close()
+					from, to := part(uint64(i))
+					speeds[i], err = r.replay(c.Log("old"), client.From(from), client.To(to))
+					return err
+				})
+			}
+			err := group.Wait()
+			r.add(name+"_slowest_mb_s", slices.Min(speeds))
+			r.add(name+"_p99", load.Window(began, time.Now()).Wait.P99)
+			r.sleep(5 * time.Second)
+			return err
+		}
+		return errors.Join(
+			replayAll("apart", func(i uint64) (uint64, uint64) { return i * tail / readers, (i + 1) * tail / readers }),
+			replayAll("together", func(uint64) (uint64, uint64) { return 0, tail / 4 }))
 	})
 	return err
 }
