@@ -72,7 +72,7 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, to batch.Po
 		return err
 	}
 	chunk := Chunk{Position: *from}
-	for page, err := range log.Read(t, bookmark, virtuallog.Forever) {
+	for page, err := range log.Read(t, bookmark) {
 		if err != nil {
 			return err
 		}

@@ -49,9 +49,19 @@ type span struct {
 	took    *time.Duration
 }
 
-// Read yields the committed batches from a bookmark on, up to the beginning of
-// segment until, waiting for them as need be. It ends after any error.
-func (l *Log) Read(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
+// Read yields the committed batches from a bookmark on, waiting for them as need be.
+// It ends after any error. Where disks are short, it takes its turn with the other readers of history.
+func (l *Log) Read(t *loop.Task, from Bookmark) iter.Seq2[Page, error] {
+	return l.read(t, from, Forever, false)
+}
+
+// Replay is [Log.Read] for a sequencer, which appends may be waiting for, so it goes
+// before those readers. It ends at the beginning of segment until.
+func (l *Log) Replay(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
+	return l.read(t, from, until, true)
+}
+
+func (l *Log) read(t *loop.Task, from Bookmark, until uint64, urgent bool) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		var (
 			out   []span // in order, from the reader's place to next
@@ -79,7 +89,7 @@ func (l *Log) Read(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, er
 				if s.to == 0 {
 					break
 				}
-				out = append(out, l.start(t, s))
+				out = append(out, l.start(t, s, urgent))
 				account()
 			}
 			if len(out) == 0 {
@@ -99,7 +109,7 @@ func (l *Log) Read(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, er
 			page := Page{batches, out[0].from}
 			pace.observe(page, *out[0].took, l.growth())
 			if err == nil && page.Next.Offset < out[0].to {
-				out[0] = l.start(t, out[0])
+				out[0] = l.start(t, out[0], urgent)
 			} else {
 				out = slices.Delete(out, 0, 1)
 			}
@@ -137,11 +147,11 @@ func (l *Log) plan(next *Bookmark, until uint64) (span, error) {
 	return span{}, nil
 }
 
-func (l *Log) start(t *loop.Task, s span) span {
+func (l *Log) start(t *loop.Task, s span, urgent bool) span {
 	s.took = new(time.Duration)
 	s.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
 		defer func(began time.Time) { *s.took = t.Since(began) }(t.Now())
-		return l.fetch(t, s.from, s.to, 2*s.bytes)
+		return l.fetch(t, s.from, s.to, 2*s.bytes, urgent)
 	})
 	return s
 }
@@ -166,7 +176,7 @@ func (l *Log) end(s *chain.Segment) batch.Edge {
 }
 
 // fetch reads committed batches from wherever the chain says that they are now.
-func (l *Log) fetch(t *loop.Task, from Bookmark, to loglet.Offset, limit int) ([]batch.Batch, error) {
+func (l *Log) fetch(t *loop.Task, from Bookmark, to loglet.Offset, limit int, urgent bool) ([]batch.Batch, error) {
 	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 200 * time.Millisecond}
 	for began := t.Now(); ; backoff.Wait(t) {
 		s, err := l.segment(from.Segment)
@@ -175,7 +185,7 @@ func (l *Log) fetch(t *loop.Task, from Bookmark, to loglet.Offset, limit int) ([
 		}
 		// Followers of the tail all want the same batches; a reader far behind would only flush them out.
 		recent := s.Number+1 >= l.Chain.Open().Number && to+recentBatches >= l.end(s).Offset
-		if !recent {
+		if !recent && !urgent {
 			s = new(*s)
 			s.Placement.Rank = s.Origin.Time.UnixMilli()
 		}
@@ -244,7 +254,7 @@ func (l *Log) Seek(t *loop.Task, p batch.Position) (Bookmark, error) {
 			fraction = float64(p-low.Position) / float64(high.Position-low.Position)
 		}
 		probe := min(low.Offset+loglet.Offset(fraction*float64(high.Offset-low.Offset)), high.Offset-1)
-		batches, err := l.fetch(t, Bookmark{s.Number, probe}, probe+1, 1)
+		batches, err := l.fetch(t, Bookmark{s.Number, probe}, probe+1, 1, true)
 		if err != nil {
 			return Bookmark{}, err
 		}

@@ -2,6 +2,7 @@ package virtuallog_test
 
 import (
 	"errors"
+	"iter"
 	"log/slog"
 	"math/bits"
 	"slices"
@@ -25,10 +26,11 @@ type shelf struct {
 	loglet.Store
 	batches map[uint64][][]byte
 	reads   int
+	rank    int64 // of the last
 }
 
 func (s *shelf) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, _ int) ([][]byte, error) {
-	s.reads++
+	s.reads, s.rank = s.reads+1, p.Rank
 	t.Sleep(time.Duration(t.Rand.Int64N(int64(time.Millisecond))))
 	return s.batches[p.ID][from:min(to, from+3)], nil
 }
@@ -64,7 +66,7 @@ func story(t *testing.T, body func(*stage)) {
 
 func (s *stage) newSegment() chain.Segment {
 	id := s.NewID()
-	return chain.Segment{ID: id, Placement: loglet.Placement{Protocol: "shelf", ID: id}}
+	return chain.Segment{ID: id, Origin: chain.Origin{Time: s.Now()}, Placement: loglet.Placement{Protocol: "shelf", ID: id}}
 }
 
 // write puts a batch with each number of entries into the open segment's loglet.
@@ -104,7 +106,7 @@ type reader struct {
 func (s *stage) follow(pace time.Duration) *reader {
 	r := new(reader)
 	s.Go(func(t *loop.Task) {
-		for page, err := range s.Read(t, virtuallog.Bookmark{}, virtuallog.Forever) {
+		for page, err := range s.Read(t, virtuallog.Bookmark{}) {
 			r.err = err
 			for _, b := range page.Batches {
 				r.counts = append(r.counts, int(b.End().Position-b.Start().Position))
@@ -113,6 +115,27 @@ func (s *stage) follow(pace time.Duration) *reader {
 		}
 	})
 	return r
+}
+
+func TestASequencerDoesNotQueueBehindReadersOfHistory(t *testing.T) {
+	story(t, func(s *stage) {
+		for range 4 {
+			s.commit(1)
+			s.Sleep(time.Second)
+			s.roll()
+		}
+		rank := func(pages iter.Seq2[virtuallog.Page, error]) int64 {
+			for range pages {
+				break
+			}
+			return s.shelf.rank
+		}
+		first, second := rank(s.Read(s.Task, virtuallog.Bookmark{})), rank(s.Read(s.Task, virtuallog.Bookmark{Segment: 1}))
+		replay := rank(s.Replay(s.Task, virtuallog.Bookmark{}, 1))
+		if !(replay == 0 && first != 0 && first < second) {
+			t.Errorf("a replay has rank %d, and readers of the first two segments %d and %d", replay, first, second)
+		}
+	})
 }
 
 func TestSeekFindsEveryPositionInFewReads(t *testing.T) {
