@@ -8,13 +8,13 @@ import (
 
 const (
 	// For this long after a write the store is busy, and reads one piece at a time,
-	// so that the next write finds the device's queue short.
-	busyFor = 50 * time.Millisecond
-	// But if that queue is long without their help, one at a time is next to nothing.
-	// So a piece more may go for each slowPiece that the device takes, up to maxBusyPieces.
-	slowPiece     = 2 * time.Millisecond
-	maxBusyPieces = 8
-	maxPieces     = 16
+	// so that the next write finds the device's queue short. Otherwise it reads idlePieces.
+	busyFor    = 50 * time.Millisecond
+	idlePieces = 4
+	// If that queue is long without their help, so few are next to nothing. So a
+	// piece more may go for each slowPiece that the device takes, up to maxPieces.
+	slowPiece = 3 * time.Millisecond
+	maxPieces = 8
 	// One turn in fairEvery goes to the piece that has waited longest, whatever its rank.
 	fairEvery = 4
 )
@@ -32,10 +32,11 @@ func (s *Store) busy() bool { return s.loop.Since(s.wrote) < busyFor }
 
 // giveTurns starts as many of the waiting pieces as may be read now.
 func (s *Store) giveTurns() {
-	q, room := &s.turns, maxPieces
+	q, room := &s.turns, idlePieces
 	if s.busy() {
-		room = min(1+int(q.usual/slowPiece), maxBusyPieces)
+		room = 1
 	}
+	room = min(max(room, 1+int(q.usual/slowPiece)), maxPieces)
 	for len(q.waiting) > 0 && q.reading < room {
 		q.reading++
 		s.loop.Go(q.next().load)

@@ -86,10 +86,10 @@ func TestABusyStoreReadsMoreAtOnceOnlyIfTheDeviceIsSlowAnyway(t *testing.T) {
 		return len(r.stalled)
 	}
 	write := func() { r.must(r.write(2, 0, 1)) }
-	require.Equal(t, 16, atOnce(0))
+	require.Equal(t, 4, atOnce(0))
 	write()
 	require.Equal(t, 1, atOnce(0))
-	atOnce(40 * time.Millisecond)
+	atOnce(2 * time.Second)
 	write()
 	require.Equal(t, 8, atOnce(0))
 }
