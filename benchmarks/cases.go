@@ -31,6 +31,8 @@ var cases = []benchmark{
 	{"etcd", "what the etcd loglet holds, and swaps from and to it", etcd},
 	{"follower-killed", "a follower killed at peak, 20 times", failure(follower, syscall.SIGKILL)},
 	{"follower-frozen", "a follower frozen at peak, 20 times", failure(follower, syscall.SIGSTOP)},
+	{"leading-follower-killed", "a follower killed while it leads the metadata store", failure(leadingFollower, syscall.SIGKILL)},
+	{"leading-follower-frozen", "the same frozen", failure(leadingFollower, syscall.SIGSTOP)},
 	{"sequencer-killed", "the sequencer's node killed at peak, 20 times", failure(sequencer, syscall.SIGKILL)},
 	{"sequencer-frozen", "the sequencer's node frozen at peak, 20 times", failure(sequencer, syscall.SIGSTOP)},
 	{"leader-killed", "the same killed while it leads the metadata store", failure(leader, syscall.SIGKILL)},
@@ -218,6 +220,12 @@ func follower(r *rig, metadataLeader string) (string, error) {
 		return "", err
 	}
 	return open.Nodes[slices.IndexFunc(open.Nodes, func(n string) bool { return n != open.Sequencer && n != metadataLeader })], nil
+}
+
+func leadingFollower(r *rig, metadataLeader string) (string, error) {
+	err := r.swap(&api.Layout{Nodes: []string{"n4", metadataLeader}})()
+	r.sleep(time.Second) // for the writer to follow
+	return metadataLeader, err
 }
 
 func sequencer(r *rig, metadataLeader string) (string, error) {
