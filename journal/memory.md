@@ -19,5 +19,8 @@ That this was the cause of the long writes is likely and not proven. The disk ha
 
 Two alternating pairs, of the first 3 s at 150,000/s on a new cluster with its data in memory: p99 3.4 and 3.0 ms before, 2.7 and 2.1 after.
 
+**A ceiling.** With every queue full, under faults and more load than the disk could take, the heap doubled from there and nodes reached 570 to 680 MiB. It now grows
+by less as it nears 320 MiB, down to a quarter. What is live then is mostly large buffers, which are cheap to collect. A crowd raises the ceiling as it does the floor.
+
 **Huge pages for that heap** (`da6f3f3`) lost. With 60,000 connections at 80,000/s the nodes used 12.1 cores against 12.0. The p99 was 32 ms against 51, in one run each
 of a figure that varies as much by itself. They cost seconds of a core at each start.
