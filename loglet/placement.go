@@ -17,8 +17,8 @@ type Placement struct {
 	Location string `json:"location,omitempty"`
 	// Busy hints that the segment is likely to fill up.
 	Busy bool `json:"busy,omitempty"`
-	// Rank is a hint to [Store.Read], and is never stored. It is zero unless the reader
-	// is catching up, and then lower for older history.
+	// Rank is a hint to [Store.Read], and is never stored. It is zero unless a client
+	// is catching up, and then it is the time at which the segment opened.
 	Rank int64 `json:"-"`
 }
 

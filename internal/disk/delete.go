@@ -30,6 +30,7 @@ func (s *Store) Delete(id uint64, done func(error)) {
 			}
 		})
 	}
+	s.turns.drop(c)
 	c.changed.Broadcast()
 	c.flush()
 }

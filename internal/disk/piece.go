@@ -1,6 +1,10 @@
 package disk
 
-import "github.com/switchyard-log/switchyard/loop"
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
 
 // A piece is the batches of one point. It is read from the disk once for all who
 // want it at about the same time.
@@ -41,15 +45,16 @@ func (c *copyFile) piece(at point, rank int64) *piece {
 }
 
 func (p *piece) load(t *loop.Task) {
-	c, s, began := p.copy, p.copy.store, t.Now()
-	if p.err = ErrDeleted; !c.deleted {
-		p.batches, p.err = c.fetch(t, []point{p.point})
-	}
-	p.done = true
+	began := t.Now()
+	p.finish(p.copy.fetch(t, []point{p.point}))
+	p.copy.store.endTurn(t.Since(began))
+}
+
+func (p *piece) finish(batches [][]byte, err error) {
+	p.done, p.batches, p.err = true, batches, err
 	p.changed.Broadcast()
-	s.pieces.keep(p, s.opts.CacheBytes/2)
-	s.endTurn(t.Since(began))
-	c.release()
+	p.copy.store.pieces.keep(p, p.copy.store.opts.CacheBytes/2)
+	p.copy.release()
 }
 
 func (p *piece) wait(t *loop.Task) ([][]byte, error) {
@@ -60,8 +65,9 @@ func (p *piece) wait(t *loop.Task) ([][]byte, error) {
 }
 
 // keep remembers a piece that has been read, and forgets the oldest beyond maxBytes.
+// Damage must be found anew each time, for it is the finding that has it recorded.
 func (all *pieces) keep(p *piece, maxBytes int64) {
-	if p.err != nil {
+	if p.err != nil || slices.ContainsFunc(p.batches, func(b []byte) bool { return b == nil }) {
 		delete(all.byKey, p.pieceKey)
 		return
 	}

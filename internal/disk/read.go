@@ -107,7 +107,7 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 			err  error
 		)
 		for rest.From < rest.To && err == nil {
-			if t.Sleep(scrubPause); s.busy() {
+			if t.Sleep(scrubPause); s.beingWritten() {
 				t.Sleep(max(3*scrubPause, scrubRest*took))
 			}
 			began := t.Now()

@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// For this long after a write the store is busy, and reads one piece at a time,
-	// so that the next write finds the device's queue short. Otherwise it reads idlePieces.
-	busyFor    = 50 * time.Millisecond
+	// For this long after a write a store reads one piece at a time, so that the next
+	// write finds the device's queue short. Otherwise it reads idlePieces at a time.
+	yieldFor   = 50 * time.Millisecond
 	idlePieces = 4
-	// If that queue is long without their help, so few are next to nothing. So a
-	// piece more may go for each slowPiece that the device takes, up to maxPieces.
+	// But writes can keep that queue long by themselves, and would then starve the readers.
+	// So one more piece may go for each slowPiece that the device takes, up to maxPieces.
 	slowPiece = 3 * time.Millisecond
 	maxPieces = 8
 	// One turn in fairEvery goes to the piece that has waited longest, whatever its rank.
@@ -27,13 +27,12 @@ type turns struct {
 	given   int
 }
 
-// busy reports whether the store is being written.
-func (s *Store) busy() bool { return s.loop.Since(s.wrote) < busyFor }
+func (s *Store) beingWritten() bool { return s.loop.Since(s.wrote) < yieldFor }
 
 // giveTurns starts as many of the waiting pieces as may be read now.
 func (s *Store) giveTurns() {
 	q, room := &s.turns, idlePieces
-	if s.busy() {
+	if s.beingWritten() {
 		room = 1
 	}
 	room = min(max(room, 1+int(q.usual/slowPiece)), maxPieces)
@@ -49,6 +48,16 @@ func (s *Store) endTurn(took time.Duration) {
 	s.giveTurns()
 }
 
+// drop fails the pieces of a deleted copy that still wait.
+func (q *turns) drop(c *copyFile) {
+	for _, p := range q.waiting {
+		if p.copy == c {
+			p.finish(nil, ErrDeleted)
+		}
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(p *piece) bool { return p.done })
+}
+
 // next takes the piece whose turn it is. Mostly that is the oldest history. So of
 // readers that the disk cannot all serve the hindmost gains on the next, and from
 // then on they share each piece.
@@ -56,7 +65,10 @@ func (q *turns) next() *piece {
 	i := 0
 	if q.given++; q.given%fairEvery != 0 {
 		i = slices.Index(q.waiting, slices.MinFunc(q.waiting, func(a, b *piece) int {
-			return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.From, b.From))
+			if a.rank == b.rank && a.rank != 0 { // They are of one segment.
+				return cmp.Compare(a.From, b.From)
+			}
+			return cmp.Compare(a.rank, b.rank)
 		}))
 	}
 	p := q.waiting[i]

@@ -1,11 +1,13 @@
 package disk_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -13,7 +15,7 @@ import (
 // history starts a store whose copy 1 has n pieces of one batch, none of them in memory.
 func history(t *testing.T, n loglet.Offset) (*rig, *memfs.FS) {
 	fs, opts := memfs.New(), memfs.SmallOptions()
-	opts.FrameBytes, opts.CacheBytes = block, 8*block
+	opts.FrameBytes, opts.CacheBytes, opts.OpenFiles = block, 8*block, 8
 	r := startWith(t, fs, opts, 1)
 	r.writeEach(1, 0, n)
 	r.store.Close()
@@ -31,7 +33,7 @@ func (r *rig) ask(offset loglet.Offset, rank int64, got func()) {
 	})
 }
 
-// keepBusy makes the store busy now.
+// keepBusy has the store written now.
 func (r *rig) keepBusy() { r.store.Write(2, 0, batches(2, 0, 1), 0, func(error) {}) }
 
 func TestReadersAtOnePlaceShareAReadOfTheDisk(t *testing.T) {
@@ -71,7 +73,7 @@ func TestOlderHistoryGoesFirstButStarvesNoOther(t *testing.T) {
 }
 
 func TestABusyStoreReadsMoreAtOnceOnlyIfTheDeviceIsSlowAnyway(t *testing.T) {
-	r, _ := history(t, 100)
+	r, _ := history(t, 200)
 	next := loglet.Offset(0)
 	// atOnce asks for 20 pieces of a device that takes some time, and returns how many it was given.
 	atOnce := func(takes time.Duration) int {
@@ -92,20 +94,53 @@ func TestABusyStoreReadsMoreAtOnceOnlyIfTheDeviceIsSlowAnyway(t *testing.T) {
 	atOnce(2 * time.Second)
 	write()
 	require.Equal(t, 8, atOnce(0))
+	for range 3 {
+		atOnce(0)
+	}
+	write()
+	require.Equal(t, 1, atOnce(0))
 }
 
-func TestDeletingACopyFailsTheReadsThatWaitTheirTurn(t *testing.T) {
-	r, _ := history(t, 8)
+func TestWhatHasNoRankIsReadInOrderOfArrival(t *testing.T) {
+	r, _ := history(t, 4)
+	var order []loglet.Offset
 	r.keepBusy()
-	failed := 0
-	for offset := range loglet.Offset(8) {
-		r.store.Read(1, offset, offset+1, 1, 0, func(_ [][]byte, err error) {
-			if err != nil {
-				failed++
-			}
-		})
+	for _, offset := range []loglet.Offset{0, 3, 2, 1} {
+		r.ask(offset, 0, func() { order = append(order, offset) })
 	}
-	r.pass(time.Microsecond)
-	r.must(r.delete(1))
-	require.Equal(t, 7, failed)
+	r.rest()
+	require.Equal(t, []loglet.Offset{0, 3, 2, 1}, order)
+}
+
+func TestADeletionWaitsForNoOtherCopysReads(t *testing.T) {
+	r, _ := history(t, 20)
+	r.writeEach(3, 0, 1)
+	r.writeEach(2, 0, 100) // which leaves nothing of copy 3 in memory
+	answered := 0
+	for offset := range loglet.Offset(20) {
+		r.ask(offset, 1, func() { answered++ })
+	}
+	var err error
+	r.store.Read(3, 0, 1, 1, 2, func(_ [][]byte, failure error) { err = failure })
+	r.pass(3 * time.Millisecond)
+	r.must(r.delete(3))
+	r.wantErr(err, disk.ErrDeleted)
+	require.Less(t, answered, 20)
+}
+
+func TestAReadThatBeginsInAGapIsAbsent(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.must(r.write(1, 5, 8))
+	r.store.Close()
+	_, err := r.next(fs).read(1, 3, 8, 8*block)
+	r.wantErr(err, disk.ErrAbsent)
+}
+
+func TestAFailedReadIsNotRemembered(t *testing.T) {
+	r, fs := history(t, 8)
+	failOnce(fs, memfs.Read, "", syscall.ENOMEM)
+	_, err := r.read(1, 0, 1, 1)
+	require.Error(t, err)
+	r.wantReadable(1, []disk.Range{{From: 0, To: 1}})
 }

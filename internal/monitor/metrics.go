@@ -36,7 +36,7 @@ var (
 	tailChecks    = counter("tail_checks_total", "Tail checks asked of this node's gateway.")
 	readEntries   = counter("read_entries_total", "Entries given to readers.")
 	readBytes     = counter("read_bytes_total", "Bytes given to readers.")
-	connections   = gauge("connections", "Open gRPC connections of clients.")
+	connections   = gauge("connections", "Open connections of clients, by gRPC or by line.")
 	readers       = gauge("readers", "Reads in progress.")
 
 	stuck            = gauge("stuck", "Things that make no progress, as /healthz lists them.")

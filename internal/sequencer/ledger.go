@@ -69,7 +69,7 @@ func (l *ledger) follow(t *loop.Task, log *virtuallog.Log, rest func()) error {
 }
 
 func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, rest func()) error {
-	for page, err := range log.Replay(t, l.at, until) {
+	for page, err := range log.ReadUrgently(t, l.at, until) {
 		if err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ func (p *pace) observe(page Page, took time.Duration, growth float64) {
 	}
 	switch {
 	case float64(p.ahead*spanBytes) < minGain*growth*took.Seconds() && !(queued && took > maxQueue):
-		p.ahead = min(p.ahead+1, deepest-1)
+		p.ahead = min(p.ahead+1, gainDepth-1)
 	case queued || p.ahead >= readerDepth:
 		p.ahead = max(p.ahead-1, 1)
 	default:

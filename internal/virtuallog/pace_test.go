@@ -30,7 +30,22 @@ func TestAReaderDrawsBackFromAQueueButNotFromDistance(t *testing.T) {
 func TestAReaderKeepsGainingOnItsLog(t *testing.T) {
 	p := pace{best: time.Millisecond}
 	queue := func(out int) time.Duration { return time.Duration(out) * 4 * time.Millisecond } // 250 MiB/s
-	require.Equal(t, deepest, settle(&p, 150<<20, queue))
+	require.Equal(t, gainDepth, settle(&p, 150<<20, queue))
+	require.LessOrEqual(t, settle(&p, 0, queue), readerDepth, "it stayed deep when the log had stopped growing")
+}
+
+func TestStalledReadersLeaveRoomForOthers(t *testing.T) {
+	var ls Logs
+	depth := func(urgent bool) (out int) {
+		for out = 1; out < gainDepth && ls.hasRoom(out, urgent); out++ {
+			ls.ahead++
+		}
+		return out
+	}
+	require.Equal(t, []int{gainDepth, readerDepth, readerDepth}, []int{depth(false), depth(false), depth(false)})
+	for depth(false) > 1 {
+	}
+	require.Equal(t, readerDepth, depth(true))
 }
 
 func TestAReaderDoesNotAddToAQueueThatIsVeryLong(t *testing.T) {

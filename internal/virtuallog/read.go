@@ -16,12 +16,12 @@ import (
 
 const (
 	// One read asks for about spanBytes, and a reader that is behind keeps up to
-	// readerDepth of them out, or deepest if it cannot otherwise gain on the log,
-	// while the node has fewer than nodeDepth.
+	// readerDepth of them out, while the node has fewer than nodeDepth. If it cannot
+	// otherwise gain on the log it has more, while the node has fewer than gainDepth.
 	spanBytes   = 1 << 20
 	spanBatches = 4096
 	readerDepth = 8
-	deepest     = 32
+	gainDepth   = 32
 	nodeDepth   = 48
 )
 
@@ -55,9 +55,9 @@ func (l *Log) Read(t *loop.Task, from Bookmark) iter.Seq2[Page, error] {
 	return l.read(t, from, Forever, false)
 }
 
-// Replay is [Log.Read] for a sequencer, which appends may be waiting for, so it goes
+// ReadUrgently is [Log.Read] for a sequencer, which appends may be waiting for, so it goes
 // before those readers. It ends at the beginning of segment until.
-func (l *Log) Replay(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
+func (l *Log) ReadUrgently(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
 	return l.read(t, from, until, true)
 }
 
@@ -80,7 +80,7 @@ func (l *Log) read(t *loop.Task, from Bookmark, until uint64, urgent bool) iter.
 			}
 		}()
 		for {
-			for len(out) == 0 || len(out) <= pace.ahead && l.logs.ahead < nodeDepth {
+			for len(out) == 0 || len(out) <= pace.ahead && l.logs.hasRoom(len(out), urgent) {
 				s, err := l.plan(&next, until)
 				if err != nil {
 					yield(Page{}, err)
@@ -119,6 +119,15 @@ func (l *Log) read(t *loop.Task, from Bookmark, until uint64, urgent bool) iter.
 			}
 		}
 	}
+}
+
+// hasRoom reports whether a reader with so many reads out may start another. One that has
+// stalled keeps what it has, and so must not be able to keep a sequencer waiting.
+func (ls *Logs) hasRoom(out int, urgent bool) bool {
+	if out >= readerDepth {
+		return ls.ahead < gainDepth
+	}
+	return urgent || ls.ahead < nodeDepth
 }
 
 // plan returns the next span that is known to be committed, which may be empty,

@@ -131,9 +131,9 @@ func TestASequencerDoesNotQueueBehindReadersOfHistory(t *testing.T) {
 			return s.shelf.rank
 		}
 		first, second := rank(s.Read(s.Task, virtuallog.Bookmark{})), rank(s.Read(s.Task, virtuallog.Bookmark{Segment: 1}))
-		replay := rank(s.Replay(s.Task, virtuallog.Bookmark{}, 1))
-		if !(replay == 0 && first != 0 && first < second) {
-			t.Errorf("a replay has rank %d, and readers of the first two segments %d and %d", replay, first, second)
+		urgent := rank(s.ReadUrgently(s.Task, virtuallog.Bookmark{}, 1))
+		if !(urgent == 0 && first != 0 && first < second) {
+			t.Errorf("an urgent read has rank %d, and readers of the first two segments %d and %d", urgent, first, second)
 		}
 	})
 }

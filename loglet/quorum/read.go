@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -97,12 +96,18 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 func (q *Loglet) crowded(want readRequest) bool { return want.Rank != 0 && q.usualDisk > slowDisk }
 
 // byPreference puts this node first, and last the sequencers, whose links are the
-// fullest, and those that seem down. Equals take a stretch each, so that one reader
-// draws on several machines, and readers at one place share a read of the disk.
-// Where disks are crowded that counts for more than links, and all that are up are equal.
+// fullest, and those that seem down. Equals are shuffled, so that a reader with
+// several reads out draws on several machines.
+//
+// Where disks are crowded they count for more than links. All that are up are then
+// equal, and every reader shuffles them alike, so that readers at one place share a read.
 func (q *Loglet) byPreference(members []loglet.Member, want readRequest) []loglet.Member {
 	members = slices.Clone(members)
-	lot := func(m loglet.Member) uint64 { return rand.NewPCG(m.Copy, uint64(want.From/stretch)).Uint64() }
+	lots := q.endpoint.Rand
+	if q.crowded(want) {
+		lots = rand.New(rand.NewPCG(members[0].Copy, uint64(want.From/stretch)))
+	}
+	lots.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	class := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
 		case peer.Down || peer.Sick != "":
@@ -116,6 +121,6 @@ func (q *Loglet) byPreference(members []loglet.Member, want readRequest) []logle
 		}
 		return 1
 	}
-	slices.SortFunc(members, func(a, b loglet.Member) int { return cmp.Or(class(a)-class(b), cmp.Compare(lot(a), lot(b))) })
+	slices.SortStableFunc(members, func(a, b loglet.Member) int { return class(a) - class(b) })
 	return members
 }

@@ -44,6 +44,15 @@ func TestReadersOfCrowdedDisksAskTheSameMember(t *testing.T) {
 		}
 		require.Equal(t, names, asked(0))
 
+		outsider, sources := network.Join("d"), map[string]bool{}
+		q := New(outsider, peers.New(outsider, func() peers.Report { return peers.Report{} }))
+		for range 50 {
+			batches, err := q.Read(task, placement, 0, 1, 1)
+			require.NoError(t, err)
+			sources[string(batches[0])] = true
+		}
+		require.Len(t, sources, 3, "a retry must be able to find another copy")
+
 		diskTakes = 100 * time.Millisecond
 		for range 100 {
 			asked(0)
