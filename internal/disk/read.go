@@ -14,8 +14,8 @@ import (
 const (
 	// maxRead bounds the answer to one read.
 	maxRead = 4 << 20
-	// A scrub reads at most 100 MiB a second. Beside writes that is a quarter as
-	// much, and it rests scrubRest times as long as it waited for the device.
+	// A scrub reads at most 100 MiB a second, and a quarter of that beside writes.
+	// On a device that is slow to answer it rests scrubRest times as long as it waited.
 	scrubBytes = 256 << 10
 	scrubPause = 2500 * time.Microsecond
 	scrubRest  = 8
@@ -107,8 +107,8 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 			err  error
 		)
 		for rest.From < rest.To && err == nil {
-			if t.Sleep(scrubPause); s.beingWritten() {
-				t.Sleep(max(3*scrubPause, scrubRest*took))
+			if t.Sleep(max(scrubPause, scrubRest*took)); s.beingWritten() {
+				t.Sleep(3 * scrubPause)
 			}
 			began := t.Now()
 			rest, err = c.scrubSome(t, rest)

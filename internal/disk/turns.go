@@ -13,8 +13,8 @@ const (
 	idlePieces = 4
 	// But writes can keep that queue long by themselves, and would then starve the readers.
 	// So one more piece may go for each slowPiece that the device takes, up to maxPieces.
-	slowPiece = 3 * time.Millisecond
-	maxPieces = 8
+	slowPiece = 2 * time.Millisecond
+	maxPieces = 12
 	// One turn in fairEvery goes to the piece that has waited longest, whatever its rank.
 	fairEvery = 4
 )

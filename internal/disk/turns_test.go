@@ -93,7 +93,7 @@ func TestABusyStoreReadsMoreAtOnceOnlyIfTheDeviceIsSlowAnyway(t *testing.T) {
 	require.Equal(t, 1, atOnce(0))
 	atOnce(2 * time.Second)
 	write()
-	require.Equal(t, 8, atOnce(0))
+	require.Equal(t, 12, atOnce(0))
 	for range 3 {
 		atOnce(0)
 	}
