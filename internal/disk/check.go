@@ -60,7 +60,7 @@ func checkCopy(fs FS, i identity, visit func(loglet.Offset, []byte)) (contents C
 		return Contents{}, false, err
 	}
 	defer file.Close()
-	r, err := scan(fs, file, i, Options{}.withDefaults().FrameBytes)
+	r, err := scan(fs, file, i, 0, Options{}.withDefaults().FrameBytes)
 	if err != nil {
 		return Contents{}, false, err
 	}

@@ -34,6 +34,7 @@ type copyFile struct {
 	tidying  bool
 	unsaved  bool // the sidecar is behind the index
 	saving   bool
+	retrying bool // the last attempt to save it failed
 	savedEnd int64
 	written  time.Time // or opened
 
@@ -139,8 +140,9 @@ func (c *copyFile) load(t *loop.Task) error {
 	s.loads.wait(t)
 	defer s.loads.leave()
 	var r *recovery
+	synced := c.index.end
 	err := s.block(t, func() (err error) {
-		r, err = recoverFile(s.fs, c.identity, s.opts.FrameBytes)
+		r, err = recoverFile(s.fs, c.identity, synced, s.opts.FrameBytes)
 		return err
 	})
 	if err != nil {
@@ -177,14 +179,14 @@ func (c *copyFile) resize(size int64) {
 	c.size = size
 }
 
-// detach gives up the file, for the caller to close. The copy remembers damage
-// itself, in case the sidecar could not be written.
+// detach gives up the file, for the caller to close. The copy remembers its end and
+// any damage itself, in case the sidecar is lost.
 func (c *copyFile) detach() File {
 	file := c.file
 	if file != nil {
 		c.store.open.Remove(c.lru)
 		c.store.points -= len(c.index.points)
-		c.file, c.lru, c.index = nil, nil, index{damaged: c.index.damaged}
+		c.file, c.lru, c.index = nil, nil, index{end: c.index.end, damaged: c.index.damaged}
 	}
 	return file
 }

@@ -8,8 +8,8 @@ import (
 // A recovery works out what a copy's file holds.
 //
 // Only the last group can be torn, and then none of it was acknowledged. So a
-// flaw below a position that a later frame or the sidecar proves synced is
-// damage: the batches around it are kept, and the copy says that it is damaged.
+// flaw below a position that a later frame, the sidecar or this run's memory proves
+// synced is damage: the batches around it are kept, and the copy says that it is damaged.
 // A flaw that nothing proves synced is where the file ends.
 //
 // The search for proof runs to the end of the file, since damage has no
@@ -42,12 +42,13 @@ func (f frame) whole() bool { return f.From == f.To || slices.Equal(f.intact, []
 const scanBytes = 1 << 20
 
 // recoverFile opens a copy's file and leaves it ready for reads and writes.
-func recoverFile(fs FS, i identity, frameBytes int64) (*recovery, error) {
+// The caller knows that it was synced as far as position synced.
+func recoverFile(fs FS, i identity, synced, frameBytes int64) (*recovery, error) {
 	file, err := fs.Create(i.name(copySuffix)) // empty if only the sidecar is left
 	if err != nil {
 		return nil, err
 	}
-	r, err := scan(fs, file, i, frameBytes)
+	r, err := scan(fs, file, i, synced, frameBytes)
 	if err == nil {
 		err = r.settle()
 	}
@@ -64,7 +65,7 @@ func recoverFile(fs FS, i identity, frameBytes int64) (*recovery, error) {
 }
 
 // scan reads the sidecar and whatever follows it in the file. It changes neither.
-func scan(fs FS, file File, i identity, frameBytes int64) (*recovery, error) {
+func scan(fs FS, file File, i identity, synced, frameBytes int64) (*recovery, error) {
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
@@ -91,6 +92,7 @@ func scan(fs FS, file File, i identity, frameBytes int64) (*recovery, error) {
 		r.pending = append(r.pending, f)
 		position = f.end()
 	}
+	r.prove(synced)
 	r.proven = r.index.end
 	for len(r.pending) > 0 && r.pending[0].position == r.index.end && r.pending[0].whole() && r.pending[0].end() <= size {
 		r.keep(shift(&r.pending))

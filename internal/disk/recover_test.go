@@ -288,3 +288,29 @@ func FuzzRecovery(f *testing.F) {
 		r.next(fs.Crash(nil)).wantHeld(1, got.Damaged, 0, length+5)
 	})
 }
+
+// A seal takes the word of a replica that has not restarted, so it must never take damage for a tear.
+func TestAFileThatIsOpenedAgainInOneRunIsKnownToBeSynced(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.writeEach(1, 0, 2)
+	r.rest()
+	file, sidecar := r.file(".copy"), r.file(".index")
+	for id := range uint64(3) { // so that it is closed
+		r.must(r.write(2+id, 0, 1))
+	}
+	r.rest()
+	r.must(fs.Remove(sidecar.Name))
+	r.overwrite(file.Name, block, make([]byte, block))
+	r.wantHeld(1, damaged, 0, 1)
+}
+
+func TestASidecarThatCouldNotBeWrittenIsTriedAgain(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.writeEach(1, 0, 2)
+	failOnce(fs, memfs.Rename, "", syscall.ENOSPC)
+	r.rest()
+	r.overwrite(r.file(".copy").Name, block, make([]byte, block))
+	r.next(fs.Crash(r.rand)).wantReadErr(1, 1, disk.ErrDamaged)
+}

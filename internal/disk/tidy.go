@@ -20,6 +20,9 @@ func (c *copyFile) tidy() {
 		for !c.deleted && !s.closed && (c.unsaved || c.hasSlack()) {
 			quiet := s.loop.Since(c.written)
 			switch {
+			case c.unsaved && c.retrying:
+				t.Sleep(s.opts.SidecarAfter)
+				c.save(t)
 			case c.unsaved && (quiet >= s.opts.SidecarAfter || c.sidecarDue()):
 				c.save(t)
 			case c.unsaved:
@@ -38,7 +41,8 @@ func (c *copyFile) tidy() {
 
 func (c *copyFile) sidecarDue() bool { return c.index.end-c.savedEnd >= c.store.opts.SidecarBytes }
 
-// save brings the sidecar up to date. If that fails, the old one is still true.
+// save brings the sidecar up to date. If that fails the old one is still true,
+// but proves nothing of the last write, so it is tried again.
 func (c *copyFile) save(t *loop.Task) {
 	s := c.store
 	s.sidecars.wait(t)
@@ -53,10 +57,14 @@ func (c *copyFile) save(t *loop.Task) {
 	x := c.index
 	x.points = slices.Clone(x.points)
 	c.unsaved, c.saving, c.savedEnd = false, true, x.end
-	if err := s.block(t, func() error { return writeSidecar(s.fs, c.identity, x) }); err != nil {
+	err := s.block(t, func() error { return writeSidecar(s.fs, c.identity, x) })
+	if err != nil && !c.retrying {
 		_ = s.fail(c, err)
 	}
-	c.saving = false
+	if c.saving, c.retrying = false, err != nil; c.retrying {
+		c.unsaved = true
+		c.tidy()
+	}
 }
 
 // hasSlack reports whether much of a recycled file is unused. Besides the space,
