@@ -4,13 +4,22 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// Check fails if a log's segments could not be placed at a destination.
+// Check fails if a log's segments could not be placed at a destination. A node that
+// is away counts, for the move can wait until it is back or has been replaced.
 func (k *Keeper) Check(log *virtuallog.Log, to chain.Destination) error {
-	p, err := k.place(to, log.Chain.Layout)
+	var serving []loglet.Member
+	for _, c := range k.controller.Candidates() {
+		if n, _ := k.logs.Store.Node(c.Node); n.State == metastore.Serving {
+			serving = append(serving, c.Member)
+		}
+	}
+	p, err := k.place(to, log.Chain.Layout, serving)
 	if err == nil && !to.Holds(*p) { // They would be copied over and over, and never arrive.
 		return api.Errorf(api.Error_INVALID, "protocol %q takes no location", to.Protocol)
 	}

@@ -415,3 +415,17 @@ func TestADestinationThatNoSegmentCanReachIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "takes no location")
 	})
 }
+
+func TestAMoveMayBeAskedForWhileANodeIsAway(t *testing.T) {
+	story(t, keeper.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{}, "n1")
+		r.grow(1, 1)
+		r.kill("n3")
+		r.Sleep(3 * time.Second)
+		_, err := r.home().MoveSegments(r.Task, "log", chain.Destination{Protocol: "striped"}, nil, "")
+		require.NoError(t, err)
+		r.start("n3")
+		r.await("the segment has moved", func() bool { return r.sealed()[0].Placement.Protocol == "striped" })
+		r.requireReadable()
+	})
+}

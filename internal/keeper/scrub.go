@@ -157,8 +157,8 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 	if s.Whole {
 		k.logger.Warn("a copy is damaged, and will be repaired", "log", h.Name(), "segment", s.Number, "error", err)
 		k.revise(t, h.ward, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
-	} else {
-		lacksMethod.Go(k.Endpoint, k.caretaker(s), &address{h.Name(), s.Number}, askPatience, func(*rpc.Nothing, error) {})
+	} else if caretaker := k.caretaker(s); caretaker != "" {
+		lacksMethod.Go(k.Endpoint, caretaker, &address{h.Name(), s.Number}, askPatience, func(*rpc.Nothing, error) {})
 	}
 	// Look again until it is mended: whoever fills it may have asked before the damage was found.
 	k.suspects[h.copy] = true
