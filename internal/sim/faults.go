@@ -152,7 +152,7 @@ func (w *world) replace(old *machine) {
 	added := w.addMachine()
 	added.start()
 	w.outside.loop.Go(func(t *loop.Task) {
-		w.until(t, added.ready)
+		w.until(t, func() bool { return added.ready() || added.leaving }) // It may retire without ever having joined in.
 		w.retry(t, func() error {
 			_, err := ask(t, pick(w.dice, w.machines...), time.Second, func(t *loop.Task, n *node) (any, error) {
 				return nil, n.engine.Keeper.Retire(t, old.name)

@@ -88,11 +88,14 @@ func (w *world) settle(t *loop.Task) {
 		m.start()
 	}
 	await := func(what string, left func(*loop.Task, *engine.Engine) (keeper.Progress, error)) {
-		var last keeper.Progress
-		defer t.After(upkeepLimit, func() { w.violate("the keepers did not %s within %v: %+v", what, upkeepLimit, last) })()
+		var (
+			last keeper.Progress
+			err  error
+		)
+		defer t.After(upkeepLimit, func() { w.violate("the keepers did not %s within %v: %+v, %v", what, upkeepLimit, last, err) })()
 		for !last.Done {
 			t.Sleep(100 * time.Millisecond)
-			last, _ = ask(t, pick(w.dice, w.staying()...), forever, func(t *loop.Task, n *node) (keeper.Progress, error) { return left(t, n.engine) })
+			last, err = ask(t, pick(w.dice, w.staying()...), forever, func(t *loop.Task, n *node) (keeper.Progress, error) { return left(t, n.engine) })
 		}
 	}
 	for _, m := range w.machines {
