@@ -35,7 +35,7 @@ type Options struct {
 }
 
 // Defaults are the options that suit production.
-var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 64 << 20, ScrubEvery: 24 * time.Hour}
+var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 128 << 20, ScrubEvery: 24 * time.Hour}
 
 // A Keeper is one node's share of that work.
 type Keeper struct {

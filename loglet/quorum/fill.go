@@ -1,32 +1,60 @@
 package quorum
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
+// A fill has one write out, so that an append waits for no more. But if that takes
+// slowFill, the queue is long anyway, and it may have up to maxFills.
+const (
+	slowFill = 20 * time.Millisecond
+	maxFills = 3
+)
+
 // Fill asks each member what it holds, and sends it the rest.
 func (q *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
-	return loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error {
-		reply, err := heldMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, callTimeout)
-		if err != nil {
-			return err
+	return loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error { return q.fill(t, m, length, source) })
+}
+
+func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, source loglet.Source) (err error) {
+	reply, err := heldMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, callTimeout)
+	if err != nil {
+		return err
+	}
+	var (
+		at     loglet.Offset
+		writes []*loop.Future[*rpc.Nothing] // oldest first
+	)
+	awaitAllBut := func(n int) {
+		for ; len(writes) > n; writes = writes[1:] {
+			_, failure := writes[0].Wait(t)
+			err = cmp.Or(err, failure)
 		}
-		var at loglet.Offset
-		for _, held := range append(reply.Held, disk.Range{From: length, To: length}) {
-			for gapEnd := min(held.From, length); at < gapEnd; {
-				request := &writeRequest{Member: m, From: at, Commit: length}
-				if request.Blobs, err = source(t, at, gapEnd); err != nil {
-					return err
-				}
-				if _, err := fillMethod.Call(t, q.endpoint, m.Node, request, callTimeout); err != nil {
-					return err
-				}
-				at += loglet.Offset(len(request.Blobs))
+	}
+	for _, held := range append(reply.Held, disk.Range{From: length, To: length}) {
+		for gapEnd := min(held.From, length); at < gapEnd && err == nil; {
+			request := &writeRequest{Member: m, From: at, Commit: length}
+			if request.Blobs, err = source(t, at, gapEnd); err != nil {
+				break
 			}
-			at = max(at, held.To)
+			at += loglet.Offset(len(request.Blobs))
+			write := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
+				return fillMethod.Call(t, q.endpoint, m.Node, request, callTimeout)
+			})
+			if writes = append(writes, write); write.DoneWithin(t, slowFill) {
+				awaitAllBut(0)
+			} else {
+				awaitAllBut(maxFills - 1)
+			}
 		}
-		return nil
-	})
+		at = max(at, held.To)
+	}
+	awaitAllBut(0) // even after a failure, for the caller deals with writes that came too late
+	return err
 }
