@@ -187,9 +187,65 @@ Every run had cuts of power that dropped unsynced writes, 20 of them on all five
 | `ab15cdc` | 150,000/s of 24 B | 180 | those faults again, but the fast clock never sequenced the log that had failed | 26.8 | passed |
 | `ab15cdc` | 8,000/s of 1 KB | 200 | so every clock leaps, twice; kills, pauses, partitions, a slow disk and link | 1.7 | passed |
 
+## The check after the work on readers
+
+Someone who wrote none of it checked `929951a`, and then **`9880863`**, the last change to the code. **No client on a real machine got a wrong entry or a stale tail.
+The simulator found a way to lose an acknowledged batch, which is fixed. Two of the seven recorded runs on `9880863` failed, since reads did not end in time.**
+
+| Found | By | Now |
+|---|---|---|
+| A full disk kept a sidecar from being written, and the file was closed. Damage to its last write then passed for a tear, with no crash, and a seal missed a committed batch | Seed 3006927 | Fixed |
+| A keeper that saw no node up sent a message to the empty name | Seeds 3246699, 4432989, 4447329 | Fixed |
+| `migrate` got `INVALID`, "the cluster has 4", while one of five nodes was down | The recorder | Fixed, with a test of its own |
+| A read that names no end takes the tail anew at each reconnection. Two that began at position 1.5 million were at 3.0 and 5.2 million when patience ran out | The recorder | **Not changed**, but documented |
+
+### `verify` and the simulator
+
+| Commit | `verify`'s seeds | Runs, none failed | Millions of appends | Faults | Seals with appends in flight | Simulator's seeds | Failed |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `929951a` | among 11001–12032 | 29 | 232 | 2,833 | 12,575 | 943,000 | **13** |
+| **`9880863`** | among 13001–14030 | 29 | 215 | 2,649 | 8,446 | 355,000 | 0 |
+
+Each run had 8 cores. Of each 29, eight asked for 150,000/s of 1 KB for 60 s, and the rest took ten settings much like those above, one with entries of 40 KB.
+
+Eight of the 13 seeds pass with just the fixes applied to `929951a`: the four above, 4353246, whose cause was not traced, and three in which the simulator waited for a retirement that it had never asked for.
+**Five still fail there, and the simulator is unchanged**, so a long sweep can meet their like. Other commits take other courses from the same seeds.
+
+- 4275932, 4405110 and 4547635 damage the last write before a crash, and 4159280 takes a disk back by 150 ms of writes. In each a seal missed committed batches.
+  The [guarantees](../docs/guarantees.md#5-faults-cost-time-not-answers) leave both cases out, but the simulator's dice do not.
+- 4180026 has more to retire than its own rate of 1 MiB/s can copy in the 90 s allowed.
+
+One more, 4498111, never ended: it draws both the largest entries and the longest fault, and its sweep was killed at 32 GB of memory.
+
+### The recorder, with readers that are behind
+
+It now compares every byte, and also trims, migrates and archives. It has 10 to 40 readers far behind, through every node, some in herds and some with the trim at their heels.
+Ten more hold a cursor, take nothing for 75 s or longer, and must go on with no gap or repeat: all 134 such stalls did. It caught ten lies planted in each record, and two bugs planted in
+the node: a flipped bit on the way to a reader, and an archive that is not synced.
+
+Both commits had the same seven runs, of 240 to 330 s, with swaps all along: 25 million appends each, and 1,143 and 835 GiB read.
+
+| Cluster | Load | Faults | `929951a` | `9880863` |
+|---|---|---|---|---|
+| Six machines, secured | 10,000/s of 1 KB | The runbooks: an upgrade from `5a05347`, a swap, a retirement, a new disk, a rollback, the upgrade again | passed | passed |
+| Five, secured | 5,000/s, on `etcd` too | Power cut on all, six times; a partition; the clients frozen for 75 s | passed | passed |
+| Five, secured, two on `5a05347` | 8,000/s of 1 KB | New certificates and access token; damage; power cuts, a kill, a pause, a partition | passed | passed |
+| Six | 15,000/s of 1 KB | Damage under readers; a founder retired; capped disks; power cuts, kills, a one-way cut | passed | **two reads did not end** |
+| Five | 12,000/s of 1 KB | All disks at 40 MiB/s for 200 s; damage; a wipe; power cuts | **`INVALID`** | passed |
+| Five | 40,000/s of 1 KB | A full disk, damaged meanwhile; a wipe; a stalled disk; a lossy link; a power cut | passed | **read back too slowly** |
+| Five nodes on one machine | 2,000/s, on `etcd` too | Archiving to a folder every few seconds; twelve power cuts | passed | passed |
+
+The machines for `9880863` were slower: the recorder took about 400 MB/s from them, and 650 or more from the first ones. On the same machines, in turn, it read 7.6 and 7.7 GiB
+in 20 s from `929951a`, and 7.6 and 8.5 from `9880863`. So its readers fell behind the log, which exposed the read without an end. In the other failure its trims were 6.3 million entries behind,
+and two of five readers had about a sixth left when their 180 s were up. That range then read the same through both nodes and a third. Neither run was repeated.
+
+The secured cluster was made from [the documents](../docs/production.md) and `install.sh`, run on each machine with stand-ins for ssh and systemd. No command needed changing. Through the runbooks the worst wait of an append
+was 1.2 s, and 1.9 s on the slower machines, with the recorder's own link full.
+
 ### What this check does not cover
 
-- 150,000/s of 1 KB, so seed 23 stays open. Nor how long any pause is, 60,000 connections, or more than seven nodes.
-- A cut of power under the `etcd` or `archive` loglet, with TLS, or during a trim of any size. Only the simulator tears a write.
-- Damaged and full disks, restores, accepted losses, access control, the config database, HTTP and Python: they have stories in the suite, and were not run here.
-- Mixed versions, an operator's own etcd, and more writers than a log remembers.
+- 150,000/s of 1 KB for more than a minute or so, or on separate machines. Nor how long any pause is, 60,000 connections, or more than seven nodes.
+- A missing sync of a copy: these machines keep direct writes through a cut of power. Only the simulator shows that, or tears a write.
+- Real ssh and systemd, and so the unit's restrictions. An archive in S3, or in a folder that machines share. An upgrade that changes a format, or of the etcd loglet's members in turn.
+- Restores, accepted losses, attacks on access control, the config database, HTTP and Python: they have stories in the suite, and were not run here.
+- Clocks that leap, which the check before had; an operator's own etcd; and, outside the simulator, more writers than a log remembers.
