@@ -17,7 +17,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Direct writes](direct-writes.md) | Recycled files and no page cache |
 | [Repair](repair.md) | One kind of move, with its state in the chain and nobody in charge |
 | [Long chains](long-chains.md) | A change costs the same with 10,000 segments, and an idle node wakes on shared beats |
-| [Catch-up](catch-up.md) | Readers yield to appends, even when that starves them |
+| [Catch-up](catch-up.md) | Readers that are behind share each read, and the hindmost goes first |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
 | [The archive](archive.md) | Objects that are a function of the batches alone |
 | [Stripes](striped.md) | A loglet made of loglets, whose tail is the first gap |

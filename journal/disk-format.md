@@ -26,6 +26,8 @@ rename, with no zeroing.
 
 **The sidecar is replaced by a rename.** It is only a cache, and writing it in place would be cheaper. But it is also the
 only proof that the last group was synced, and an ordinary crash should not be able to take that away.
+Calling it a cache misled us: a failed write of it was shrugged off. A simulated run then closed the file, damaged its last frame and had a seal believe
+the replica, with no crash at all. Now the write is tried again, and a run remembers how far each closed file was synced.
 
 ## What it cannot tell
 

@@ -19,3 +19,4 @@ The overload test also fails on a ninth of one core. A flood of 128 MiB in place
 while draining, so the test was left as it was.
 
 `make unit` now runs a package for every eight cores, and a test in each for every four.
+On two cores the whole of `.ci/run` passed in 56 minutes, shortly before `6732ecb`, with other work on the same disk.

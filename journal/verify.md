@@ -75,7 +75,7 @@ runs say nothing about the product's speed.
 Someone who wrote none of the code listed the promises again, and ran the finished system against them. The machine had 32 cores
 and one disk, and was shared with the test suite, at load averages of 50 to 220.
 
-**No run got a wrong answer. Two runs of 23 broke *service resumes*, and that is not shown to be fixed.** The other 21 had 52 minutes
+**No run got a wrong answer. Two runs of 23 broke *service resumes*, which was mended much later.** The other 21 had 52 minutes
 of faults, 36 of them at 150,000 appends/s asked: 324 million appends, 1,832 faults of all 19 kinds, 5,421 swaps, and 11,205 seals,
 6,094 of them with appends in flight. Only 84 s of that were at 1 KB, where the cluster took under 90,000 a second.
 
@@ -111,8 +111,8 @@ rested up to 100 ms after each MiB. It was given a floor.
 
 The same run then failed again. The checker's trims had fallen behind, so the wipe left 5.5 GiB to copy, and the disk filled before
 it was done. With more room it went on failing, for the cause was that appends starved the readers, the checker's trimmer among them.
-Having appends give way to them passed two runs of three, and was taken out, since any twelve readers could then stop a log. The test is unchanged, and
-**this is still open**: [every run, and what is still wrong](catch-up.md).
+Having appends give way to them passed two runs of three, and was taken out, since any twelve readers could then stop a log. Now readers share their reads, and
+have a floor on a saturated disk. The test is unchanged, and passes: [every run, the failures included](catch-up.md#seed-23).
 
 ### Seed 4: two voters
 
