@@ -54,7 +54,8 @@ func Borrow() ReadOption {
 
 // Read yields the log's entries in order, each once and without gaps. If a node
 // fails, it resumes on another. Without [Follow] it ends at the tail, having
-// covered every append that was acknowledged before it began.
+// covered every append that was acknowledged before it began. That tail is
+// taken anew at each resumption, so for a fixed end use [Log.Tail] and [To].
 //
 // An error is the last thing yielded: [ErrTrimmed] if the next position is
 // trimmed, for instance, or one that matches ctx's error. Breaking out of the
