@@ -54,8 +54,7 @@ func Borrow() ReadOption {
 
 // Read yields the log's entries in order, each once and without gaps. If a node
 // fails, it resumes on another. Without [Follow] it ends at the tail, having
-// covered every append that was acknowledged before it began. That tail is
-// taken anew at each resumption, so for a fixed end use [Log.Tail] and [To].
+// covered every append that was acknowledged before it began.
 //
 // An error is the last thing yielded: [ErrTrimmed] if the next position is
 // trimmed, for instance, or one that matches ctx's error. Breaking out of the
@@ -128,7 +127,21 @@ func (r *reader) run(ctx context.Context) error {
 		if !sleep(ctx, wait) {
 			return c.gaveUp(ctx)
 		}
+		if err := r.fixEnd(ctx); err != nil {
+			return err
+		}
 	}
+}
+
+// fixEnd gives a read that is to resume an end, if it has none and does not follow.
+// Each node would take the tail anew, and a reader slower than the log might never reach it.
+func (r *reader) fixEnd(ctx context.Context) error {
+	if r.follow || r.to != math.MaxUint64 || !r.placed {
+		return nil
+	}
+	tail, err := r.log.Tail(ctx)
+	r.to = max(tail, r.next)
+	return err
 }
 
 // stream reads from one node, and returns nil when the read is over.

@@ -153,3 +153,21 @@ func FuzzReadResponse(f *testing.F) {
 		}
 	})
 }
+
+func TestAReadEndsThoughItKeepsBreakingAndTheLogOutgrowsIt(t *testing.T) {
+	f := startFake(t, 1, func(f *fakeCluster) {
+		responses := 0
+		f.nodes[0].onRead = func(response *api.ReadResponse) error {
+			if len(response.Entries) == 0 {
+				return nil
+			}
+			if responses++; responses%2 == 1 {
+				return nil
+			}
+			f.fill(10)
+			return api.Errorf(api.Error_UNKNOWN, "broken")
+		}
+	})
+	f.fill(10)
+	wantRange(t, f.dial(t).Log("log"), 0, 20, nil)
+}

@@ -1,12 +1,16 @@
 import asyncio
 import contextlib
 import signal
+from collections.abc import AsyncGenerator
 from pathlib import Path
 
+import pytest
 from conftest import Cluster, dev
 
 import switchyard
-from switchyard import Layout, aio
+from switchyard import Layout, aio, errors
+from switchyard._nodes import Connection
+from switchyard._read import Reader
 
 
 class Load:
@@ -91,3 +95,22 @@ def test_every_kind_of_call_leaves_a_frozen_node(cluster: Cluster) -> None:
             assert list(reader.read()) == [(0, b"before"), (1, b"during")]
             assert swapper.swap(Layout(protocol="etcd")).protocol == "etcd"
         assert writer.append(b"after") == 2
+
+
+def test_a_read_ends_though_it_keeps_breaking_and_the_log_outgrows_it(
+    log: switchyard.Log, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    whole = Reader._stream
+
+    async def broken(reader: Reader, connection: Connection) -> AsyncGenerator[list[switchyard.Entry]]:
+        async with contextlib.aclosing(whole(reader, connection)) as stream:
+            async for chunk in stream:
+                reader._next = chunk[0].position + 1
+                yield chunk[:1]
+                raise errors.Unknown("broken")
+
+    monkeypatch.setattr(Reader, "_stream", broken)
+    log.append(b"first")
+    for entry in log.read():
+        assert entry.position < 10
+        log.append(b"more", b"more")

@@ -40,6 +40,10 @@ class Reader:
                     return
                 except RETRYABLE as error:
                     await self._retry.failed(connection, error)
+            if not self._follow and self._stop is None and self._next is not None:
+                # Each node would take the tail anew, and a reader slower than the log might never reach it.
+                await self._check_tail()
+                self._stop = max(self._tail, self._next)
         raise nodes.gave_up(self._progress)
 
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
@@ -79,6 +83,9 @@ class Reader:
         """A node that is cut off looks just like an idle log. A tail check, which any node may answer, tells."""
         if not self._follow or self._tail > position:
             raise Timeout("the node is alive but makes no progress")
+        await self._check_tail()
+
+    async def _check_tail(self) -> None:
         request = log_pb2.TailRequest(log=self._log)
         async with self._nodes.deadline():
             self._tail = (await call(self._nodes, lambda node: node.log.Tail, request)).tail
