@@ -23,6 +23,7 @@ const (
 	chokeLimit = 2 * time.Second
 	chokeBreak = reviewEvery * 5 / 2
 	// So is one that has had dropoutLimit dropouts within strainMemory, not all of one node.
+	// A choke in that time counts as one of them, however short it was.
 	dropoutLimit = 3
 	strainMemory = 10 * time.Second
 )
@@ -75,8 +76,12 @@ func (s *strain) proven(now time.Time) bool {
 	if now.Sub(s.chokedTo) <= reviewEvery && s.chokedTo.Sub(s.chokedFrom) >= chokeLimit {
 		return true
 	}
-	return len(s.dropouts) == dropoutLimit && now.Sub(s.dropouts[0].at) < strainMemory &&
-		slices.ContainsFunc(s.dropouts, func(d dropout) bool { return d.node != s.dropouts[0].node })
+	need := dropoutLimit
+	if now.Sub(s.chokedTo) < strainMemory {
+		need--
+	}
+	recent := slices.DeleteFunc(slices.Clone(s.dropouts), func(d dropout) bool { return now.Sub(d.at) >= strainMemory })
+	return len(recent) >= need && slices.ContainsFunc(recent, func(d dropout) bool { return d.node != recent[0].node })
 }
 
 func (s *steward) noteChoke() {
