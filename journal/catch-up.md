@@ -75,6 +75,7 @@ On the slow disk the cluster took only 9 to 11 million appends in a run, of the 
 | `4abe80b` | 113, 107, 100, 138 | 7.9, 8.1, **59**, 9.0 | 303, 289, 311, 290 | 9.8, 13, 14, 9.4 |
 | `5a05347`, the slow disk, half the data | 35, 27 | 594, 204 | 31, 24 | 239, 182 |
 | `6b98760`, the same | 38, 41 | 211, 60 | 113, 146 | 381, 87 |
+| `9880863`, alone, on a disk with slow spells | 78, 65, 72 | 13, 23, 55 | 307, 254, 172 | 9.2, 33, **231** |
 
 ## One reader beside peak
 

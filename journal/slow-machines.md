@@ -46,3 +46,8 @@ starved to count as heavy writers. One that is 4 MiB behind now moves too; that 
 - Two slow replicas of three look like a slow sequencer, which costs a move.
 - Light writers and readers stay on a slow node.
 - A replica that drops out is replaced at once, however overloaded the cluster, so an overload still causes a handover every second or two.
+
+## Short chokes
+
+Under a bursty load a sequencer on a saturated link was choked for 1.5 to 1.75 s at a time, just short of the limit. Then both of its replicas timed out together, which is one dropout
+short of the other limit. So it replaced them and stayed. A story found this when an unrelated change gave it other dice. A recent choke of any length now counts as one dropout; the story is unchanged.

@@ -189,7 +189,7 @@ Every run had cuts of power that dropped unsynced writes, 20 of them on all five
 
 ## The check after the work on readers
 
-Someone who wrote none of it checked `929951a`, and then **`9880863`**, the last change to the code. **No client on a real machine got a wrong entry or a stale tail.
+Someone who wrote none of it checked `929951a`, and then **`9880863`**. **No client on a real machine got a wrong entry or a stale tail.
 The simulator found a way to lose an acknowledged batch, which is fixed. Two of the seven recorded runs on `9880863` failed, since reads did not end in time.**
 
 | Found | By | Now |
@@ -197,7 +197,7 @@ The simulator found a way to lose an acknowledged batch, which is fixed. Two of 
 | A full disk kept a sidecar from being written, and the file was closed. Damage to its last write then passed for a tear, with no crash, and a seal missed a committed batch | Seed 3006927 | Fixed |
 | A keeper that saw no node up sent a message to the empty name | Seeds 3246699, 4432989, 4447329 | Fixed |
 | `migrate` got `INVALID`, "the cluster has 4", while one of five nodes was down | The recorder | Fixed, with a test of its own |
-| A read that names no end takes the tail anew at each reconnection. Two that began at position 1.5 million were at 3.0 and 5.2 million when patience ran out | The recorder | **Not changed**, but documented |
+| A read that names no end takes the tail anew at each reconnection. Two that began at position 1.5 million were at 3.0 and 5.2 million when patience ran out | The recorder | Fixed in the clients, in `470fdfe`: see [below](#after-the-last-fix) |
 
 ### `verify` and the simulator
 
@@ -237,10 +237,18 @@ Both commits had the same seven runs, of 240 to 330 s, with swaps all along: 25 
 
 The machines for `9880863` were slower: the recorder took about 400 MB/s from them, and 650 or more from the first ones. On the same machines, in turn, it read 7.6 and 7.7 GiB
 in 20 s from `929951a`, and 7.6 and 8.5 from `9880863`. So its readers fell behind the log, which exposed the read without an end. In the other failure its trims were 6.3 million entries behind,
-and two of five readers had about a sixth left when their 180 s were up. That range then read the same through both nodes and a third. Neither run was repeated.
+and two of five readers had about a sixth left when their 180 s were up. That range then read the same through both nodes and a third. Neither run was repeated on that commit.
 
 The secured cluster was made from [the documents](../docs/production.md) and `install.sh`, run on each machine with stand-ins for ssh and systemd. No command needed changing. Through the runbooks the worst wait of an append
 was 1.2 s, and 1.9 s on the slower machines, with the recorder's own link full.
+
+### After the last fix
+
+Another reader repeated the two failed runs on `470fdfe`, once each, with the faults rebuilt from the first ones' logs. Both passed: 14.6 million appends, and 456 GiB compared.
+But these machines were twice as fast, and `929951a` had passed at that speed too. So the evidence for the fix is its test, which hangs without it.
+
+The suite then found that a story about slow links had been failing since `24f3430`, which only changed what the dice gave it. The gap was real, and is closed in `af338c0`:
+see [slow machines](slow-machines.md#short-chokes).
 
 ### What this check does not cover
 
