@@ -22,7 +22,9 @@ import (
 )
 
 const (
-	folderFormat = 3
+	// folderFormat keeps out a build that would overlook some of the files. Format 3 lacks
+	// only the newest format of copies, so it becomes 4 as it is opened.
+	folderFormat, oldestFolderFormat = 4, 3
 
 	lockFile    = "lock"
 	memoryFile  = "node.json"
@@ -111,7 +113,7 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("cannot read the identity of the folder %s: %w", dir, err)
-	case m.Format != folderFormat:
+	case m.Format < oldestFolderFormat || m.Format > folderFormat:
 		return nil, fmt.Errorf("the folder %s has format %d, and this version knows %d", dir, m.Format, folderFormat)
 	case m.Node != node:
 		return nil, fmt.Errorf("the folder %s belongs to node %s, not to %s", dir, m.Node, node)
@@ -130,7 +132,7 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
 		return nil, err
 	}
-	return f, errors.Join(f.update(func(*memory) {}), disk.SyncDir(f.dir))
+	return f, errors.Join(f.update(func(m *memory) { m.Format = folderFormat }), disk.SyncDir(f.dir))
 }
 
 func (f *folder) get() *memory { return f.memory.Load() }

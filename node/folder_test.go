@@ -1,12 +1,31 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+// An older build must refuse the folder from then on, since it would overlook the newer copies.
+func TestAFolderOfTheFormatBeforeIsTakenOver(t *testing.T) {
+	for format, known := range map[int]bool{2: false, 3: true, 4: true, 5: false} {
+		dir := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), fmt.Appendf(nil, `{"format": %d, "node": "a"}`, format), 0o600))
+		f, err := openFolder(dir, "a", "")
+		if !known {
+			require.ErrorContains(t, err, fmt.Sprint("has format ", format))
+			continue
+		}
+		require.NoError(t, err)
+		f.close()
+		saved, err := os.ReadFile(filepath.Join(dir, memoryFile))
+		require.NoError(t, err)
+		require.Contains(t, string(saved), `"format": 4`)
+	}
+}
 
 // The segments may be on a volume of their own, which leaves an empty folder when it is replaced or not mounted.
 func TestAFolderThatHasLostItsSegmentsGetsANewIdentity(t *testing.T) {

@@ -122,7 +122,7 @@ func (c *copyFile) create(t *loop.Task) error {
 	})
 	c.resize(size)
 	if reuse != nil {
-		s.addSpare(reuse.name, reuse.size)
+		s.addSpare(reuse.name, reuse.size, true)
 		s.reap()
 	}
 	if err != nil {

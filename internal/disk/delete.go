@@ -65,7 +65,7 @@ func (c *copyFile) remove(t *loop.Task) error {
 		return fmt.Errorf("deleting copy %016x: %w", c.id, err)
 	}
 	if large {
-		s.addSpare(c.name(spareSuffix), c.size)
+		s.addSpare(c.name(spareSuffix), c.size, c.format == newestFormat && !c.index.damaged)
 	}
 	c.resize(0)
 	s.measure(t)
@@ -103,8 +103,14 @@ func totalSize(spares []*spare) (bytes int64) {
 	return bytes
 }
 
-func (s *Store) addSpare(name string, size int64) {
-	s.spares.kept = append(s.spares.kept, &spare{name, size, s.loop.Now().Add(s.opts.SpareFor)})
+// addSpare keeps a file for reuse only if its sectors are sound: others would pass for damage in its next life.
+func (s *Store) addSpare(name string, size int64, sound bool) {
+	f := &spare{name, size, s.loop.Now().Add(s.opts.SpareFor)}
+	if sound {
+		s.spares.kept = append(s.spares.kept, f)
+	} else {
+		s.spares.doomed = append(s.spares.doomed, f)
+	}
 }
 
 // takeSpare returns the largest spare, or nil.
@@ -120,7 +126,7 @@ func (s *Store) takeSpare() *spare {
 // reap frees the spares that are too old or too many, and all when space is short.
 func (s *Store) reap() {
 	p := &s.spares
-	if p.reaping || len(p.kept) == 0 {
+	if p.reaping || len(p.kept)+len(p.doomed) == 0 {
 		p.changed.Broadcast()
 		return
 	}

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"iter"
 
@@ -11,24 +10,24 @@ import (
 
 // A copy's file is a run of frames, followed by zeros or by whatever the file
 // held before it was recycled. A frame is a whole number of blocks, and holds
-// batches at consecutive offsets. Numbers are little-endian.
+// batches at consecutive offsets. Its bytes are spread over sectors (sector.go).
+// Numbers are little-endian.
 //
 //	 0       4         8       16     24         32       40       48      56      60     64
 //	+-------+---------+-------+------+----------+--------+--------+-------+-------+------+
-//	|  CRC  | version | nonce |  id  | position | synced | commit | first | count | size |
+//	|  CRC  | format  | nonce |  id  | position | synced | commit | first | count | size |
 //	+-------+---------+-------+------+----------+--------+--------+-------+-------+------+
 //	| length (4) | CRC (4) | batch ...        count times, then zeros up to size         |
 //	+------------+---------+-------------------------------------------------------------+
 //
 // The header's CRC32C covers the rest of the header. A batch's is seeded with
 // the nonce and the offset, so it holds for no other copy and no other place.
-// Every later version must keep the meaning of the first 24 bytes.
+// Every later format must keep the meaning of the first 24 bytes.
 //
 // The frames that share one write and one sync are a group. A group is written
 // only after the sync of the one before it has succeeded, and synced is the
 // position at which it starts: so any frame proves all before that durable.
 const (
-	formatVersion = 1
 	headerSize    = 64
 	batchOverhead = 8
 	maxFrameSize  = 64 << 20
@@ -54,7 +53,7 @@ func (i identity) batchCRC(offset loglet.Offset, batch []byte) uint32 {
 
 // encodeFrame fills frame, which is h.size bytes long.
 func (i identity) encodeFrame(frame []byte, h header, batches [][]byte) {
-	le.PutUint32(frame[4:], formatVersion)
+	le.PutUint32(frame[4:], uint32(i.format))
 	le.PutUint64(frame[8:], i.nonce)
 	le.PutUint64(frame[16:], i.id)
 	le.PutUint64(frame[24:], uint64(h.position))
@@ -71,6 +70,7 @@ func (i identity) encodeFrame(frame []byte, h header, batches [][]byte) {
 		rest = rest[batchOverhead+copy(rest[batchOverhead:], batch):]
 	}
 	clear(rest)
+	i.spread(frame, h.position)
 }
 
 // decodeHeader reports whether a frame of this copy starts in block, which was
@@ -80,8 +80,8 @@ func (i identity) decodeHeader(block []byte, position int64) (h header, ok bool,
 		le.Uint32(block) != crc32.Checksum(block[4:headerSize], castagnoli) {
 		return header{}, false, nil
 	}
-	if version := le.Uint32(block[4:]); version != formatVersion {
-		return header{}, false, fmt.Errorf("%s is in format %d: %w", i.name(copySuffix), version, ErrVersion)
+	if f := format(le.Uint32(block[4:])); f != i.format {
+		return header{}, false, f.unknown(i.name(copySuffix))
 	}
 	h.position = int64(le.Uint64(block[24:]))
 	h.synced = int64(le.Uint64(block[32:]))
@@ -95,7 +95,7 @@ func (i identity) decodeHeader(block []byte, position int64) (h header, ok bool,
 	return h, ok, nil
 }
 
-// intactBatches yields the batches of frame that lie in want and pass their checksum.
+// intactBatches yields the batches of a gathered frame that lie in want and pass their checksum.
 func (i identity) intactBatches(frame []byte, h header, want Range) iter.Seq2[loglet.Offset, []byte] {
 	return func(yield func(loglet.Offset, []byte) bool) {
 		rest := frame[headerSize:]
@@ -115,6 +115,7 @@ func (i identity) intactBatches(frame []byte, h header, want Range) iter.Seq2[lo
 
 // A group is the frames of one write and one sync, laid out but not yet encoded.
 type group struct {
+	identity
 	start  int64
 	commit loglet.Offset
 	frames []plannedFrame
@@ -122,7 +123,7 @@ type group struct {
 
 type plannedFrame struct {
 	header
-	used    int64 // of size
+	used    int64 // before it is spread
 	batches [][]byte
 }
 
@@ -142,25 +143,25 @@ func (g *group) startFrame(first loglet.Offset) {
 // add reports whether the batch fitted. The first always does.
 func (g *group) add(offset loglet.Offset, batch []byte, groupBytes, frameBytes int64) bool {
 	need, n := batchOverhead+int64(len(batch)), len(g.frames)
-	if n > 0 && g.end()-g.start+roundUp(headerSize+need) > groupBytes {
+	if n > 0 && g.end()-g.start+g.frameSize(headerSize+need) > groupBytes {
 		return false
 	}
-	if n == 0 || g.frames[n-1].To != offset || g.frames[n-1].used+need > frameBytes {
+	if n == 0 || g.frames[n-1].To != offset || g.frameSize(g.frames[n-1].used+need) > frameBytes {
 		g.startFrame(offset)
 	}
 	f := &g.frames[len(g.frames)-1]
 	f.To++
 	f.used += need
-	f.size = roundUp(f.used)
+	f.size = g.frameSize(f.used)
 	f.batches = append(f.batches, batch)
 	return true
 }
 
 // encode fills buf with the frames, and then zeros.
-func (g *group) encode(buf []byte, i identity) {
+func (g *group) encode(buf []byte) {
 	for _, f := range g.frames {
 		f.commit = g.commit
-		i.encodeFrame(buf[:f.size], f.header, f.batches)
+		g.encodeFrame(buf[:f.size], f.header, f.batches)
 		buf = buf[f.size:]
 	}
 	clear(buf)

@@ -3,16 +3,17 @@ package disk
 import (
 	"fmt"
 	"path"
-	"strconv"
-	"strings"
 )
 
 // The files of a store, with numbers in hexadecimal:
 //
-//	ID-NONCE.copy      the frames of a copy
-//	ID-NONCE.index     its sidecar
-//	ID-NONCE.new       its next sidecar, while that is written
-//	ID-NONCE.spare     the file of a deleted copy, to be reused or freed
+//	ID-NONCE-FORMAT.copy      the frames of a copy
+//	ID-NONCE-FORMAT.index     its sidecar
+//	ID-NONCE-FORMAT.new       its next sidecar, while that is written
+//	ID-NONCE-FORMAT.spare     the file of a deleted copy, to be reused or freed
+//
+// The format is in the name because damage must not be able to hide it. The plain
+// format has just ID-NONCE.
 const (
 	copySuffix    = ".copy"
 	sidecarSuffix = ".index"
@@ -23,26 +24,30 @@ const (
 // An identity names a copy's files and is part of each of its frames. The nonce
 // is random and never leaves the node, so neither what a recycled file held
 // before nor anything that a client put in a batch can pass for a frame.
-type identity struct{ id, nonce uint64 }
+type identity struct {
+	id, nonce uint64
+	format
+}
 
 func (i identity) name(suffix string) string {
-	return fmt.Sprintf("%016x-%016x%s", i.id, i.nonce, suffix)
+	if i.format == plainFormat {
+		return fmt.Sprintf("%016x-%016x%s", i.id, i.nonce, suffix)
+	}
+	return fmt.Sprintf("%016x-%016x-%x%s", i.id, i.nonce, i.format, suffix)
 }
 
 func parseName(name string) (i identity, suffix string, ok bool) {
-	suffix = path.Ext(name)
-	id, nonce, _ := strings.Cut(strings.TrimSuffix(name, suffix), "-")
-	i.id, _ = strconv.ParseUint(id, 16, 64)
-	i.nonce, _ = strconv.ParseUint(nonce, 16, 64)
+	suffix, i.format = path.Ext(name), plainFormat
+	_, _ = fmt.Sscanf(name, "%x-%x-%x", &i.id, &i.nonce, &i.format) // What it missed shows below.
 	return i, suffix, i.name(suffix) == name
 }
 
 type folder struct {
-	copies []listedCopy // in order of id
-	spares []Entry
+	copies []listedFile // in order of id
+	spares []listedFile
 }
 
-type listedCopy struct {
+type listedFile struct {
 	identity
 	size int64
 }
@@ -60,12 +65,15 @@ func listFolder(fs FS) (folder, error) {
 		if !ok {
 			continue
 		}
+		if i.format > newestFormat {
+			return folder{}, i.unknown(e.Name)
+		}
 		switch suffix {
 		case spareSuffix:
-			found.spares = append(found.spares, e)
+			found.spares = append(found.spares, listedFile{i, e.Size})
 		case copySuffix, sidecarSuffix, newSuffix:
 			if n := len(found.copies); n == 0 || found.copies[n-1].id != i.id {
-				found.copies = append(found.copies, listedCopy{identity: i})
+				found.copies = append(found.copies, listedFile{identity: i})
 			}
 			last := &found.copies[len(found.copies)-1]
 			if last.identity != i {

@@ -10,7 +10,8 @@ import (
 // Only the last group can be torn, and then none of it was acknowledged. So a
 // flaw below a position that a later frame, the sidecar or this run's memory proves
 // synced is damage: the batches around it are kept, and the copy says that it is damaged.
-// A flaw that nothing proves synced is where the file ends.
+// A flaw that nothing proves synced is where the file ends, unless its frame has a
+// sector that no tear could have left. Then that is damage too.
 //
 // The search for proof runs to the end of the file, since damage has no
 // greatest length. The commit hint plays no part: batches beyond it may be
@@ -28,6 +29,7 @@ type recovery struct {
 
 	window   []byte // of the file
 	windowAt int64
+	gathered []byte // the last frame, since settle needs the window as it was read
 }
 
 // A frame is a header that was found, and those of its batches that are intact.
@@ -97,8 +99,33 @@ func scan(fs FS, file File, i identity, synced, frameBytes int64) (*recovery, er
 	for len(r.pending) > 0 && r.pending[0].position == r.index.end && r.pending[0].whole() && r.pending[0].end() <= size {
 		r.keep(shift(&r.pending))
 	}
+	if err := r.judgeEnd(); err != nil {
+		return nil, err
+	}
 	r.changed = r.index.end != saved.end || r.index.damaged != saved.damaged
 	return r, nil
+}
+
+// judgeEnd looks at the frame that is missing or flawed at the index's end. If it
+// was not torn, then its group may have been acknowledged.
+func (r *recovery) judgeEnd() error {
+	position, end := r.index.end, r.index.end+sectorSize
+	if position >= r.size {
+		return nil
+	}
+	if len(r.pending) > 0 && r.pending[0].position == position {
+		end = r.pending[0].end()
+	}
+	end = min(end, r.size)
+	data, err := r.bytesAt(position, roundUp(end)-position)
+	if err != nil || !r.showsDamage(data[:end-position], position) {
+		return err
+	}
+	if n := len(r.pending); n > 0 {
+		end = r.pending[n-1].end()
+	}
+	r.prove(roundUp(end))
+	return nil
 }
 
 // prove takes everything below synced to have been durable.
@@ -162,7 +189,8 @@ func (r *recovery) frameAt(position int64) (f frame, ok bool, err error) {
 	if data, err = r.bytesAt(position, min(f.size, roundUp(r.size)-position)); err != nil {
 		return f, false, err
 	}
-	for offset := range r.intactBatches(data, f.header, f.Range) {
+	r.gathered = append(r.gathered[:0], data...)
+	for offset := range r.intactBatches(r.gather(r.gathered), f.header, f.Range) {
 		f.intact = appendRange(f.intact, Range{offset, offset + 1})
 	}
 	return f, true, nil

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -48,6 +50,13 @@ func TestDamageIsNotTakenForATornEnd(t *testing.T) {
 		{"a batch", false, func(_ *rig, fs *memfs.FS, name string) { fs.FlipBit(name, batchBit(3)) }, []loglet.Offset{0, 3, 4, 15}},
 		{"a header", false, func(_ *rig, fs *memfs.FS, name string) { fs.FlipBit(name, headerBit(3)) }, []loglet.Offset{0, 3, 4, 15}},
 		{"all but the last group", false, func(r *rig, _ *memfs.FS, name string) { r.overwrite(name, 0, make([]byte, 14*block)) }, []loglet.Offset{14, 15}},
+		{"the last batch, unproven", false, func(_ *rig, fs *memfs.FS, name string) { fs.FlipBit(name, batchBit(14)) }, []loglet.Offset{0, 14}},
+		{"the last header, unproven", false, func(_ *rig, fs *memfs.FS, name string) { fs.FlipBit(name, headerBit(14)) }, []loglet.Offset{0, 14}},
+		{"every header", false, func(_ *rig, fs *memfs.FS, name string) {
+			for n := range int64(15) {
+				fs.FlipBit(name, headerBit(n))
+			}
+		}, nil},
 		{"the last batch", true, func(_ *rig, fs *memfs.FS, name string) { fs.FlipBit(name, batchBit(14)) }, []loglet.Offset{0, 14}},
 		{"the last header", true, func(_ *rig, fs *memfs.FS, name string) { fs.FlipBit(name, headerBit(14)) }, []loglet.Offset{0, 14}},
 		{"the whole file", true, func(r *rig, fs *memfs.FS, name string) { r.must(fs.Remove(name)) }, nil},
@@ -78,15 +87,92 @@ func TestDamageIsNotTakenForATornEnd(t *testing.T) {
 	}
 }
 
+// Nothing but the sectors themselves can tell this from a tear.
+func TestDamageToAnySectorOfTheLastGroupIsNoticed(t *testing.T) {
+	model := memfs.New()
+	r := start(t, model)
+	r.writeEach(1, 0, 3)
+	r.must(r.write(1, 3, 15)) // one group of several frames
+	file := r.file(".copy")
+	contents := r.contentsOf(file)
+	for name, harm := range map[string]func(at int64) []byte{
+		"a flipped bit": func(at int64) []byte {
+			s := slices.Clone(contents[at:][:sector])
+			s[r.rand.IntN(sector)] ^= 1 << r.rand.IntN(8)
+			return s
+		},
+		"junk":                        func(int64) []byte { return bytes.Repeat([]byte("junk"), sector/4) },
+		"a sector in the wrong place": func(int64) []byte { return contents[:sector] },
+	} {
+		for at := int64(3 * block); at < file.Size; at += sector {
+			r := r.next(model.Crash(nil))
+			r.overwrite(file.Name, at, harm(at))
+			got := r.inspect(1)
+			r.wantReadable(1, got.Held)
+			if !got.Damaged && !slices.Equal(got.Held, []disk.Range{{From: 0, To: 15}}) {
+				t.Fatalf("after %s at %d the copy holds only %v, and does not say that it is damaged", name, at, got.Held)
+			}
+		}
+	}
+}
+
+// A write must not cover the only sign of damage, for the sidecar that records it may fail.
+func TestDamageAtTheEndOutlastsLaterWrites(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.writeEach(1, 0, 3)
+	fs = fs.Crash(nil)
+	fs.FlipBit(r.file(".copy").Name, headerBit(2))
+	r = r.next(fs)
+	failOnce(fs, memfs.Rename, "", syscall.ENOSPC)
+	r.writeEach(1, 5, 6)
+	r.next(fs.Crash(nil)).wantHeld(1, damaged, 0, 2, 5, 6)
+}
+
+func TestADamagedFileIsNotRecycled(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.writeEach(1, 0, 20)
+	fs.FlipBit(r.file(".copy").Name, batchBit(0))
+	r.scrub(1)
+	r.must(r.delete(1))
+	r.must(r.prepare(2, true))
+	r.next(fs.Crash(nil)).wantHeld(2, intact)
+}
+
+// The files are from the last build that wrote that format. Its sidecar covers four of six batches.
+func TestACopyInThePlainFormatStillServesButIsNotRecycled(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	files, _ := filepath.Glob("testdata/plain/*")
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		r.must(err)
+		r.overwrite(filepath.Base(file), 0, data)
+	}
+	r = r.next(fs)
+	r.wantHeld(1, intact, 0, 6)
+	r.must(r.write(1, 6, 40))
+	fs = fs.Crash(nil)
+	r = r.next(fs)
+	r.wantHeld(1, intact, 0, 40)
+
+	r.must(r.delete(1))
+	for _, r := range []*rig{r.next(fs.Clone()), r} {
+		r.must(r.prepare(2, true))
+		r.next(r.fs).wantHeld(2, intact)
+	}
+}
+
 func TestTornEndIsNotTakenForDamage(t *testing.T) {
 	fs := memfs.New()
 	r := start(t, fs)
 	r.writeEach(1, 0, 3)
 	r.must(r.write(1, 3, 15)) // one group of several frames
 	fs = fs.Crash(nil)
-	fs.FlipBit(r.file(".copy").Name, batchBit(3))
-
 	r = r.next(fs)
+	r.tear(r.file(".copy").Name, 3*block+sector)
+
 	r.wantHeld(1, intact, 0, 3)
 	r.wantReadErr(1, 3, disk.ErrAbsent)
 	r.writeEach(1, 3, 5)
@@ -133,7 +219,7 @@ func TestStaleFrameBehindATornOneStaysDead(t *testing.T) {
 	r.resume()
 	r.pass(10 * time.Millisecond) // 5 and 9 share a group, in blocks 1 and 2
 	fs = fs.Crash(nil)
-	fs.FlipBit(r.file(".copy").Name, headerBit(1))
+	r.next(fs).tear(r.file(".copy").Name, block)
 
 	r.opts.ZeroAhead = 1 // or the zeros would erase it anyway
 	r = r.next(fs)
@@ -161,14 +247,18 @@ func TestStaleFramesInARecycledFileDoNotPass(t *testing.T) {
 func TestFrameInsideABatchDoesNotPass(t *testing.T) {
 	model := startWith(t, memfs.New(), memfs.SmallOptions(), 2)
 	model.writeEach(1, 0, 3)
-	forged := model.contentsOf(model.file(".copy"))[64+8 : 3*block]
+	var forged []byte
+	for s := range slices.Chunk(model.contentsOf(model.file(".copy"))[:3*block], sector) {
+		forged = append(forged, s[:sector-4]...)
+	}
+	forged = forged[64+8:]
 
 	fs := memfs.New()
 	r := start(t, fs)
 	r.must(r.wait(func(done func(error)) { r.store.Write(1, 0, [][]byte{forged}, 0, done) }))
-	fs = fs.Crash(nil)
-	fs.FlipBit(r.file(".copy").Name, headerBit(0)) // so that recovery looks inside
-	r.next(fs).wantHeld(1, intact)
+	r = r.next(fs.Crash(nil))
+	r.tear(r.file(".copy").Name, 0) // so that recovery looks inside
+	r.wantHeld(1, intact)
 }
 
 func TestBadSidecarCostsOnlyAScan(t *testing.T) {
@@ -210,6 +300,10 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 
 	r.wantReadErr(1, 0, disk.ErrVersion)
 	r.wantErr(r.write(1, 1, 2), disk.ErrVersion)
+
+	r.overwrite("0000000000000002-0000000000000002-3.copy", 0, nil)
+	_, err := disk.Open(r.loop, r.fs, r.opts)
+	r.wantErr(err, disk.ErrVersion)
 }
 
 func TestCheckFindsDamageAndChangesNothing(t *testing.T) {
@@ -222,7 +316,7 @@ func TestCheckFindsDamageAndChangesNothing(t *testing.T) {
 	fs = fs.Crash(nil)
 	files := r.files(".copy")
 	fs.FlipBit(files[1].Name, batchBit(2))
-	fs.FlipBit(files[2].Name, batchBit(4))
+	r.next(fs).overwrite(files[2].Name, 4*block+sector, make([]byte, block-sector))
 	fs.Intercept(func(op memfs.Op, name string) error {
 		if op != memfs.List && op != memfs.Open && op != memfs.Read {
 			t.Errorf("Check did %s on %s", op, name)
@@ -243,8 +337,8 @@ func TestCheckFindsDamageAndChangesNothing(t *testing.T) {
 }
 
 // FuzzRecovery writes over any part of a copy and of its sidecar. No wrong batch
-// may be served, and nothing may be lost without a word, unless the harm reaches
-// a last group that no sidecar proves.
+// may be served, and nothing may be lost without a word, unless the harm leaves
+// a sector of zeros in a last group that no sidecar proves.
 func FuzzRecovery(f *testing.F) {
 	const (
 		length    = 40
@@ -260,9 +354,10 @@ func FuzzRecovery(f *testing.F) {
 	unproven := model.Crash(nil)
 	r.rest()
 	file, sidecar := r.file(".copy"), r.file(".index")
-	last := bytes.LastIndex(r.contentsOf(file), batch(1, lastGroup)) / block * block
+	last := bytes.LastIndex(r.contentsOf(file), batch(1, lastGroup)[:20]) / block * block
 
 	f.Add(false, uint32(0), []byte{1}, uint8(0), uint16(0), []byte{})
+	f.Add(false, uint32(last+8), []byte{0, 0, 0}, uint8(0), uint16(0), []byte{})
 	f.Add(true, uint32(last+70), []byte{0, 0, 0}, uint8(0), uint16(0), []byte{})
 	f.Add(true, uint32(3*block+64), []byte{0xff}, uint8(200), uint16(36), []byte{0xff, 0xff})
 	f.Fuzz(func(t *testing.T, proven bool, at uint32, junk []byte, repeat uint8, sidecarAt uint16, sidecarJunk []byte) {
@@ -275,12 +370,15 @@ func FuzzRecovery(f *testing.F) {
 		junk = bytes.Repeat(junk, 1+int(repeat))
 		r.overwrite(file.Name, int64(from), junk)
 		r.overwrite(sidecar.Name, int64(sidecarAt)%sidecar.Size, sidecarJunk)
+		zeroed := slices.ContainsFunc(slices.Collect(slices.Chunk(r.contentsOf(file)[last:][:block], sector)), func(s []byte) bool {
+			return bytes.Equal(s, make([]byte, sector))
+		})
 
 		r = r.next(fs)
 		got := r.scrub(1)
 		r.wantReadable(1, got.Held)
 		whole := slices.Equal(got.Held, []disk.Range{{From: 0, To: length}})
-		looksTorn := from+len(junk) > last && (!proven || len(sidecarJunk) > 0)
+		looksTorn := zeroed && (!proven || len(sidecarJunk) > 0)
 		if !whole && !got.Damaged && !looksTorn {
 			t.Fatalf("the copy holds only %v and does not say that it is damaged", got.Held)
 		}

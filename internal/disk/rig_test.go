@@ -17,7 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-const block = 4096
+const block, sector = 4096, 512
 
 // A driver runs a loop on a made-up clock. Offloaded work takes a random time.
 type driver struct {
@@ -267,6 +267,9 @@ func (r *rig) overwrite(name string, at int64, data []byte) {
 	_, err = f.WriteAt(data, at)
 	r.must(errors.Join(err, f.Sync(), f.Close(), r.fs.SyncDir()))
 }
+
+// tear leaves the sector at a position of a new file as it was before it was written.
+func (r *rig) tear(name string, at int64) { r.overwrite(name, at, make([]byte, sector)) }
 
 func (r *rig) contentsOf(e disk.Entry) []byte {
 	r.t.Helper()

@@ -17,13 +17,14 @@ import (
 //	| from (8) | to (8) | position (8) | size (8)  count times
 //	+----------+--------+--------------+---------+
 const (
+	sidecarVersion    = 1
 	sidecarHeaderSize = 40
 	pointSize         = 32
 )
 
 func (i identity) encodeSidecar(x index) []byte {
 	buf := aligned(roundUp(sidecarHeaderSize + pointSize*int64(len(x.points))))
-	le.PutUint32(buf[4:], formatVersion)
+	le.PutUint32(buf[4:], sidecarVersion)
 	le.PutUint64(buf[8:], i.nonce)
 	le.PutUint64(buf[16:], uint64(x.end))
 	le.PutUint64(buf[24:], uint64(x.commit))
@@ -43,7 +44,7 @@ func (i identity) encodeSidecar(x index) []byte {
 
 // decodeSidecar returns an empty index for anything but an intact sidecar of this copy.
 func (i identity) decodeSidecar(buf []byte) index {
-	if len(buf) < sidecarHeaderSize || le.Uint32(buf[4:]) != formatVersion || le.Uint64(buf[8:]) != i.nonce {
+	if len(buf) < sidecarHeaderSize || le.Uint32(buf[4:]) != sidecarVersion || le.Uint64(buf[8:]) != i.nonce {
 		return index{}
 	}
 	count := int64(le.Uint32(buf[36:]))

@@ -3,7 +3,7 @@
 // A copy is a set of batches, each at an offset. It has one file, to which
 // frames are only ever appended (frame.go), and a sidecar that caches where
 // they are (sidecar.go). After a crash, recover.go tells a write that was torn,
-// and so never acknowledged, from damage to one that was.
+// and so never acknowledged, from damage to one that was (sector.go).
 //
 // A [Store] lives on the node's loop and reaches the disk only through an [FS],
 // so the simulator runs this same code. Its methods must be called on the loop,
@@ -147,7 +147,7 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		s.space.used += f.size
 	}
 	for _, f := range found.spares {
-		s.addSpare(f.Name, f.Size)
+		s.addSpare(f.name(spareSuffix), f.size, f.format == newestFormat)
 	}
 	l.Soon(s.reap)
 	return s, nil
@@ -213,7 +213,7 @@ func (s *Store) Close() {
 func (s *Store) ensure(id uint64, busy bool) *copyFile {
 	c := s.copies[id]
 	if c == nil {
-		c = &copyFile{store: s, identity: identity{id, s.loop.NewID()}, busy: busy}
+		c = &copyFile{store: s, identity: identity{id, s.loop.NewID(), newestFormat}, busy: busy}
 		s.copies[id] = c
 	}
 	return c

@@ -124,7 +124,7 @@ func (c *copyFile) writeGroup() {
 		if buf == nil {
 			buf = newBuffer(size)
 		}
-		g.encode(buf[:size], c.identity)
+		g.encode(buf[:size])
 		return writeAndSync(file, buf[:size], g.start)
 	}, func(err error) {
 		s.buffers.put(buf, large)
@@ -149,7 +149,7 @@ func (w *writer) pace(size int64, took time.Duration) {
 
 // nextGroup lays out as many of the waiting writes as fit.
 func (c *copyFile) nextGroup() *group {
-	g := &group{start: c.index.end, commit: c.index.commit}
+	g := &group{identity: c.identity, start: c.index.end, commit: c.index.commit}
 	limit := min(max(c.stride, minStride), c.store.opts.GroupBytes)
 	room := c.store.buffers.room()
 	for ; c.grouped < len(c.queue); c.grouped, c.partly = c.grouped+1, 0 {

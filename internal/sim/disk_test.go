@@ -37,6 +37,27 @@ func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
 	}
 }
 
+// No later write and no sidecar proves that the entry was synced, and the disk is vouched for.
+func TestDamageToTheLastWriteBeforeAPowerCutCannotCutItOff(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("quorum.append", "n1", "n3"))
+		last := s.write(s.n1)
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		s.n2.corrupt(1)
+		s.n2.start()
+		s.n3.start()
+
+		s.wait(5 * time.Second)
+		s.expect(s.chain().Open().Number == 0, "n2 and n3 decided the tail without n1")
+		s.heal()
+		s.n1.start()
+		s.awaitSegment(1)
+		s.expect(s.retry(last, s.n3).Value == 1, "the last entry was lost")
+	})
+}
+
 func TestAnOlderDiskIsRefutedByAWitnessThatLacksTheEntry(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
 		s.drop(messages("quorum.append", "n1", "n3"))

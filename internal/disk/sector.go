@@ -1,0 +1,88 @@
+package disk
+
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+)
+
+// A device writes a sector whole or not at all. Each sector of a frame ends in a
+// checksum of the rest, seeded with its place in the file and with nothing else:
+//
+//	 0                        508   512
+//	+------------------------+-----+
+//	| the frame's next bytes | CRC |
+//	+------------------------+-----+
+//
+// So whatever a tear leaves is sound, be it the new sector, zeros, or a sector from
+// the file's earlier life. One that is not sound has been damaged. Only recovery
+// asks that: a read goes by the checksums of the batches.
+const (
+	sectorSize = 512
+	sectorData = sectorSize - 4
+)
+
+// A format is the layout of a copy's file, which keeps it for life.
+type format uint32
+
+const (
+	// In the plain format a frame's bytes lie end to end, with no checksums of sectors.
+	plainFormat format = 1 + iota
+	sectorFormat
+	// newestFormat is that of every new copy.
+	newestFormat = sectorFormat
+)
+
+func (f format) unknown(file string) error {
+	return fmt.Errorf("%s is in format %d: %w", file, f, ErrVersion)
+}
+
+// frameSize is how much of the file a frame of n bytes takes.
+func (f format) frameSize(n int64) int64 {
+	if f == plainFormat {
+		return roundUp(n)
+	}
+	return roundUp((n + sectorData - 1) / sectorData * sectorSize)
+}
+
+// spread deals the bytes at the start of buf out over all its sectors, for writing at position.
+func (f format) spread(buf []byte, position int64) {
+	if f == plainFormat {
+		return
+	}
+	for n := len(buf)/sectorSize - 1; n >= 0; n-- {
+		sector := buf[n*sectorSize:][:sectorSize]
+		copy(sector[:sectorData], buf[n*sectorData:])
+		le.PutUint32(sector[sectorData:], sectorCRC(sector, position+int64(n)*sectorSize))
+	}
+}
+
+// gather undoes spread, in place, and returns the frame's bytes.
+func (f format) gather(buf []byte) []byte {
+	if f == plainFormat {
+		return buf
+	}
+	frame := buf[:0]
+	for ; len(buf) > 0; buf = buf[sectorSize:] {
+		frame = append(frame, buf[:sectorData]...)
+	}
+	return frame
+}
+
+// showsDamage reports whether buf, which was read at position, has a whole sector that is not sound.
+func (f format) showsDamage(buf []byte, position int64) bool {
+	if f == plainFormat {
+		return false
+	}
+	var unwritten [sectorSize]byte
+	for ; len(buf) >= sectorSize; buf, position = buf[sectorSize:], position+sectorSize {
+		if le.Uint32(buf[sectorData:]) != sectorCRC(buf, position) && !bytes.HasPrefix(buf, unwritten[:]) {
+			return true
+		}
+	}
+	return false
+}
+
+func sectorCRC(sector []byte, position int64) uint32 {
+	return crc32.Update(uint32(position/sectorSize), castagnoli, sector[:sectorData])
+}
