@@ -3,7 +3,7 @@
 A replica's "I don't have it" can cut acknowledged entries off a log. So after any crash the storage has to say
 truthfully which of two things happened: a write was torn and never acknowledged, or something synced was lost.
 It also has to hold terabytes in constant memory, and restart without reading them.
-The bytes are drawn in `internal/disk/frame.go` and `sidecar.go`.
+The bytes are drawn in `internal/disk/frame.go`, `sector.go` and `sidecar.go`.
 
 ## Decisions
 
@@ -29,12 +29,37 @@ only proof that the last group was synced, and an ordinary crash should not be a
 Calling it a cache misled us: a failed write of it was shrugged off. A simulated run then closed the file, damaged its last frame and had a seal believe
 the replica, with no crash at all. Now the write is tried again, and a run remembers how far each closed file was synced.
 
+## A checksum in each sector
+
+At first a flaw in a last group that no sidecar covered was always a tear. We wrote that down as an exception, and called it undecidable. Then four
+simulated runs in 1.3 million lost acknowledged batches by it: the power failed, bits flipped on one replica, and its disk was vouched for while the other holder was away.
+It is not undecidable. A tear leaves each sector old or new, and damage seldom does.
+
+| Option | |
+|---|---|
+| Call every flawed end damage | A power cut tears every replica of a busy segment, and none could testify |
+| A second sync, of a mark, before the acknowledgement | Decides every case, and puts two syncs in every wait |
+| The mark after the acknowledgement | Only narrows the window, and the simulator's damage takes the mark too |
+| Take a header that is nearly right for damage | No new format, but blind to damage in a batch |
+| Checksums of the sectors in the header | Says which sector is wrong, but not whether it is old or spoilt |
+| No recycling, so that old means zeros | No new format, but batches have zeros too, and new blocks are written at a fifth of the speed |
+| A stamp of the write in each sector, as in NTFS | Sees flipped bits, but junk has no stamp and passes for old |
+| **Each sector checks itself** | Chosen. The others were only reasoned about |
+
+The checksum is seeded with the sector's position and, on purpose, not with the nonce. So what a recycled file held before is as sound as what replaces it, and
+the rule needs no knowledge of which write was under way: a sector that is neither sound nor zeros is damage. It follows that a file is not recycled if it is in
+the old format or known to be damaged, and that the format is in the file's name, where damage cannot hide it.
+
+Only the first frame that is missing or flawed is judged. Damage further on, in a recycled file's unused part, has cost nothing.
+
+The price is 0.8% of the space, a pass over the bytes each way, and a folder that older builds refuse. All four seeds now pass, on the commits where they failed with only this
+change applied. In 2933039121 the course is the same up to the seal, which now says `n1 has lost data`, and waits.
+Four tests had used a flipped bit to stand for a tear; they now put a sector back to zeros.
+
 ## What it cannot tell
 
-If the last group is damaged and no sidecar covers it, it looks torn and is dropped without a word. The sidecar follows
-the last write by 2 s, or comes with a clean stop; after a crash, 2 s after the copy is next opened. So this takes a crash
-and then damage to that very group, or damage to both files. Calling every flawed end damage would close the gap, but a
-power cut could then leave every replica of a busy segment unable to testify. The same goes for a file that loses its
+A sector of the last group that reads as zeros, or as it was before, is a tear as far as anything on the disk can show. The sidecar settles it
+2 s after the last write, or at a clean stop; after a crash, 2 s after the copy is next opened. The same goes for a file that loses its
 end beyond the sidecar, and for a copy that vanishes whole: those are older disks, which only other nodes can notice.
 
 A block that cannot be read counts as damage in a read or a scrub. Beyond the sidecar's end it fails the opening instead,

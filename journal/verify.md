@@ -250,13 +250,13 @@ But these machines were twice as fast, and `929951a` had passed at that speed to
 The suite then found that a story about slow links had been failing since `24f3430`, which only changed what the dice gave it. The gap was real, and is closed in `af338c0`:
 see [slow machines](slow-machines.md#short-chokes).
 
-A third reader checked that commit. Four runs of `verify` passed, with 23 million appends and 355 faults, and so did one sweep of 15,000 seeds. **The other sweep failed, and this is open:**
+A third reader checked that commit. Four runs of `verify` passed, with 23 million appends and 355 faults, and so did one sweep of 15,000 seeds. **The other sweep failed:**
 
     go test ./internal/sim -run TestSeeds -seed 2933039121
 
 All nodes lost power before a new segment had a sidecar. Bits then flipped on one replica before it had opened its copy again. It took the damage for a tear, was vouched for, and reported
-a tail of 0 while the only other holder was cut off. That is the exception in the guarantees, and the same as three of the seeds above. A write that vanishes whole can never be told from one
-that was not made, but these could be: a tear leaves each sector old or new, and a flipped bit leaves it neither. Using that needs a stamp in each block, and so a new format, which has not been built.
+a tail of 0 while the only other holder was cut off. The guarantees listed that as an exception, and three of the seeds above are the same.
+All four pass since [each sector has a checksum](disk-format.md#a-checksum-in-each-sector).
 The sweep was stopped at its time limit without a summary, some time after its 8,812th seed.
 
 ### What this check does not cover
