@@ -109,11 +109,23 @@ func TestANodeThatReturnsEmptyIsFilledAgain(t *testing.T) {
 	c.requireAgreement(t, "orders", want)
 }
 
+// Each sector of a copy's file ends in a checksum.
+const sectorSize, sectorData = 512, 508
+
+// find returns where text starts in a copy's file, or -1. An empty copy may be deleted meanwhile.
+func find(file, text string) int {
+	contents, _ := os.ReadFile(file)
+	var data []byte
+	for sector := range slices.Chunk(contents, sectorSize) {
+		data = append(data, sector[:min(len(sector), sectorData)]...)
+	}
+	at := bytes.Index(data, []byte(text))
+	return at/sectorData*sectorSize + at%sectorData
+}
+
 // damage flips a bit in the first of grow's entries that a file holds, if there is one.
 func damage(t *testing.T, file string) bool {
-	data, err := os.ReadFile(file)
-	require.NoError(t, err)
-	at := bytes.Index(data, []byte(strings.Repeat("x", 2000)))
+	at := find(file, strings.Repeat("x", 2000))
 	if at < 0 {
 		return false
 	}
@@ -136,9 +148,8 @@ func TestDamageIsRepaired(t *testing.T) {
 			log := c.createLog(t, "orders", on())
 			want := grow(t, log, grow(t, log, nil, on()), on())
 			intact := func(file string) bool {
-				data, err := os.ReadFile(file)
-				require.NoError(t, err)
-				return bytes.Contains(data, []byte(want[0]))
+				require.FileExists(t, file)
+				return find(file, want[0]) >= 0
 			}
 			// The entry is not in the first segment if that was replaced while it was empty.
 			c.awaitHealthy(t)
@@ -146,10 +157,7 @@ func TestDamageIsRepaired(t *testing.T) {
 			var files []string
 			for _, node := range c.Nodes() {
 				await(t, node.Name+" has the entry in one copy", func() bool {
-					holding := slices.DeleteFunc(copies(t, node), func(file string) bool {
-						data, _ := os.ReadFile(file) // An empty copy may be deleted meanwhile.
-						return !bytes.Contains(data, []byte(want[0]))
-					})
+					holding := slices.DeleteFunc(copies(t, node), func(file string) bool { return find(file, want[0]) < 0 })
 					if len(holding) == 1 {
 						files = append(files, holding[0])
 					}
@@ -230,10 +238,7 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 	require.NoError(t, err)
 	requireAppend(t, log, "survives on n1", 12)
 	await(t, "n1 has the entry", func() bool {
-		return slices.ContainsFunc(copies(t, c.Node("n1")), func(file string) bool {
-			data, _ := os.ReadFile(file)
-			return bytes.Contains(data, []byte("survives on n1"))
-		})
+		return slices.ContainsFunc(copies(t, c.Node("n1")), func(file string) bool { return find(file, "survives on n1") >= 0 })
 	})
 	c.createLog(t, "scratch", alone("n5"), "entry")
 	freeze(t, c.Node("n4"), c.Node("n5"))
