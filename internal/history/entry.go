@@ -37,7 +37,8 @@ func (e entryID) String() string {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-var filler = func() []byte {
+// Filler is what entries are padded with. It must not be changed.
+var Filler = func() []byte {
 	b := make([]byte, 1<<16)
 	rand.NewChaCha8([32]byte{}).Read(b)
 	return b
@@ -52,7 +53,7 @@ func (l *Log) Entries(id AppendID, count, size int) [][]byte {
 		e := make([]byte, size)
 		binary.LittleEndian.PutUint64(e[4:], uint64(entryOf(id, uint64(i))))
 		for rest := e[MinEntryBytes:]; len(rest) > 0; {
-			rest = rest[copy(rest, filler[(int(id)*31+i)%(len(filler)/2):]):]
+			rest = rest[copy(rest, Filler[(int(id)*31+i)%(len(Filler)/2):]):]
 		}
 		binary.LittleEndian.PutUint32(e, crc32.Update(l.salt, castagnoli, e[4:]))
 		entries[i] = e

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/metastore"
@@ -133,6 +134,11 @@ func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
 	}
 	for _, b := range d.batches[:end] {
 		log.table.Apply(b)
+	}
+	for i, b := range d.batches { // Only a checkpoint that is still being written will be looked at again.
+		if b.Kind() != batch.CheckpointPart {
+			d.batches[i] = nil
+		}
 	}
 	if end > d.committed || w.chance(5*w.plan.Scrutiny) {
 		a.checkDurable(s, end)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/loglet"
@@ -24,8 +23,14 @@ type central struct {
 }
 
 type centralSegment struct {
-	batches [][]byte
+	batches []func([]byte) []byte // packed
 	sealed  bool
+}
+
+func (s *centralSegment) add(batches [][]byte) {
+	for _, b := range batches {
+		s.batches = append(s.batches, pack(b))
+	}
 }
 
 func newCentral(w *world) *central { return &central{w, map[uint64]*centralSegment{}} }
@@ -79,7 +84,8 @@ func (c centralLoglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Of
 	return call(t, c.p, centralName, "central.read", centralTimeout, func() (batches [][]byte, err error) {
 		held := c.segment(p).batches
 		for at := from; at < min(to, loglet.Offset(len(held))) && (at == from || limit > 0); at++ {
-			batches, limit = append(batches, held[at]), limit-len(held[at])
+			b := held[at](nil)
+			batches, limit = append(batches, b), limit-len(b)
 		}
 		if batches == nil {
 			err = errors.New("no such batch")
@@ -98,7 +104,8 @@ func (c centralLoglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offs
 		all = append(all, batches...)
 	}
 	return c.do(t, "central.fill", p, func(s *centralSegment) error {
-		s.batches, s.sealed = all, true
+		s.batches, s.sealed = nil, true
+		s.add(all)
 		return nil
 	})
 }
@@ -139,7 +146,7 @@ func (a *centralAppender) write(t *loop.Task) {
 		if a.err == nil {
 			a.err = a.do(t, "central.append", a.placement, func(s *centralSegment) error {
 				if !s.sealed {
-					s.batches = slices.Concat(s.batches, batches)
+					s.add(batches)
 				}
 				return s.checkOpen()
 			})

@@ -56,6 +56,8 @@ type world struct {
 	// outside is where the clients, the nemesis and the auditor run. It never fails.
 	outside   *process
 	processes []*process
+	// unpacked counts the bytes appended since the disks were last packed.
+	unpacked int
 
 	history history.History
 	audit   *auditor

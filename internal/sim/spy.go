@@ -82,6 +82,7 @@ func (a *spiedAppender) Choked() bool { return loglet.Choked(a.Appender) }
 
 func (a *spiedAppender) Append(raw []byte, done func(error)) {
 	a.batches = append(a.batches, raw)
+	a.w.appended(raw)
 	if batch.Batch(raw).Kind() == batch.CheckpointEnd {
 		var table []byte
 		for _, b := range a.batches {

@@ -16,8 +16,14 @@ const (
 // An image is a file's contents. Pages are never modified, so images share
 // them. A nil page is zeros, as is all of the last page beyond size.
 type image struct {
-	pages []*[pageSize]byte
+	pages []*page
 	size  int64
+}
+
+// A page has its bytes, or once it is packed a function that appends them to a slice.
+type page struct {
+	bytes  *[pageSize]byte
+	unpack func([]byte) []byte
 }
 
 func (im image) clone() image { return image{slices.Clone(im.pages), im.size} }
@@ -25,10 +31,13 @@ func (im image) clone() image { return image{slices.Clone(im.pages), im.size} }
 var zeros [pageSize]byte
 
 func (im *image) page(i int64) *[pageSize]byte {
-	if i < int64(len(im.pages)) && im.pages[i] != nil {
-		return im.pages[i]
+	if i >= int64(len(im.pages)) || im.pages[i] == nil {
+		return &zeros
 	}
-	return &zeros
+	if p := im.pages[i]; p.bytes != nil {
+		return p.bytes
+	}
+	return (*[pageSize]byte)(im.pages[i].unpack(make([]byte, 0, pageSize)))
 }
 
 func (im *image) resize(size int64) {
@@ -36,16 +45,16 @@ func (im *image) resize(size int64) {
 		im.write(zeros[tail:], size)
 	}
 	count := int((size + pageSize - 1) / pageSize)
-	im.pages = append(im.pages[:min(count, len(im.pages))], make([]*[pageSize]byte, max(0, count-len(im.pages)))...)
+	im.pages = append(im.pages[:min(count, len(im.pages))], make([]*page, max(0, count-len(im.pages)))...)
 	im.size = size
 }
 
 // write changes pages that the image has.
 func (im *image) write(data []byte, at int64) {
 	for len(data) > 0 {
-		page := *im.page(at / pageSize)
-		n := copy(page[at%pageSize:], data)
-		im.pages[at/pageSize] = &page
+		bytes := *im.page(at / pageSize)
+		n := copy(bytes[at%pageSize:], data)
+		im.pages[at/pageSize] = &page{bytes: &bytes}
 		data, at = data[n:], at+int64(n)
 	}
 }

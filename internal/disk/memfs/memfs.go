@@ -166,6 +166,21 @@ func (m *FS) FlipBit(name string, bit int64) bool {
 	return true
 }
 
+// Pack saves memory, and changes nothing else. Each page is replaced by the function
+// that pack returns for it, which must append the same bytes to a slice. Clones and
+// crashes of this disk share its pages, so they must not be in use meanwhile.
+func (m *FS) Pack(pack func([]byte) (unpack func([]byte) []byte)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, n := range m.names {
+		for _, p := range slices.Concat(n.visible.pages, n.durable.pages) {
+			if p != nil && p.bytes != nil {
+				*p = page{unpack: pack(p.bytes[:])}
+			}
+		}
+	}
+}
+
 // do runs op with the lock held, telling it of any error that was injected.
 func (m *FS) do(op Op, name string, f func(injected error) error) error {
 	m.mu.Lock()
