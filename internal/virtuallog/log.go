@@ -142,7 +142,18 @@ func (l *Log) pollMark(t *loop.Task) {
 
 // Seal seals a segment's loglet and returns an end for it. It is only a
 // proposal: another sealer may find another, and the chain decides between them.
+//
+// An end below a mark that this node has seen is refused, whatever the loglet says:
+// a disk has lost something unnoticed, and a replica that was not heard may still have it.
 func (l *Log) Seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
+	end, err := l.seal(t, s)
+	if err == nil && s.ID == l.Chain.Open().ID && end.Offset < l.mark.Offset {
+		return batch.Edge{}, fmt.Errorf("the seal found %d batches, but %d were committed: a replica has lost some", end.Offset, l.mark.Offset)
+	}
+	return end, err
+}
+
+func (l *Log) seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
 	protocol, err := l.logs.Protocols.Loglet(s.Placement.Protocol)
 	if err != nil {
 		return batch.Edge{}, err

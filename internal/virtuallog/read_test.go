@@ -21,9 +21,9 @@ import (
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
 
-// A shelf is a store in memory, by placement. It returns at most three batches at a time.
+// A shelf is a loglet in memory, by placement. It returns at most three batches at a time.
 type shelf struct {
-	loglet.Store
+	loglet.Loglet
 	batches map[uint64][][]byte
 	reads   int
 	rank    int64 // of the last
@@ -33,6 +33,10 @@ func (s *shelf) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, _
 	s.reads, s.rank = s.reads+1, p.Rank
 	t.Sleep(time.Duration(t.Rand.Int64N(int64(time.Millisecond))))
 	return s.batches[p.ID][from:min(to, from+3)], nil
+}
+
+func (s *shelf) Seal(_ *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	return loglet.Offset(len(s.batches[p.ID])), nil
 }
 
 // A stage is a log, and plays the part of its sequencers.
