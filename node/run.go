@@ -175,7 +175,7 @@ func (r *run) startEngine() error {
 			KV:       &r.kv, Disk: store, Limits: writers.DefaultLimits, Logger: c.Logger,
 			Upkeep: keeper.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
-				replica := &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched}
+				replica := &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched, Writing: r.writing}
 				replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
 				protocols := virtuallog.Protocols{

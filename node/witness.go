@@ -40,3 +40,9 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 func (r *run) vouched(run uint64, nodes []string, majority int) bool {
 	return r.witness != nil && r.witness.Vouched(run, nodes, majority)
 }
+
+func (r *run) writing() {
+	if r.witness != nil {
+		r.witness.Rouse()
+	}
+}

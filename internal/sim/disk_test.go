@@ -76,6 +76,46 @@ func TestAnOlderDiskIsRefutedByAWitnessThatLacksTheEntry(t *testing.T) {
 	})
 }
 
+// writeAfterARest has an idle n2 acknowledge an entry that n3 lacks, and returns its disk as it was before.
+// Each phase puts the write at another point between the counts of nodes that rest.
+func (s *story) writeAfterARest(phase int) (earlier folder) {
+	s.wait(time.Second + time.Duration(phase)*vouch.Tick/2)
+	s.drop(messages("quorum.append", "n1", "n3"))
+	earlier = s.n2.backUp()
+	s.write(s.n1)
+	return earlier
+}
+
+func TestADiskThatLosesItsFirstWriteAfterARestIsRefuted(t *testing.T) {
+	for phase := range 8 {
+		tell(t, setting{}, func(s *story) {
+			earlier := s.writeAfterARest(phase)
+			s.wait(10 * time.Millisecond)
+			s.n1.cutPower()
+			s.n2.cutPower()
+			s.n2.restore(earlier)
+			s.n2.start()
+			s.soon(time.Second, "n2 is refuted", func() bool { return s.result.Reached[Refuted] == 1 })
+		})
+	}
+}
+
+func TestAnIdleWitnessKeepsWhatItHeardThroughAPowerCut(t *testing.T) {
+	for phase := range 8 {
+		tell(t, setting{}, func(s *story) {
+			earlier := s.writeAfterARest(phase)
+			s.wait(vouch.Tick / 4)
+			for _, m := range s.machines {
+				m.cutPower()
+			}
+			s.n2.restore(earlier)
+			s.n2.start()
+			s.n3.start()
+			s.soon(time.Second, "n2 is refuted", func() bool { return s.result.Reached[Refuted] == 1 })
+		})
+	}
+}
+
 // Jepsen on NATS 2.12.1, and Kafka's KIP-101: no hint on any disk says that the last entry is committed.
 func TestAllLosePowerAndOneNeverReturns(t *testing.T) {
 	tell(t, setting{}, func(s *story) {

@@ -98,7 +98,7 @@ func (m *machine) start() {
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched}
+			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing}
 			replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			return virtuallog.Protocols{
@@ -162,6 +162,12 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 
 func (n *node) vouched(run uint64, nodes []string, majority int) bool {
 	return n.witness != nil && n.witness.Vouched(run, nodes, majority)
+}
+
+func (n *node) writing() {
+	if n.witness != nil {
+		n.witness.Rouse()
+	}
 }
 
 // kill ends the node as SIGKILL does: what it wrote and did not sync stays visible, for now.

@@ -27,6 +27,8 @@ type Word struct {
 	Marks map[string]hearsay
 	// Wants, in a question, names the nodes that the speaker cannot hear for itself.
 	Wants []string `cbor:",omitempty"`
+	// Writing, in a question, says that the speaker's count stands for new writes.
+	Writing bool `cbor:",omitempty"`
 
 	// Doubts, in an answer, names the nodes that may know more of the speaker's disk
 	// than it does, and for which the listener has not stood in.

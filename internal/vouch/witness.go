@@ -16,6 +16,9 @@ const (
 	// that is sure to be noticed. Every node asks every other, so a large cluster ticks more slowly.
 	Tick        = 250 * time.Millisecond
 	tickPerNode = 10 * time.Millisecond
+	// A witness saves the count of a node that writes within this part of a tick.
+	// All count on the same beat, so the wait lets them share one save.
+	keepWithin = 8
 
 	// format is the version of a saved record.
 	format = 1
@@ -54,6 +57,8 @@ type Witness struct {
 	saved   loop.Signal
 	err     error // of the last save
 	refuted bool
+	resting bool // the last tick found no writes, and none has been announced since
+	keeping bool // a save is due, for a count that has been heard
 }
 
 // Start records the new run on the disk, and then begins to speak.
@@ -117,8 +122,15 @@ func (w *Witness) tick() time.Duration {
 	return max(Tick, time.Duration(len(w.ledger.nodes))*tickPerNode)
 }
 
-// count tells the others of each count as soon as it is saved. A disk that stalls
-// holds up the count, but not the questions.
+// Rouse says that the node is about to write. If the count has been resting it goes on
+// at once, since until then every copy of the disk from that rest would pass for the disk.
+func (w *Witness) Rouse() {
+	if w.resting {
+		w.resting = false
+		w.Go(w.advance)
+	}
+}
+
 func (w *Witness) count(t *loop.Task) {
 	var writes uint64
 	for counted := 0; ; {
@@ -127,16 +139,26 @@ func (w *Witness) count(t *loop.Task) {
 		w.ledger.Tick(max(1, int(t.Since(began)/tick)))
 		if w.config.Writes != nil {
 			before := writes
-			if writes = w.config.Writes(); writes == before && w.ledger.now-counted < restTicks {
-				continue
-			}
+			writes = w.config.Writes()
+			w.resting = writes == before
 		}
-		counted = w.ledger.now
-		w.save()
-		w.saved.WaitFor(t, tick)
-		for _, name := range w.ledger.nodes {
-			w.ask(name)
+		if !w.resting || w.ledger.now-counted >= restTicks {
+			counted = w.ledger.now
+			w.advance(t)
 		}
+	}
+}
+
+// advance tells the others of the next count as soon as it is saved. A disk that stalls
+// holds up the count, but not the questions.
+func (w *Witness) advance(t *loop.Task) {
+	w.ledger.news = true // A save that is under way may be on the disk already, so another must follow.
+	w.save()
+	for began := t.Now(); w.saving && t.Since(began) < w.tick(); {
+		w.saved.WaitFor(t, w.tick()-t.Since(began))
+	}
+	for _, name := range w.ledger.nodes {
+		w.ask(name)
 	}
 }
 
@@ -167,7 +189,9 @@ func (w *Witness) save() {
 func (w *Witness) ask(name string) {
 	asked, timeout := w.Now(), restTicks*w.tick()
 	w.asking[name] = true
-	askMethod.Go(w.Endpoint, name, w.ledger.Ask(name), timeout, func(answer *Word, err error) {
+	question := w.ledger.Ask(name)
+	question.Writing = !w.resting
+	askMethod.Go(w.Endpoint, name, question, timeout, func(answer *Word, err error) {
 		delete(w.asking, name)
 		// An answer that lay waiting while this process was frozen says nothing of the present.
 		if err != nil || w.Since(asked) > timeout {
@@ -186,6 +210,13 @@ func (w *Witness) answer(from string, question *Word, reply func(*Word, error)) 
 	reply(w.ledger.Answer(from, question), nil)
 	if p := w.ledger.peers[from]; p != nil && !p.answered && !w.asking[from] {
 		w.ask(from)
+	}
+	if question.Writing && !w.keeping {
+		w.keeping = true
+		w.After(w.tick()/keepWithin, func() {
+			w.keeping, w.ledger.news = false, true
+			w.settle()
+		})
 	}
 	w.settle()
 }

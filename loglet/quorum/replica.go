@@ -26,6 +26,9 @@ type Replica struct {
 	// Vouched, if set, says whether the disk is known to hold all that an earlier run
 	// acknowledged as one of a majority of those nodes.
 	Vouched func(run uint64, nodes []string, majority int) bool
+	// Writing, if set, is called before each write that a seal may come to rely on, and
+	// when a copy is prepared for them.
+	Writing func()
 
 	endpoint *rpc.Endpoint
 	// copies outlives seals and deletions, as a tombstone for late messages. It
@@ -43,6 +46,9 @@ type copyState struct {
 // Serve starts to answer on e.
 func (r *Replica) Serve(e *rpc.Endpoint) {
 	r.endpoint, r.copies = e, map[uint64]*copyState{}
+	if r.Writing == nil {
+		r.Writing = func() {}
+	}
 	prepareMethod.Handle(e, r.prepare)
 	appendMethod.Handle(e, r.append)
 	checkMethod.Handle(e, r.check)
@@ -70,6 +76,7 @@ func (r *Replica) prepare(_ string, req *memberRequest, reply func(*openReply, e
 		reply(&openReply{Sealed: true}, nil)
 		return
 	}
+	r.Writing()
 	r.Store.Prepare(req.Member.Copy, req.Busy, func(err error) { reply(&openReply{}, err) })
 	r.endpoint.After(unusedLimit, func() {
 		if c.next == 0 && !c.sealed {
@@ -86,6 +93,7 @@ func (r *Replica) append(_ string, req *writeRequest, reply func(*openReply, err
 		reply(nil, fmt.Errorf("batch %d came before batch %d", req.From, c.next))
 	case req.From == c.next: // Anything lower is a repeat, and the original answers for it.
 		c.next += loglet.Offset(len(req.Blobs))
+		r.Writing()
 		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) {
 			// A seal that came during the sync reported a tail without this batch.
 			c.failed = cmp.Or(c.failed, err)
@@ -139,6 +147,7 @@ func (r *Replica) repair(_ string, req *writeRequest, reply func(*rpc.Nothing, e
 	case c.deleted:
 		reply(nil, errDeleted)
 	default:
+		r.Writing()
 		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) { reply(&rpc.Nothing{}, err) })
 	}
 }
