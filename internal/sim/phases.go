@@ -19,9 +19,6 @@ import (
 // the longest timer that one lost message can leave running.
 const livenessLimit = 20 * time.Second
 
-// upkeepLimit is the same for the keepers, who back off for longer.
-const upkeepLimit = 90 * time.Second
-
 // direct takes a run through its phases.
 func (w *world) direct(t *loop.Task) {
 	var loads []*workload
@@ -92,7 +89,9 @@ func (w *world) settle(t *loop.Task) {
 			last keeper.Progress
 			err  error
 		)
-		defer t.After(upkeepLimit, func() { w.violate("the keepers did not %s within %v: %+v, %v", what, upkeepLimit, last, err) })()
+		defer w.newDeadline().enforce(func(took time.Duration) {
+			w.violate("the keepers did not %s within %v: %+v, %v", what, took.Round(time.Second), last, err)
+		})()
 		for !last.Done {
 			t.Sleep(100 * time.Millisecond)
 			last, err = ask(t, pick(w.dice, w.staying()...), forever, func(t *loop.Task, n *node) (keeper.Progress, error) { return left(t, n.engine) })
