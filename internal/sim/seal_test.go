@@ -134,8 +134,14 @@ func TestAHalfDoneRepairIsNotTakenForACommit(t *testing.T) {
 }
 
 func TestASealerThatWakesAfterItsSegmentIsDeletedDoesNoHarm(t *testing.T) {
+	t.Run("it has seen a mark", func(t *testing.T) { tellOfALateSealer(t, "n4") })
+	t.Run("it knows only the trim point", func(t *testing.T) { tellOfALateSealer(t, "n2") })
+}
+
+func tellOfALateSealer(t *testing.T, trimmer string) {
 	tell(t, setting{nodes: 4}, func(s *story) {
-		s.succeed(s.trim(s.task, s.n4, 1, forever))
+		s.succeed(s.trim(s.task, s.machine(trimmer), 1, forever))
+		s.soon(time.Second, "n4 has heard of the trim", func() bool { return s.n4.node.engine.Logs.Get(s.name).Chain.Trim == 1 })
 		var wake func()
 		s.at(messages("quorum.prepare", "n4", ""), func() bool {
 			wake = s.pause(s.n4) // It is about to seal.
