@@ -45,7 +45,7 @@ Seeds 10,001 to 68,000 at commit c585172: 12 minutes on 12 cores, 0.13 s of CPU 
 
 No client got a wrong answer, no invariant broke, and service always resumed. **One seed failed**, 65416, on the 90 s that the keepers
 get to finish. It drew 150 KiB entries and a copying rate of 1 MiB/s, and its segments were still moving steadily, with 45 MB left.
-The limit should allow for the bytes at that rate. It has not been changed.
+The limit [now allows](#two-seeds-with-large-entries) for the bytes at that rate.
 
 An earlier pass over the same seeds failed twice, because the simulator put back a copy of a disk taken while it was full, and never
 freed it. One of those also showed a fill that cannot finish holding up a move, which the keeper had stopped doing meanwhile.
@@ -66,6 +66,19 @@ The last is narrowed, not closed. Sight now ends when a question times out, at m
 down sooner than that cannot tell the cut from the start of a power failure.
 
 The only nondeterminism was the order of a map inside a message, which changed the trace and not the run. `rpc` now sorts maps.
+
+## Two seeds with large entries
+
+Writers wake at each handover. With entries of 150 KiB they fill the next segment at once, so a run can append hundreds of megabytes in each simulated second. Both seeds are of `929951a`.
+
+**4180026 could not retire a node in 90 s.** It had 146.6 MB to copy at 1 MiB/s for each of two holders, and the segments' identities gave one of them 100.8 MB. That takes 96.1 s,
+and it was done after 97.1. In all, 143.7 MB were copied in that time, so nothing was copied twice. The limit is still 90 s, unless the keepers have copied no more than the chains called for, and one of them has
+kept to its full rate for all but 20 s of the wait. So it is unchanged unless the rate alone takes over 70 s. On that seed, a keeper that reads each copy back needlessly and one that
+takes 30% longer than its rate both still fail at 90 s.
+
+**4498111 ran out of memory.** The guess was a queue without a bound. But its 1,171 segments took 5 GiB of batches, never trimmed, and the simulator kept each replica's copy in memory, and another for the auditor.
+Nearly all of that is the entries' filler, so now a large run's pages are packed as references to it, and the auditor lets go of a sealed segment's batches. No event changes. The seed passes in 130 s, with 3.1 GB resident.
+Of its live heap of 0.9 GB at the end of the faults, 0.4 were the clients' own entries, and 0.15 the nodes' disk buffers, against 0.13 when a fifth had been written.
 
 ## What went wrong
 

@@ -209,13 +209,15 @@ The simulator found a way to lose an acknowledged batch, which is fixed. Two of 
 Each run had 8 cores. Of each 29, eight asked for 150,000/s of 1 KB for 60 s, and the rest took ten settings much like those above, one with entries of 40 KB.
 
 Eight of the 13 seeds pass with just the fixes applied to `929951a`: the four above, 4353246, whose cause was not traced, and three in which the simulator waited for a retirement that it had never asked for.
-**Five still fail there, and the simulator is unchanged**, so a long sweep can meet their like. Other commits take other courses from the same seeds.
+Five more were left open at the time. Other commits take other courses from the same seeds.
 
-- 4275932, 4405110 and 4547635 damage the last write before a crash, and 4159280 takes a disk back by 150 ms of writes. In each a seal missed committed batches.
-  The [guarantees](../docs/guarantees.md#5-faults-cost-time-not-answers) leave both cases out, but the simulator's dice do not.
-- 4180026 has more to retire than its own rate of 1 MiB/s can copy in the 90 s allowed.
+- 4275932, 4405110 and 4547635 damage the last write before a crash. In each a seal missed committed batches.
+  The [guarantees](../docs/guarantees.md#5-faults-cost-time-not-answers) leave that case out, but the simulator's dice do not.
+- 4159280 takes a disk back by 150 ms of writes, and a seal missed committed batches. The system could have known, and [now does](vouching.md#a-count-that-rested).
+- 4180026 has more to retire than its own rate of 1 MiB/s can copy in the 90 s allowed. The test was wrong, and [has been replaced](simulator.md#two-seeds-with-large-entries).
 
-One more, 4498111, never ended: it draws both the largest entries and the longest fault, and its sweep was killed at 32 GB of memory.
+One more, 4498111, never ended, and its sweep was killed at 32 GB of memory. That was the log itself, on disks that the simulator keeps in memory.
+It [packs them now](simulator.md#two-seeds-with-large-entries). These last three pass on `929951a` with just those changes.
 
 ### The recorder, with readers that are behind
 

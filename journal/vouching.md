@@ -35,6 +35,22 @@ metadata test only on its status: the two members made no decision within the 4 
 A node that waited could not be vouched for through its own port, because the client checks a node's health first, and that
 call was refused until the node was ready.
 
+## A count that rested
+
+To save idle nodes' time, a node that writes nothing counts only once a second. Seed 4159280 of `929951a` showed the price. A spare was backed up at rest, with the
+count 3. It became a replica at 600 ms, acknowledged nine batches, and was put back at 755 ms, just before its next tick. All four witnesses answered, and all had heard 3.
+The guarantees allowed for that, but it was not undecidable. Three things changed, each with a test that fails without it.
+
+- **The count goes on with the first write after a rest**, or when a copy is prepared, which keeps that sync out of a handover's pause. In that seed the witnesses now hear 4
+  at 604 ms, before the first append. The acknowledgement does not wait for them, so a sync and a message are still uncovered, as is a tick of steady writing.
+- **A witness saves a writing node's count within an eighth of a tick.** It had waited for its own next count, which at rest is up to a second away, so a power cut
+  could make it forget more than the guarantees said. No seed found that; a story did. Saving at once would cost a write for each node, and this costs about one a tick.
+  Its effect on appends has not been measured. An idle cluster does no more than before.
+- **A sealer refuses an end below a mark that it has seen.** The one in that seed had read all nine batches. Only a trim point happened to stop it.
+
+The simulator's dice are as they were, so they can still draw a loss in the few milliseconds that remain. Sweeps of 12,000 seeds with only rollbacks, kills and stops
+drew none, before the change or after. They refuted 10,546 and 11,010 disks.
+
 ## Cost
 
 Percent of a core, idle for 10 s, on a shared 32-core virtual machine with a load of 20 to 60, or of over 70 for the last row.
