@@ -675,7 +675,10 @@ type ReadResponse struct {
 	// The position of the first entry here, or of the next one to come.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// In the first response, what Identify would say.
-	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// In the first response of a read that does not follow, the position before
+	// which it ends. Give it as `to` when resuming, or the tail is taken anew.
+	End           *uint64 `protobuf:"varint,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +730,13 @@ func (x *ReadResponse) GetPosition() uint64 {
 func (x *ReadResponse) GetLogId() uint64 {
 	if x != nil {
 		return x.LogId
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetEnd() uint64 {
+	if x != nil && x.End != nil {
+		return *x.End
 	}
 	return 0
 }
@@ -1340,11 +1350,13 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x15\n" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\a\n" +
 	"\x05_fromB\x05\n" +
-	"\x03_to\"[\n" +
+	"\x03_to\"z\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x1f\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x15\n" +
+	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01B\x06\n" +
+	"\x04_end\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\"W\n" +
 	"\fTailResponse\x12\x12\n" +
@@ -1491,6 +1503,7 @@ func file_switchyard_v1_log_proto_init() {
 	file_switchyard_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[1].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[7].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -38,7 +38,7 @@ const (
 	requestLog, requestWriter, requestBatches, requestSettled, requestPatient = 1, 2, 3, 4, 5
 	writerName, writerBirth                                                   = 1, 2
 	batchEntries, batchSequence, batchExpectTail, batchFence                  = 1, 2, 3, 4
-	responseEntries, responsePosition, responseLogID                          = 1, 2, 3
+	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
 )
 
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
@@ -98,9 +98,9 @@ func encodeRequest(greeting []byte, batches []*batch, sequence, settled uint64, 
 // A readResponse is an api.ReadResponse whose entries lie in one buffer.
 type readResponse struct {
 	Chunk
-	logID  uint64 // of the first message
-	borrow bool   // each message overwrites the last
-	lent   mem.Buffer
+	logID, end uint64 // kept until a message has others
+	borrow     bool   // each message overwrites the last
+	lent       mem.Buffer
 }
 
 func (r *readResponse) decode(data mem.BufferSlice) error {
@@ -134,6 +134,8 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			r.Position, n = protowire.ConsumeVarint(rest)
 		case field == responseLogID && kind == protowire.VarintType:
 			r.logID, n = protowire.ConsumeVarint(rest)
+		case field == responseEnd && kind == protowire.VarintType:
+			r.end, n = protowire.ConsumeVarint(rest)
 		default:
 			n = protowire.ConsumeFieldValue(field, kind, rest)
 		}

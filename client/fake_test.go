@@ -317,6 +317,9 @@ func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) err
 	}
 	for first := true; first || next < end; first = false {
 		response := &api.ReadResponse{Position: next}
+		if first && !request.Follow {
+			response.End = &end
+		}
 		if !first && !n.behind.Load() {
 			f.locked(func() { response.Entries = f.entries[next:min(next+3, end, uint64(len(f.entries)))] })
 		}

@@ -127,21 +127,7 @@ func (r *reader) run(ctx context.Context) error {
 		if !sleep(ctx, wait) {
 			return c.gaveUp(ctx)
 		}
-		if err := r.fixEnd(ctx); err != nil {
-			return err
-		}
 	}
-}
-
-// fixEnd gives a read that is to resume an end, if it has none and does not follow.
-// Each node would take the tail anew, and a reader slower than the log might never reach it.
-func (r *reader) fixEnd(ctx context.Context) error {
-	if r.follow || r.to != math.MaxUint64 || !r.placed {
-		return nil
-	}
-	tail, err := r.log.Tail(ctx)
-	r.to = max(tail, r.next)
-	return err
 }
 
 // stream reads from one node, and returns nil when the read is over.
@@ -166,6 +152,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	if err != nil {
 		return reason(ctx, err)
 	}
+	r.response.end = r.to   // unless the node names one
 	var idleSince time.Time // of the first empty response in a row
 	for {
 		dog.start(ns.patience(ns.readSilence, r.retry.timeouts))
@@ -183,7 +170,10 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 		r.next = chunk.Position + uint64(len(chunk.Entries))
 
 		if len(chunk.Entries) > 0 {
-			r.placed, r.retry, idleSince = true, retrier{}, time.Time{}
+			// The first entry fixes both ends. If each node took the tail anew,
+			// a reader slower than the log might never reach it.
+			r.placed, r.to = true, r.response.end
+			r.retry, idleSince = retrier{}, time.Time{}
 			if !r.yield(chunk, nil) {
 				return nil
 			}

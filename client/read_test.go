@@ -134,7 +134,7 @@ func TestEntriesOutliveTheLoop(t *testing.T) {
 }
 
 func FuzzReadResponse(f *testing.F) {
-	seed, err := proto.Marshal(&api.ReadResponse{Position: 300, Entries: [][]byte{[]byte("a"), {}, make([]byte, 200)}})
+	seed, err := proto.Marshal(&api.ReadResponse{Position: 300, End: new(uint64(303)), Entries: [][]byte{[]byte("a"), {}, make([]byte, 200)}})
 	must(f, err)
 	f.Add(seed)
 	f.Add(appendBytes(seed, 9, []byte("a field from the future")))
@@ -148,26 +148,65 @@ func FuzzReadResponse(f *testing.F) {
 		if proto.Unmarshal(data, &want) != nil {
 			return
 		}
-		if err != nil || got.Position != want.Position || !slices.EqualFunc(got.Entries, want.Entries, slices.Equal) {
+		if err != nil || got.Position != want.Position || got.end != want.GetEnd() || !slices.EqualFunc(got.Entries, want.Entries, slices.Equal) {
 			t.Fatalf("decoded %v, %v; want %v", got.Chunk, err, &want)
 		}
 	})
 }
 
 func TestAReadEndsThoughItKeepsBreakingAndTheLogOutgrowsIt(t *testing.T) {
-	f := startFake(t, 1, func(f *fakeCluster) {
-		responses := 0
-		f.nodes[0].onRead = func(response *api.ReadResponse) error {
-			if len(response.Entries) == 0 {
-				return nil
-			}
-			if responses++; responses%2 == 1 {
-				return nil
-			}
+	for name, opts := range map[string][]ReadOption{"no end": nil, "a far end": {To(1000)}} {
+		t.Run(name, func(t *testing.T) {
+			f := startFake(t, 1, func(f *fakeCluster) {
+				responses := 0
+				f.nodes[0].onRead = func(response *api.ReadResponse) error {
+					if len(response.Entries) == 0 {
+						return nil
+					}
+					if responses++; responses%2 == 1 {
+						return nil
+					}
+					f.fill(10)
+					return api.Errorf(api.Error_UNKNOWN, "broken")
+				}
+			})
 			f.fill(10)
-			return api.Errorf(api.Error_UNKNOWN, "broken")
-		}
-	})
-	f.fill(10)
-	wantRange(t, f.dial(t).Log("log"), 0, 20, nil)
+			wantRange(t, f.dial(t).Log("log"), 0, 10, nil, opts...)
+			if n := f.nodes[0].tails.Load(); n != 0 {
+				t.Errorf("the read took %d tail checks of its own", n)
+			}
+		})
+	}
+}
+
+func TestAReadResumesAcrossAnUpgrade(t *testing.T) {
+	for name, test := range map[string]struct {
+		old     []int  // the nodes that name no end
+		breakAt uint64 // where the first node fails
+		end     uint64
+	}{
+		"old to old":                  {[]int{0, 1}, 6, 20},
+		"old to new":                  {[]int{0}, 6, 20},
+		"new to old":                  {[]int{1}, 6, 10},
+		"new to old, before an entry": {[]int{1}, 0, 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFake(t, 2, func(f *fakeCluster) {
+				for i, node := range f.nodes {
+					node.onRead = func(response *api.ReadResponse) error {
+						if slices.Contains(test.old, i) {
+							response.End = nil
+						}
+						if i > 0 || response.Position != test.breakAt || len(response.Entries) == 0 {
+							return nil
+						}
+						f.fill(10)
+						return api.Errorf(api.Error_UNKNOWN, "broken")
+					}
+				}
+			})
+			f.fill(10)
+			wantRange(t, f.dial(t).Log("log"), 0, test.end, nil)
+		})
+	}
 }

@@ -29,8 +29,9 @@ type Chunk struct {
 	Pieces   []batch.Entries
 	Count    int
 	Bytes    int
-	// LogID is set in the first chunk of a read.
+	// LogID is set in the first chunk of a read, and so is End unless the read follows.
 	LogID uint64
+	End   *batch.Position
 }
 
 // chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
@@ -54,8 +55,15 @@ func (g *Gateway) Read(t *loop.Task, log *virtuallog.Log, r Range) iter.Seq2[Chu
 
 func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Chunk) bool) error {
 	from, to, err := g.resolve(t, log, r)
-	if err != nil || !yield(Chunk{Position: from, LogID: log.Chain.ID}) || from >= to {
+	if err != nil {
 		return err
+	}
+	first := Chunk{Position: from, LogID: log.Chain.ID}
+	if !r.Follow {
+		first.End = new(max(from, to))
+	}
+	if !yield(first) || from >= to {
+		return nil
 	}
 	for {
 		// A reader at the trim point may have its place at the end of a segment that is dropped.

@@ -51,20 +51,27 @@ const (
 	requestBatches   = 3
 	responsePosition = 2
 	responseLogID    = 3
+	responseEnd      = 4
 )
 
 // encodeChunk encodes an api.ReadResponse that shares the chunk's memory.
 func encodeChunk(c *gateway.Chunk) mem.BufferSlice {
-	var id []byte
+	numbers := appendNumber(nil, responsePosition, uint64(c.Position))
 	if c.LogID != 0 {
-		id = protowire.AppendVarint(protowire.AppendTag(nil, responseLogID, protowire.VarintType), c.LogID)
+		numbers = appendNumber(numbers, responseLogID, c.LogID)
 	}
-	position := protowire.AppendTag(id, responsePosition, protowire.VarintType)
-	pieces := append(make(mem.BufferSlice, 0, 1+len(c.Pieces)), mem.SliceBuffer(protowire.AppendVarint(position, uint64(c.Position))))
+	if c.End != nil {
+		numbers = appendNumber(numbers, responseEnd, uint64(*c.End))
+	}
+	pieces := append(make(mem.BufferSlice, 0, 1+len(c.Pieces)), mem.SliceBuffer(numbers))
 	for _, entries := range c.Pieces {
 		pieces = append(pieces, mem.SliceBuffer(entries))
 	}
 	return pieces
+}
+
+func appendNumber(b []byte, field protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), value)
 }
 
 // An appendRequest is an api.AppendStreamRequest whose batches are records

@@ -230,6 +230,26 @@ func TestAReaderHearsWhereItIsAtOnceAndWhileNothingHappens(t *testing.T) {
 	})
 }
 
+func TestTheFirstResponseSaysWhereAReadEnds(t *testing.T) {
+	byEither(t, func(t *testing.T, d *door) {
+		end := func(request *api.ReadRequest) *uint64 {
+			request.Log = "log"
+			stream, err := d.Read(d.ctx, request)
+			require.NoError(t, err)
+			first, err := stream.Recv()
+			require.NoError(t, err)
+			return first.End
+		}
+		require.Equal(t, new(uint64(0)), end(&api.ReadRequest{}))
+		_, err := d.cluster.Client().Log("log").Append(d.ctx, []byte("a"), []byte("b"), []byte("c"))
+		require.NoError(t, err)
+		require.Equal(t, new(uint64(3)), end(&api.ReadRequest{}))
+		require.Equal(t, new(uint64(3)), end(&api.ReadRequest{To: new(uint64(9))}))
+		require.Equal(t, new(uint64(2)), end(&api.ReadRequest{To: new(uint64(2))}))
+		require.Nil(t, end(&api.ReadRequest{Follow: true}))
+	})
+}
+
 func TestAHeldAppendHasHeartbeatsAndThenIsUnknown(t *testing.T) {
 	byEither(t, func(t *testing.T, d *door) {
 		d.cluster.Kill("n2", "n3")

@@ -9,8 +9,9 @@ from conftest import Cluster, dev
 
 import switchyard
 from switchyard import Layout, aio, errors
-from switchyard._nodes import Connection
+from switchyard._nodes import Connection, result
 from switchyard._read import Reader
+from switchyard.v1 import log_pb2
 
 
 class Load:
@@ -111,6 +112,31 @@ def test_a_read_ends_though_it_keeps_breaking_and_the_log_outgrows_it(
 
     monkeypatch.setattr(Reader, "_stream", broken)
     log.append(b"first")
+    log.append(b"second")
+    positions = []
     for entry in log.read():
-        assert entry.position < 10
+        assert entry.position < 2
+        positions.append(entry.position)
         log.append(b"more", b"more")
+    assert positions == [0, 1]
+
+
+def test_a_read_resumes_on_nodes_too_old_to_name_its_end(log: switchyard.Log, monkeypatch: pytest.MonkeyPatch) -> None:
+    cut = False
+
+    def old(reading: asyncio.Future[log_pb2.ReadResponse | None]) -> log_pb2.ReadResponse | None:
+        """Each stream names no end, and breaks after one entry."""
+        nonlocal cut
+        response = result(reading)
+        if cut:
+            cut = False
+            raise errors.Unknown("broken")
+        if response is not None:
+            response.ClearField("end")
+            del response.entries[1:]
+            cut = bool(response.entries)
+        return response
+
+    monkeypatch.setattr("switchyard._read.result", old)
+    log.append(b"a", b"b", b"c")
+    assert [entry.data for entry in log.read()] == [b"a", b"b", b"c"]

@@ -40,10 +40,6 @@ class Reader:
                     return
                 except RETRYABLE as error:
                     await self._retry.failed(connection, error)
-            if not self._follow and self._stop is None and self._next is not None:
-                # Each node would take the tail anew, and a reader slower than the log might never reach it.
-                await self._check_tail()
-                self._stop = max(self._tail, self._next)
         raise nodes.gave_up(self._progress)
 
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
@@ -54,7 +50,7 @@ class Reader:
             setattr(request, "from", self._next)  # a keyword in Python
         stream = connection.log.Read(request, metadata=nodes.credentials.metadata())
         responses = aiter(stream)
-        position, idle_since = self._next or 0, time.monotonic()
+        position, end, idle_since = self._next or 0, self._stop, time.monotonic()
         try:
             while True:
                 with running(anext(responses, None)) as reading:
@@ -66,9 +62,13 @@ class Reader:
                 if self._next not in (None, response.position):
                     raise errors.Unknown(f"the node sent position {response.position} instead of {self._next}")
                 self._log_id = self._log_id or response.log_id
+                if response.HasField("end"):
+                    end = response.end
                 position = response.position + len(response.entries)
                 if response.entries:
-                    self._next = position
+                    # The first entry fixes both ends. If each node took the tail anew,
+                    # a reader slower than the log might never reach it.
+                    self._next, self._stop = position, end
                     yield [Entry(*entry) for entry in enumerate(response.entries, response.position)]
                     if self._reached(position):
                         return
@@ -83,9 +83,6 @@ class Reader:
         """A node that is cut off looks just like an idle log. A tail check, which any node may answer, tells."""
         if not self._follow or self._tail > position:
             raise Timeout("the node is alive but makes no progress")
-        await self._check_tail()
-
-    async def _check_tail(self) -> None:
         request = log_pb2.TailRequest(log=self._log)
         async with self._nodes.deadline():
             self._tail = (await call(self._nodes, lambda node: node.log.Tail, request)).tail

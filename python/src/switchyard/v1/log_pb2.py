@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17switchyard/v1/log.proto\x12\rswitchyard.v1\"4\n\x06Writer\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\x05\x62irth\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\x08\n\x06_birth\"c\n\x05\x42\x61tch\x12\x0f\n\x07\x65ntries\x18\x01 \x03(\x0c\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x18\n\x0b\x65xpect_tail\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\r\n\x05\x66\x65nce\x18\x04 \x01(\x04\x42\x0e\n\x0c_expect_tail\"h\n\rAppendRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06writer\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Writer\x12#\n\x05\x62\x61tch\x18\x03 \x01(\x0b\x32\x14.switchyard.v1.Batch\"\"\n\x0e\x41ppendResponse\x12\x10\n\x08position\x18\x01 \x01(\x04\"\x92\x01\n\x13\x41ppendStreamRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06writer\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Writer\x12%\n\x07\x62\x61tches\x18\x03 \x03(\x0b\x32\x14.switchyard.v1.Batch\x12\x0f\n\x07settled\x18\x04 \x01(\x04\x12\x0f\n\x07patient\x18\x05 \x01(\x08\"v\n\x14\x41ppendStreamResponse\x12(\n\x08outcomes\x18\x01 \x03(\x0b\x32\x16.switchyard.v1.Outcome\x12\x1a\n\x12sequencer_endpoint\x18\x02 \x01(\t\x12\x18\n\x10standby_endpoint\x18\x03 \x01(\t\"@\n\x07Outcome\x12\x10\n\x08position\x18\x01 \x01(\x04\x12#\n\x05\x65rror\x18\x02 \x01(\x0b\x32\x14.switchyard.v1.Error\"n\n\x0bReadRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x11\n\x04\x66rom\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0f\n\x02to\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\x0e\n\x06\x66ollow\x18\x04 \x01(\x08\x12\x0e\n\x06log_id\x18\x05 \x01(\x04\x42\x07\n\x05_fromB\x05\n\x03_to\"A\n\x0cReadResponse\x12\x0f\n\x07\x65ntries\x18\x01 \x03(\x0c\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0e\n\x06log_id\x18\x03 \x01(\x04\"\x1a\n\x0bTailRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\"?\n\x0cTailResponse\x12\x0c\n\x04tail\x18\x01 \x01(\x04\x12\x12\n\ntrim_point\x18\x02 \x01(\x04\x12\r\n\x05\x66\x65nce\x18\x03 \x01(\x04\"\x1e\n\x0fIdentifyRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\"\"\n\x10IdentifyResponse\x12\x0e\n\x06log_id\x18\x01 \x01(\x04\":\n\x0bTrimRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x0e\n\x06\x62\x65\x66ore\x18\x02 \x01(\x04\x12\x0e\n\x06log_id\x18\x03 \x01(\x04\"\"\n\x0cTrimResponse\x12\x12\n\ntrim_point\x18\x01 \x01(\x04\"O\n\x10SetCursorRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x10\n\x08position\x18\x03 \x01(\x04\x12\x0e\n\x06log_id\x18\x04 \x01(\x04\"\x13\n\x11SetCursorResponse\"@\n\x13\x44\x65leteCursorRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x0e\n\x06log_id\x18\x03 \x01(\x04\"\x16\n\x14\x44\x65leteCursorResponse\"\xac\x03\n\x05\x45rror\x12\'\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x19.switchyard.v1.Error.Code\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\r\n\x05value\x18\x03 \x01(\x04\"\xd9\x02\n\x04\x43ode\x12\x14\n\x10\x43ODE_UNSPECIFIED\x10\x00\x12\x0b\n\x07INVALID\x10\x01\x12\r\n\tTOO_LARGE\x10\x02\x12\x0f\n\x0bNO_SUCH_LOG\x10\x03\x12\x0e\n\nLOG_EXISTS\x10\x04\x12\x14\n\x10NO_SUCH_PROTOCOL\x10\x05\x12\x10\n\x0cNO_SUCH_NODE\x10\x06\x12\x0b\n\x07TRIMMED\x10\x07\x12\r\n\tPAST_TAIL\x10\x08\x12\x0e\n\nWRONG_TAIL\x10\t\x12\n\n\x06\x46\x45NCED\x10\n\x12\x10\n\x0cTOKEN_REUSED\x10\x0b\x12\x13\n\x0fOUT_OF_SEQUENCE\x10\x0c\x12\x12\n\x0e\x41LREADY_LANDED\x10\r\x12\x0b\n\x07\x45XPIRED\x10\x0e\x12\x0b\n\x07REFUSED\x10\x0f\x12\x0b\n\x07UNKNOWN\x10\x10\x12\x13\n\x0fUNAUTHENTICATED\x10\x11\x12\r\n\tFORBIDDEN\x10\x12\x12\x0e\n\nSUPERSEDED\x10\x14\x12\x08\n\x04LOST\x10\x13\x32\xe4\x04\n\x03Log\x12\x45\n\x06\x41ppend\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n\x0c\x41ppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x01\x30\x01\x12\x41\n\x04Read\x12\x1a.switchyard.v1.ReadRequest\x1a\x1b.switchyard.v1.ReadResponse0\x01\x12?\n\x04Tail\x12\x1a.switchyard.v1.TailRequest\x1a\x1b.switchyard.v1.TailResponse\x12K\n\x08Identify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12?\n\x04Trim\x12\x1a.switchyard.v1.TrimRequest\x1a\x1b.switchyard.v1.TrimResponse\x12N\n\tSetCursor\x12\x1f.switchyard.v1.SetCursorRequest\x1a .switchyard.v1.SetCursorResponse\x12W\n\x0c\x44\x65leteCursor\x12\".switchyard.v1.DeleteCursorRequest\x1a#.switchyard.v1.DeleteCursorResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17switchyard/v1/log.proto\x12\rswitchyard.v1\"4\n\x06Writer\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\x05\x62irth\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\x08\n\x06_birth\"c\n\x05\x42\x61tch\x12\x0f\n\x07\x65ntries\x18\x01 \x03(\x0c\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x18\n\x0b\x65xpect_tail\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\r\n\x05\x66\x65nce\x18\x04 \x01(\x04\x42\x0e\n\x0c_expect_tail\"h\n\rAppendRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06writer\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Writer\x12#\n\x05\x62\x61tch\x18\x03 \x01(\x0b\x32\x14.switchyard.v1.Batch\"\"\n\x0e\x41ppendResponse\x12\x10\n\x08position\x18\x01 \x01(\x04\"\x92\x01\n\x13\x41ppendStreamRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06writer\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Writer\x12%\n\x07\x62\x61tches\x18\x03 \x03(\x0b\x32\x14.switchyard.v1.Batch\x12\x0f\n\x07settled\x18\x04 \x01(\x04\x12\x0f\n\x07patient\x18\x05 \x01(\x08\"v\n\x14\x41ppendStreamResponse\x12(\n\x08outcomes\x18\x01 \x03(\x0b\x32\x16.switchyard.v1.Outcome\x12\x1a\n\x12sequencer_endpoint\x18\x02 \x01(\t\x12\x18\n\x10standby_endpoint\x18\x03 \x01(\t\"@\n\x07Outcome\x12\x10\n\x08position\x18\x01 \x01(\x04\x12#\n\x05\x65rror\x18\x02 \x01(\x0b\x32\x14.switchyard.v1.Error\"n\n\x0bReadRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x11\n\x04\x66rom\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0f\n\x02to\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\x0e\n\x06\x66ollow\x18\x04 \x01(\x08\x12\x0e\n\x06log_id\x18\x05 \x01(\x04\x42\x07\n\x05_fromB\x05\n\x03_to\"[\n\x0cReadResponse\x12\x0f\n\x07\x65ntries\x18\x01 \x03(\x0c\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0e\n\x06log_id\x18\x03 \x01(\x04\x12\x10\n\x03\x65nd\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x06\n\x04_end\"\x1a\n\x0bTailRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\"?\n\x0cTailResponse\x12\x0c\n\x04tail\x18\x01 \x01(\x04\x12\x12\n\ntrim_point\x18\x02 \x01(\x04\x12\r\n\x05\x66\x65nce\x18\x03 \x01(\x04\"\x1e\n\x0fIdentifyRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\"\"\n\x10IdentifyResponse\x12\x0e\n\x06log_id\x18\x01 \x01(\x04\":\n\x0bTrimRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x0e\n\x06\x62\x65\x66ore\x18\x02 \x01(\x04\x12\x0e\n\x06log_id\x18\x03 \x01(\x04\"\"\n\x0cTrimResponse\x12\x12\n\ntrim_point\x18\x01 \x01(\x04\"O\n\x10SetCursorRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x10\n\x08position\x18\x03 \x01(\x04\x12\x0e\n\x06log_id\x18\x04 \x01(\x04\"\x13\n\x11SetCursorResponse\"@\n\x13\x44\x65leteCursorRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x0e\n\x06log_id\x18\x03 \x01(\x04\"\x16\n\x14\x44\x65leteCursorResponse\"\xac\x03\n\x05\x45rror\x12\'\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x19.switchyard.v1.Error.Code\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\r\n\x05value\x18\x03 \x01(\x04\"\xd9\x02\n\x04\x43ode\x12\x14\n\x10\x43ODE_UNSPECIFIED\x10\x00\x12\x0b\n\x07INVALID\x10\x01\x12\r\n\tTOO_LARGE\x10\x02\x12\x0f\n\x0bNO_SUCH_LOG\x10\x03\x12\x0e\n\nLOG_EXISTS\x10\x04\x12\x14\n\x10NO_SUCH_PROTOCOL\x10\x05\x12\x10\n\x0cNO_SUCH_NODE\x10\x06\x12\x0b\n\x07TRIMMED\x10\x07\x12\r\n\tPAST_TAIL\x10\x08\x12\x0e\n\nWRONG_TAIL\x10\t\x12\n\n\x06\x46\x45NCED\x10\n\x12\x10\n\x0cTOKEN_REUSED\x10\x0b\x12\x13\n\x0fOUT_OF_SEQUENCE\x10\x0c\x12\x12\n\x0e\x41LREADY_LANDED\x10\r\x12\x0b\n\x07\x45XPIRED\x10\x0e\x12\x0b\n\x07REFUSED\x10\x0f\x12\x0b\n\x07UNKNOWN\x10\x10\x12\x13\n\x0fUNAUTHENTICATED\x10\x11\x12\r\n\tFORBIDDEN\x10\x12\x12\x0e\n\nSUPERSEDED\x10\x14\x12\x08\n\x04LOST\x10\x13\x32\xe4\x04\n\x03Log\x12\x45\n\x06\x41ppend\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n\x0c\x41ppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x01\x30\x01\x12\x41\n\x04Read\x12\x1a.switchyard.v1.ReadRequest\x1a\x1b.switchyard.v1.ReadResponse0\x01\x12?\n\x04Tail\x12\x1a.switchyard.v1.TailRequest\x1a\x1b.switchyard.v1.TailResponse\x12K\n\x08Identify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12?\n\x04Trim\x12\x1a.switchyard.v1.TrimRequest\x1a\x1b.switchyard.v1.TrimResponse\x12N\n\tSetCursor\x12\x1f.switchyard.v1.SetCursorRequest\x1a .switchyard.v1.SetCursorResponse\x12W\n\x0c\x44\x65leteCursor\x12\".switchyard.v1.DeleteCursorRequest\x1a#.switchyard.v1.DeleteCursorResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -49,31 +49,31 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_READREQUEST']._serialized_start=674
   _globals['_READREQUEST']._serialized_end=784
   _globals['_READRESPONSE']._serialized_start=786
-  _globals['_READRESPONSE']._serialized_end=851
-  _globals['_TAILREQUEST']._serialized_start=853
-  _globals['_TAILREQUEST']._serialized_end=879
-  _globals['_TAILRESPONSE']._serialized_start=881
-  _globals['_TAILRESPONSE']._serialized_end=944
-  _globals['_IDENTIFYREQUEST']._serialized_start=946
-  _globals['_IDENTIFYREQUEST']._serialized_end=976
-  _globals['_IDENTIFYRESPONSE']._serialized_start=978
-  _globals['_IDENTIFYRESPONSE']._serialized_end=1012
-  _globals['_TRIMREQUEST']._serialized_start=1014
-  _globals['_TRIMREQUEST']._serialized_end=1072
-  _globals['_TRIMRESPONSE']._serialized_start=1074
-  _globals['_TRIMRESPONSE']._serialized_end=1108
-  _globals['_SETCURSORREQUEST']._serialized_start=1110
-  _globals['_SETCURSORREQUEST']._serialized_end=1189
-  _globals['_SETCURSORRESPONSE']._serialized_start=1191
-  _globals['_SETCURSORRESPONSE']._serialized_end=1210
-  _globals['_DELETECURSORREQUEST']._serialized_start=1212
-  _globals['_DELETECURSORREQUEST']._serialized_end=1276
-  _globals['_DELETECURSORRESPONSE']._serialized_start=1278
-  _globals['_DELETECURSORRESPONSE']._serialized_end=1300
-  _globals['_ERROR']._serialized_start=1303
-  _globals['_ERROR']._serialized_end=1731
-  _globals['_ERROR_CODE']._serialized_start=1386
-  _globals['_ERROR_CODE']._serialized_end=1731
-  _globals['_LOG']._serialized_start=1734
-  _globals['_LOG']._serialized_end=2346
+  _globals['_READRESPONSE']._serialized_end=877
+  _globals['_TAILREQUEST']._serialized_start=879
+  _globals['_TAILREQUEST']._serialized_end=905
+  _globals['_TAILRESPONSE']._serialized_start=907
+  _globals['_TAILRESPONSE']._serialized_end=970
+  _globals['_IDENTIFYREQUEST']._serialized_start=972
+  _globals['_IDENTIFYREQUEST']._serialized_end=1002
+  _globals['_IDENTIFYRESPONSE']._serialized_start=1004
+  _globals['_IDENTIFYRESPONSE']._serialized_end=1038
+  _globals['_TRIMREQUEST']._serialized_start=1040
+  _globals['_TRIMREQUEST']._serialized_end=1098
+  _globals['_TRIMRESPONSE']._serialized_start=1100
+  _globals['_TRIMRESPONSE']._serialized_end=1134
+  _globals['_SETCURSORREQUEST']._serialized_start=1136
+  _globals['_SETCURSORREQUEST']._serialized_end=1215
+  _globals['_SETCURSORRESPONSE']._serialized_start=1217
+  _globals['_SETCURSORRESPONSE']._serialized_end=1236
+  _globals['_DELETECURSORREQUEST']._serialized_start=1238
+  _globals['_DELETECURSORREQUEST']._serialized_end=1302
+  _globals['_DELETECURSORRESPONSE']._serialized_start=1304
+  _globals['_DELETECURSORRESPONSE']._serialized_end=1326
+  _globals['_ERROR']._serialized_start=1329
+  _globals['_ERROR']._serialized_end=1757
+  _globals['_ERROR_CODE']._serialized_start=1412
+  _globals['_ERROR_CODE']._serialized_end=1757
+  _globals['_LOG']._serialized_start=1760
+  _globals['_LOG']._serialized_end=2372
 # @@protoc_insertion_point(module_scope)
