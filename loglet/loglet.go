@@ -42,10 +42,10 @@ type Store interface {
 	// writes nothing. The caller fills in the protocol's name.
 	Place(Request) (Placement, error)
 
-	// Read returns the batches from offset from on: at least one, none at or
-	// beyond to, and no more once they reach limit bytes. The caller knows that
-	// everything below to is committed, so any intact copy will do.
-	Read(t *loop.Task, p Placement, from, to Offset, limit int) ([][]byte, error)
+	// Read returns the batches from offset r.From on: at least one, none at or
+	// beyond r.To, and no more once they reach r.Limit bytes. The caller knows that
+	// everything below r.To is committed, so any intact copy will do.
+	Read(t *loop.Task, p Placement, r Range) ([][]byte, error)
 
 	// Fill makes p hold every batch below length, durably and in every copy that
 	// it keeps, drawing what it lacks from source. The placement is either new or
@@ -55,6 +55,15 @@ type Store interface {
 	// Delete frees whatever p holds or was prepared for, and succeeds only once
 	// that is certain. It may be repeated. No later append to p commits.
 	Delete(t *loop.Task, p Placement) error
+}
+
+// A Range is what one [Store.Read] asks for.
+type Range struct {
+	From, To Offset
+	Limit    int
+	// Rank is a hint of who should wait where disks are short. It is zero unless a
+	// client is catching up, and then it is the time at which the segment opened.
+	Rank int64
 }
 
 // A Source returns a segment's batches from offset from on: at least one, and

@@ -17,9 +17,6 @@ type Placement struct {
 	Location string `json:"location,omitempty"`
 	// Busy hints that the segment is likely to fill up.
 	Busy bool `json:"busy,omitempty"`
-	// Rank is a hint to [Store.Read], and is never stored. It is zero unless a client
-	// is catching up, and then it is the time at which the segment opened.
-	Rank int64 `json:"-"`
 }
 
 // A Member is one node's part in a placement.

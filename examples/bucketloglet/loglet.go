@@ -76,8 +76,8 @@ func (b bucket) sealAndList(t *loop.Task, p loglet.Placement) ([]blob.Object, er
 }
 
 // Read returns one batch, which is all that it must.
-func (b bucket) Read(t *loop.Task, p loglet.Placement, from, _ loglet.Offset, _ int) ([][]byte, error) {
-	batch, err := b.get(t, batchOf(p, from))
+func (b bucket) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	batch, err := b.get(t, batchOf(p, r.From))
 	return [][]byte{batch}, err
 }
 

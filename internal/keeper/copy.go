@@ -89,7 +89,7 @@ func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
 		if !w.has(s) {
 			return nil, errOvertaken
 		}
-		batches, err := k.logs.ReadSegment(t, s, from, to, chunk)
+		batches, err := k.logs.ReadSegment(t, s, loglet.Range{From: from, To: to, Limit: chunk})
 		if err != nil {
 			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, err)
 		}
@@ -150,6 +150,6 @@ func (k *Keeper) serveConfirm(t *loop.Task, _ string, s *chain.Segment) (*rpc.No
 	if s.End == nil || s.Empty() {
 		return nil, errors.New("the segment has no last batch")
 	}
-	_, err := k.logs.ReadSegment(t, s, s.End.Offset-1, s.End.Offset, 1)
+	_, err := k.logs.ReadSegment(t, s, loglet.Range{From: s.End.Offset - 1, To: s.End.Offset, Limit: 1})
 	return &rpc.Nothing{}, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -101,7 +102,7 @@ func (k *Keeper) salvage(t *loop.Task, s *chain.Segment) batch.Edge {
 		limit = *s.Restored
 	}
 	for failures := 0; read.Offset < limit.Offset && failures < salvageAttempts; {
-		batches, err := k.logs.ReadSegment(t, s, read.Offset, limit.Offset, chunkBytes)
+		batches, err := k.logs.ReadSegment(t, s, loglet.Range{From: read.Offset, To: limit.Offset, Limit: chunkBytes})
 		if err != nil {
 			failures++
 			t.Sleep(salvagePause)

@@ -80,12 +80,12 @@ func (c centralLoglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, er
 	})
 }
 
-func (c centralLoglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
+func (c centralLoglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	return call(t, c.p, centralName, "central.read", centralTimeout, func() (batches [][]byte, err error) {
 		held := c.segment(p).batches
-		for at := from; at < min(to, loglet.Offset(len(held))) && (at == from || limit > 0); at++ {
+		for at := r.From; at < min(r.To, loglet.Offset(len(held))) && (at == r.From || r.Limit > 0); at++ {
 			b := held[at](nil)
-			batches, limit = append(batches, b), limit-len(b)
+			batches, r.Limit = append(batches, b), r.Limit-len(b)
 		}
 		if batches == nil {
 			err = errors.New("no such batch")

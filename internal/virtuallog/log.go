@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -162,7 +163,7 @@ func (l *Log) seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
 	if err != nil || tail == 0 {
 		return s.Beginning(), err
 	}
-	last, err := l.logs.ReadSegment(t, s, tail-1, tail, 1)
+	last, err := l.logs.ReadSegment(t, s, loglet.Range{From: tail - 1, To: tail, Limit: 1})
 	if err != nil {
 		return batch.Edge{}, fmt.Errorf("reading the last batch: %w", err)
 	}

@@ -194,12 +194,12 @@ func (l *Log) fetch(t *loop.Task, from Bookmark, to loglet.Offset, limit int, ur
 		}
 		// Followers of the tail all want the same batches; a reader far behind would only flush them out.
 		recent := s.Number+1 >= l.Chain.Open().Number && to+recentBatches >= l.end(s).Offset
+		r := loglet.Range{From: from.Offset, To: to, Limit: limit}
 		if !recent && !urgent {
-			s = new(*s)
-			s.Placement.Rank = s.Origin.Time.UnixMilli()
+			r.Rank = s.Origin.Time.UnixMilli()
 		}
 		batches, err := l.logs.cache.load(t, s.ID, from.Offset, to, recent, func() ([]batch.Batch, error) {
-			return l.logs.ReadSegment(t, s, from.Offset, to, limit)
+			return l.logs.ReadSegment(t, s, r)
 		})
 		if err == nil {
 			return batches, nil
@@ -212,21 +212,21 @@ func (l *Log) fetch(t *loop.Task, from Bookmark, to loglet.Offset, limit int, ur
 }
 
 // ReadSegment reads a segment's loglet once, and checks what it gets.
-func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, from, to loglet.Offset, limit int) ([]batch.Batch, error) {
+func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, r loglet.Range) ([]batch.Batch, error) {
 	store, err := ls.Protocols.Store(s.Placement.Protocol)
 	if err != nil {
 		return nil, err
 	}
-	raw, err := store.Read(t, s.Placement, from, to, limit)
+	raw, err := store.Read(t, s.Placement, r)
 	if err != nil {
 		return nil, err
 	}
-	if len(raw) == 0 || loglet.Offset(len(raw)) > to-from {
-		return nil, fmt.Errorf("the loglet gave %d batches for offsets %d to %d", len(raw), from, to)
+	if len(raw) == 0 || loglet.Offset(len(raw)) > r.To-r.From {
+		return nil, fmt.Errorf("the loglet gave %d batches for offsets %d to %d", len(raw), r.From, r.To)
 	}
 	batches := make([]batch.Batch, len(raw))
 	for i := range raw {
-		if batches[i], err = batch.Check(raw[i], s.ID, from+loglet.Offset(i)); err != nil {
+		if batches[i], err = batch.Check(raw[i], s.ID, r.From+loglet.Offset(i)); err != nil {
 			return nil, err
 		}
 		end := batches[i].End()

@@ -29,10 +29,10 @@ type shelf struct {
 	rank    int64 // of the last
 }
 
-func (s *shelf) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, _ int) ([][]byte, error) {
-	s.reads, s.rank = s.reads+1, p.Rank
+func (s *shelf) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	s.reads, s.rank = s.reads+1, r.Rank
 	t.Sleep(time.Duration(t.Rand.Int64N(int64(time.Millisecond))))
-	return s.batches[p.ID][from:min(to, from+3)], nil
+	return s.batches[p.ID][r.From:min(r.To, r.From+3)], nil
 }
 
 func (s *shelf) Seal(_ *loop.Task, p loglet.Placement) (loglet.Offset, error) {

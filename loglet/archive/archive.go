@@ -73,7 +73,7 @@ func (s *Store) open(t *loop.Task, p loglet.Placement) (blob.Store, error) {
 }
 
 // Read implements [loglet.Store].
-func (s *Store) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
+func (s *Store) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	blobs, err := s.open(t, p)
 	if err != nil {
 		return nil, err
@@ -85,9 +85,9 @@ func (s *Store) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, l
 		}
 		s.cache(p.ID, x)
 	}
-	blocks := x.covering(from, to, min(limit, maxRead))
+	blocks := x.covering(r.From, r.To, min(r.Limit, maxRead))
 	if len(blocks) == 0 {
-		return nil, fmt.Errorf("%s in %s has no batch %d", indexName(p), p.Location, from)
+		return nil, fmt.Errorf("%s in %s has no batch %d", indexName(p), p.Location, r.From)
 	}
 	batches, err := loop.Block(t, readTimeout, func(ctx context.Context) ([][]byte, error) {
 		first, last := blocks[0], blocks[len(blocks)-1]
@@ -105,10 +105,10 @@ func (s *Store) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, l
 	if err != nil {
 		return nil, err
 	}
-	batches = batches[from-blocks[0].From:]
+	batches = batches[r.From-blocks[0].From:]
 	n := 0
-	for ; n < len(batches) && loglet.Offset(n) < to-from && (n == 0 || limit > 0); n++ {
-		limit -= len(batches[n])
+	for ; n < len(batches) && loglet.Offset(n) < r.To-r.From && (n == 0 || r.Limit > 0); n++ {
+		r.Limit -= len(batches[n])
 	}
 	return batches[:n], nil
 }

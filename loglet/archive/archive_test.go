@@ -55,7 +55,9 @@ func TestDamagedPart(t *testing.T) {
 	require.NoError(t, os.WriteFile(parts[0], data, 0o600))
 
 	read := func(from loglet.Offset) ([][]byte, error) {
-		return loop.Run(t.Context(), n.Loop, func(task *loop.Task) ([][]byte, error) { return n.Store.Read(task, p, from, length, 1<<20) })
+		return loop.Run(t.Context(), n.Loop, func(task *loop.Task) ([][]byte, error) {
+			return n.Store.Read(task, p, loglet.Range{From: from, To: length, Limit: 1 << 20})
+		})
 	}
 	_, err = read(0)
 	require.ErrorContains(t, err, "checksum")

@@ -125,15 +125,15 @@ func (l *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 }
 
 // Read implements [loglet.Store].
-func (l *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
+func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	var (
 		k       = keysOf(p)
 		batches [][]byte
 		size    int
 	)
 	for page := firstPage; ; {
-		end := min(to, from+loglet.Offset(page))
-		found, err := l.read(t, &pb.RangeRequest{Key: []byte(k.batch(from)), RangeEnd: []byte(k.batch(end))}, time.Duration(page)*time.Millisecond)
+		end := min(r.To, r.From+loglet.Offset(page))
+		found, err := l.read(t, &pb.RangeRequest{Key: []byte(k.batch(r.From)), RangeEnd: []byte(k.batch(end))}, time.Duration(page)*time.Millisecond)
 		if err != nil {
 			return nil, err
 		}
@@ -141,12 +141,12 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, 
 			return nil, errGone(p)
 		}
 		for _, batch := range found.Kvs {
-			batches, size, from = append(batches, batch.Value), size+len(batch.Value), from+1
-			if size >= limit || from == to {
+			batches, size, r.From = append(batches, batch.Value), size+len(batch.Value), r.From+1
+			if size >= r.Limit || r.From == r.To {
 				return batches, nil
 			}
 		}
-		page = min(maxPage, 1+(limit-size)/(size/len(batches)))
+		page = min(maxPage, 1+(r.Limit-size)/(size/len(batches)))
 	}
 }
 

@@ -102,14 +102,14 @@ func (b *broken) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	return tail, err
 }
 
-func (b *broken) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
+func (b *broken) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	switch b.bug {
 	case readPastEnd:
-		to++
+		r.To++
 	case readPastLimit:
-		limit++
+		r.Limit++
 	}
-	batches, err := b.Loglet.Read(t, p, from, to, limit)
+	batches, err := b.Loglet.Read(t, p, r)
 	if b.bug == readDamaged && len(batches) > 400 {
 		batches[400][0]++
 	}

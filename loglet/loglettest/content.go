@@ -51,7 +51,7 @@ func (c *trial) source(data content, length loglet.Offset) loglet.Source {
 func (c *trial) read(n Node, p loglet.Placement, data content, from, to loglet.Offset, limit int) loglet.Offset {
 	var batches [][]byte
 	c.must(n, "Read", func(t *loop.Task) (err error) {
-		batches, err = n.Store.Read(t, p, from, to, limit)
+		batches, err = n.Store.Read(t, p, loglet.Range{From: from, To: to, Limit: limit})
 		return err
 	})
 	count := loglet.Offset(len(batches))
@@ -98,7 +98,7 @@ func (c *trial) expectEveryCopy(p loglet.Placement, data content, length loglet.
 func (c *trial) expectGone(p loglet.Placement) {
 	c.onEach(func(_ int, n Node) {
 		err := c.try(n, "Read", func(t *loop.Task) error {
-			_, err := n.Store.Read(t, p, 0, 1, 1)
+			_, err := n.Store.Read(t, p, loglet.Range{To: 1, Limit: 1})
 			return err
 		})
 		if err == nil {

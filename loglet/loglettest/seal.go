@@ -122,7 +122,7 @@ func checkFillSealed(c *trial) {
 
 	moved := c.place()
 	c.fill(c.away, moved, tail, func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
-		return c.away.Store.Read(t, w.p, from, to, 64<<10)
+		return c.away.Store.Read(t, w.p, loglet.Range{From: from, To: to, Limit: 64 << 10})
 	})
 	c.delete(c.away, w.p)
 	c.expectEveryCopy(moved, w.data, tail)

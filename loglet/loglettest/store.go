@@ -192,7 +192,7 @@ func checkStoreOutage(c *trial, outage Fault) {
 	)
 	calls.Go(func() {
 		_ = c.try(c.away, "Read", func(t *loop.Task) error {
-			_, err := c.away.Store.Read(t, kept, 0, length, 1)
+			_, err := c.away.Store.Read(t, kept, loglet.Range{To: length, Limit: 1})
 			return err
 		})
 	})

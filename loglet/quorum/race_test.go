@@ -127,7 +127,7 @@ func TestASealCopiesWhatOnlyOneReplicaHas(t *testing.T) {
 		s.expectTail(1)
 		s.only("b", "c")
 		s.expectTail(1)
-		if _, err := s.caller.Read(s.Task, s.placement, 0, 1, 1); err != nil || s.committed != 0 {
+		if _, err := s.caller.Read(s.Task, s.placement, loglet.Range{To: 1, Limit: 1}); err != nil || s.committed != 0 {
 			t.Errorf("without a, Read returned %v; %d batches committed", err, s.committed)
 		}
 	})

@@ -31,12 +31,12 @@ const (
 )
 
 // Read implements [loglet.Store].
-func (q *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
+func (q *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	method := readMethod
-	if limit >= loglet.BulkRead {
+	if r.Limit >= loglet.BulkRead {
 		method = bulkReadMethod
 	}
-	return q.readAny(t, method, p.Members, readRequest{From: from, To: to, Limit: limit, Rank: p.Rank})
+	return q.readAny(t, method, p.Members, readRequest{From: r.From, To: r.To, Limit: r.Limit, Rank: r.Rank})
 }
 
 // readAny returns the first answer of any member.

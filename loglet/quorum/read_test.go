@@ -17,7 +17,8 @@ func TestReadersOfCrowdedDisksAskTheSameMember(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		var (
 			network, names = rpctest.New(task.Loop), []string{"a", "b", "c"}
-			placement      = loglet.Placement{Rank: 1}
+			placement      loglet.Placement
+			rank           = int64(1)
 			readers        []*Loglet
 			diskTakes      time.Duration
 		)
@@ -36,7 +37,7 @@ func TestReadersOfCrowdedDisksAskTheSameMember(t *testing.T) {
 		task.Sleep(time.Second)
 		asked := func(offset loglet.Offset) (members []string) {
 			for _, q := range readers {
-				batches, err := q.Read(task, placement, offset, offset+1, 1)
+				batches, err := q.Read(task, placement, loglet.Range{From: offset, To: offset + 1, Limit: 1, Rank: rank})
 				require.NoError(t, err)
 				members = append(members, string(batches[0]))
 			}
@@ -47,7 +48,7 @@ func TestReadersOfCrowdedDisksAskTheSameMember(t *testing.T) {
 		outsider, sources := network.Join("d"), map[string]bool{}
 		q := New(outsider, peers.New(outsider, func() peers.Report { return peers.Report{} }))
 		for range 50 {
-			batches, err := q.Read(task, placement, 0, 1, 1)
+			batches, err := q.Read(task, placement, loglet.Range{To: 1, Limit: 1, Rank: rank})
 			require.NoError(t, err)
 			sources[string(batches[0])] = true
 		}
@@ -65,7 +66,7 @@ func TestReadersOfCrowdedDisksAskTheSameMember(t *testing.T) {
 		}
 		require.Len(t, used, 3)
 
-		placement.Rank = 0
+		rank = 0
 		require.Equal(t, names, asked(0), "the tail is in memory, and is best read at home")
 	})
 }

@@ -40,7 +40,7 @@ type stripe struct {
 func stripes(p loglet.Placement) []stripe {
 	all := make([]stripe, len(p.Children))
 	for i, child := range p.Children {
-		child.Busy, child.Rank = p.Busy, p.Rank
+		child.Busy = p.Busy
 		all[i] = stripe{child, loglet.Offset(i), loglet.Offset(len(all))}
 	}
 	return all
@@ -82,25 +82,25 @@ func (l *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 }
 
 // Read asks the stripes at once, and interleaves their answers until one runs out.
-func (l *Loglet) Read(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit int) ([][]byte, error) {
+func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	all := stripes(p)
 	if len(all) == 0 {
 		return nil, errors.New("the placement has no stripes")
 	}
-	reads := make([]*loop.Future[[][]byte], min(len(all), int(to-from)))
-	share := (limit-1)/len(reads) + 1
-	if limit >= loglet.BulkRead {
+	reads := make([]*loop.Future[[][]byte], min(len(all), int(r.To-r.From)))
+	share := (r.Limit-1)/len(reads) + 1
+	if r.Limit >= loglet.BulkRead {
 		share = max(share, loglet.BulkRead)
 	}
 	for i := range reads {
-		s := all[(int(from)+i)%len(all)]
+		s := all[(int(r.From)+i)%len(all)]
 		reads[i] = loop.Spawn(t, func(t *loop.Task) ([][]byte, error) {
-			return l.child.Read(t, s.Placement, s.below(from), s.below(to), share)
+			return l.child.Read(t, s.Placement, loglet.Range{From: s.below(r.From), To: s.below(r.To), Limit: share, Rank: r.Rank})
 		})
 		defer reads[i].Cancel()
 	}
 	var batches [][]byte
-	for i, size := 0, 0; i == 0 || size < limit && i < int(to-from); i++ {
+	for i, size := 0, 0; i == 0 || size < r.Limit && i < int(r.To-r.From); i++ {
 		answer, err := reads[i%len(all)].Wait(t)
 		if err != nil && i == 0 {
 			return nil, err

@@ -81,8 +81,8 @@ var bugs = []bug{
 	}},
 	{"read-past-the-end", "BUG_READ_PAST_END", []edit{
 		{
-			"internal/virtuallog/read.go", "store.Read(t, s.Placement, from, to, limit)",
-			"func() ([][]byte, error) { if s.End != nil && to == s.End.Offset { to++ }; return store.Read(t, s.Placement, from, to, limit) }()",
+			"internal/virtuallog/read.go", "store.Read(t, s.Placement, r)",
+			"func() ([][]byte, error) { if s.End != nil && r.To == s.End.Offset { r.To++ }; return store.Read(t, s.Placement, r) }()",
 		},
 	}},
 	{"trim-stops-a-reader-at-its-point", "", []edit{
