@@ -44,7 +44,8 @@ const Forever = ^uint64(0)
 type span struct {
 	from    Bookmark
 	to      loglet.Offset
-	bytes   int // an estimate
+	limit   int  // in bytes
+	urgent  bool // it does not wait its turn with the readers of history
 	batches *loop.Future[[]batch.Batch]
 	took    *time.Duration
 }
@@ -89,7 +90,8 @@ func (l *Log) read(t *loop.Task, from Bookmark, until uint64, urgent bool) iter.
 				if s.to == 0 {
 					break
 				}
-				out = append(out, l.start(t, s, urgent))
+				s.urgent = urgent
+				out = append(out, l.start(t, s))
 				account()
 			}
 			if len(out) == 0 {
@@ -109,7 +111,7 @@ func (l *Log) read(t *loop.Task, from Bookmark, until uint64, urgent bool) iter.
 			page := Page{batches, out[0].from}
 			pace.observe(page, *out[0].took, l.growth())
 			if err == nil && page.Next.Offset < out[0].to {
-				out[0] = l.start(t, out[0], urgent)
+				out[0] = l.start(t, out[0])
 			} else {
 				out = slices.Delete(out, 0, 1)
 			}
@@ -147,7 +149,7 @@ func (l *Log) plan(next *Bookmark, until uint64) (span, error) {
 			n := min(int(min(end.Offset-next.Offset, spanBatches)), spanBytes/average+1)
 			from := *next
 			next.Offset += loglet.Offset(n)
-			return span{from: from, to: next.Offset, bytes: n * average}, nil
+			return span{from: from, to: next.Offset, limit: 2 * n * average}, nil
 		}
 		if s.End == nil {
 			break
@@ -156,11 +158,11 @@ func (l *Log) plan(next *Bookmark, until uint64) (span, error) {
 	return span{}, nil
 }
 
-func (l *Log) start(t *loop.Task, s span, urgent bool) span {
+func (l *Log) start(t *loop.Task, s span) span {
 	s.took = new(time.Duration)
 	s.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
 		defer func(began time.Time) { *s.took = t.Since(began) }(t.Now())
-		return l.fetch(t, s.from, s.to, 2*s.bytes, urgent)
+		return l.fetch(t, s)
 	})
 	return s
 }
@@ -185,20 +187,20 @@ func (l *Log) end(s *chain.Segment) batch.Edge {
 }
 
 // fetch reads committed batches from wherever the chain says that they are now.
-func (l *Log) fetch(t *loop.Task, from Bookmark, to loglet.Offset, limit int, urgent bool) ([]batch.Batch, error) {
+func (l *Log) fetch(t *loop.Task, want span) ([]batch.Batch, error) {
 	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 200 * time.Millisecond}
 	for began := t.Now(); ; backoff.Wait(t) {
-		s, err := l.segment(from.Segment)
+		s, err := l.segment(want.from.Segment)
 		if err != nil {
 			return nil, err
 		}
 		// Followers of the tail all want the same batches; a reader far behind would only flush them out.
-		recent := s.Number+1 >= l.Chain.Open().Number && to+recentBatches >= l.end(s).Offset
-		r := loglet.Range{From: from.Offset, To: to, Limit: limit}
-		if !recent && !urgent {
+		recent := s.Number+1 >= l.Chain.Open().Number && want.to+recentBatches >= l.end(s).Offset
+		r := loglet.Range{From: want.from.Offset, To: want.to, Limit: want.limit}
+		if !recent && !want.urgent {
 			r.Rank = s.Origin.Time.UnixMilli()
 		}
-		batches, err := l.logs.cache.load(t, s.ID, from.Offset, to, recent, func() ([]batch.Batch, error) {
+		batches, err := l.logs.cache.load(t, s.ID, r.From, r.To, recent, func() ([]batch.Batch, error) {
 			return l.logs.ReadSegment(t, s, r)
 		})
 		if err == nil {
@@ -263,7 +265,7 @@ func (l *Log) Seek(t *loop.Task, p batch.Position) (Bookmark, error) {
 			fraction = float64(p-low.Position) / float64(high.Position-low.Position)
 		}
 		probe := min(low.Offset+loglet.Offset(fraction*float64(high.Offset-low.Offset)), high.Offset-1)
-		batches, err := l.fetch(t, Bookmark{s.Number, probe}, probe+1, 1, true)
+		batches, err := l.fetch(t, span{from: Bookmark{s.Number, probe}, to: probe + 1, limit: 1, urgent: true})
 		if err != nil {
 			return Bookmark{}, err
 		}
