@@ -64,7 +64,7 @@ func (c *Controller) convict(node nodeRun) { c.offences[node] = c.offences[node]
 // strain is the evidence against a sequencer, over all the segments that it has had in a row.
 type strain struct {
 	chokedFrom, chokedTo time.Time
-	dropouts             []dropout // the latest
+	dropouts             []dropout // the latest few, oldest first
 }
 
 type dropout struct {
@@ -80,7 +80,10 @@ func (s *strain) proven(now time.Time) bool {
 	if now.Sub(s.chokedTo) < strainMemory {
 		need--
 	}
-	recent := slices.DeleteFunc(slices.Clone(s.dropouts), func(d dropout) bool { return now.Sub(d.at) >= strainMemory })
+	recent := s.dropouts
+	for len(recent) > 0 && now.Sub(recent[0].at) >= strainMemory {
+		recent = recent[1:]
+	}
 	return len(recent) >= need && slices.ContainsFunc(recent, func(d dropout) bool { return d.node != recent[0].node })
 }
 
