@@ -66,13 +66,13 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, e
 	return candidates, err
 }
 
-// awaitNodes keeps a wish from being judged on an opinion that is about to change. Just
-// after a start some nodes have yet to answer, and others were tried before they listened.
-// A handover never waits here: it makes do with the nodes that it has, or tries again.
-func (c *Controller) awaitNodes(t *loop.Task, wish chain.Wish, base chain.Layout) {
-	for began := t.Now(); t.Since(began) < nodePatience; t.Sleep(pollEvery / 10) {
-		if _, err := c.settle(&wish, base); c.peers.Acquainted() && !api.AsError(err).Retryable() {
-			return
+// awaitNodes returns judge's verdict on a wish, once it does not rest on an opinion that is about
+// to change. Just after a start some nodes have yet to answer, and others were tried before they
+// listened. A handover never waits here: it makes do with the nodes that it has, or tries again.
+func (c *Controller) awaitNodes(t *loop.Task, judge func() error) error {
+	for began := t.Now(); ; t.Sleep(pollEvery / 10) {
+		if err := judge(); c.peers.Acquainted() && !api.AsError(err).Retryable() || t.Since(began) >= nodePatience {
+			return err
 		}
 	}
 }
@@ -97,11 +97,15 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 	if err := c.logs.Store.Sync(t); err != nil {
 		return nil, err
 	}
-	c.awaitNodes(t, wish, defaultLayout)
-	if len(wish.Nodes) == 0 {
-		wish.Nodes = c.leastLoaded()
-	}
-	candidates, err := c.settle(&wish, defaultLayout)
+	var candidates []Candidate
+	anywhere := len(wish.Nodes) == 0
+	err := c.awaitNodes(t, func() (err error) {
+		if anywhere {
+			wish.Nodes = c.leastLoaded()
+		}
+		candidates, err = c.settle(&wish, defaultLayout)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -153,13 +157,19 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 			return nil, err
 		}
 	}
-	c.awaitNodes(t, wish, log.Chain.Layout)
 	for !log.Chain.Heard(wish.ID) {
 		settled, asked := wish, false
-		if _, err := c.settle(&settled, log.Chain.Layout); err != nil {
+		err := c.awaitNodes(t, func() error {
+			settled = wish
+			_, err := c.settle(&settled, log.Chain.Layout)
+			return err
+		})
+		if log.Chain.Heard(wish.ID) {
+			break // An earlier try got through meanwhile.
+		} else if err != nil {
 			return nil, err
 		}
-		err := log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
 			if c.Wish != nil && c.Wish.ID != ahead {
 				ahead, began = c.Wish.ID, t.Now()
 			}
