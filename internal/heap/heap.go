@@ -24,6 +24,8 @@ const (
 	stackCost = 10
 	// To stay below its ceiling a heap grows by less, but never by less than this percentage.
 	minPercent = 25
+	// runtimePage is the unit in which Go's runtime deals out the heap.
+	runtimePage = 8 << 10
 )
 
 // Bounds say how far a heap may grow before it is collected: to Floor bytes, or by
@@ -64,13 +66,22 @@ func Keep(ctx context.Context, b Bounds) bool {
 }
 
 // Warm touches the memory that the heap will grow into, by making garbage until it is collected.
+//
+// Live objects may be scattered, and the runtime does not count the gaps between them. So that
+// those do not come on top, each piece is one page, and the pages in use stop at the heap's goal.
 func Warm(ctx context.Context) {
 	for began := collections(); collections() == began && sleep.For(ctx, time.Millisecond); {
-		garbage := make([]byte, 1<<20)
-		for i := 0; i < len(garbage); i += os.Getpagesize() {
-			garbage[i] = 1
+		if read("/memory/classes/heap/objects:bytes")+read("/memory/classes/heap/unused:bytes") >= read("/gc/heap/goal:bytes") {
+			runtime.GC()
+			break
 		}
-		escape.Store(&garbage[0])
+		for range 1 << 20 / runtimePage {
+			garbage := new([runtimePage]byte)
+			for i := 0; i < len(garbage); i += os.Getpagesize() {
+				garbage[i] = 1
+			}
+			escape.Store(&garbage[0])
+		}
 	}
 	escape.Store(nil)
 }
