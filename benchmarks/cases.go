@@ -73,7 +73,7 @@ func calm(r *rig) error {
 
 func light(r *rig) error {
 	_, err := r.steady(bench.Config{Rate: 1000, Warmup: 2 * time.Second}, 30*time.Second)
-	r.add("idle_percent", r.idlePercent(3*time.Second))
+	r.add("idle_percent", r.idlePercent(3*time.Second, 10*time.Second))
 	return err
 }
 
@@ -152,15 +152,15 @@ func manyLogs(r *rig) error {
 		r.add("node_lost", load.Window(from, from.Add(5*time.Second)).Wait.Max)
 		return nil
 	})
-	r.add("idle_percent", r.idlePercent(40*time.Second))
+	r.add("idle_percent", r.idlePercent(40*time.Second, 10*time.Second))
 	return err
 }
 
-// idlePercent is the busiest node's share of a core, once it has had time to settle.
-func (r *rig) idlePercent(settle time.Duration) float64 {
+// idlePercent is the busiest node's share of a core over a window, once it has had time to settle.
+func (r *rig) idlePercent(settle, window time.Duration) float64 {
 	r.sleep(settle)
 	cost := r.meter()
-	r.sleep(10 * time.Second)
+	r.sleep(window)
 	_, busiest := cost()
 	return 100 * busiest
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
+	"github.com/switchyard-log/switchyard/internal/heap"
 )
 
 // fill writes about that many gigabytes to a log of its own, and checks them.
@@ -154,7 +155,8 @@ func (r *rig) swapsAndIdle(chain string) error {
 	})
 	load.Stop()
 	result, checkErr := load.Wait()
-	r.add(chain+"_idle_percent", r.idlePercent(70*time.Second)) // by when the disks and etcd have tidied up
+	// It begins once the disks and etcd have tidied up, and holds one warming of the heap.
+	r.add(chain+"_idle_percent", r.idlePercent(70*time.Second, heap.WarmEvery))
 	return errors.Join(err, checkErr, judge(result))
 }
 

@@ -17,9 +17,10 @@ import (
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
+// WarmEvery is how often a quiet process warms its heap, which the runtime would give back after two minutes.
+const WarmEvery = 45 * time.Second
+
 const (
-	// The runtime gives back what a quiet process has not used for two minutes.
-	warmEvery = 45 * time.Second
 	// Stacks are the dearest thing to scan, so each byte of them raises the bounds by this many.
 	stackCost = 10
 	// To stay below its ceiling a heap grows by less, but never by less than this percentage.
@@ -92,7 +93,7 @@ var escape atomic.Pointer[byte]
 func KeepWarm(ctx context.Context) {
 	for Warm(ctx); ; {
 		before := collections()
-		if !sleep.For(ctx, warmEvery) {
+		if !sleep.For(ctx, WarmEvery) {
 			return
 		}
 		if collections() == before {
