@@ -34,6 +34,29 @@ The other work moves these more than the chain does. So one cluster swapped a lo
 each. The median pauses were 5.4 and 5.2 ms, the 90th percentiles 8.0 and 8.4, and the worst 317 and 134. What caused those, and the 688 above,
 was not established. Idle CPU stays higher for about a minute after the chain is built, and then falls to where it began.
 
+## Memory that came while idle
+
+Later runs had a node at 486 MiB, and idle at 10 to 15% of a core. The suspect was something that grows with the chain, and that was wrong. With 10,000
+segments the sequencer's live heap was 83 MB, of which 40 were recent batches, 7 the chain and 4.5 the disk's records of its copies. No idle profile showed a pass over the segments.
+
+Sampling every node's memory showed that the peak came a minute or more after the last append, in one step, with a burst of CPU. That was the
+[warming of the heap](memory.md), which made garbage in pieces of 1 MiB until the next collection. Many small appends had left the live objects scattered. The pieces did not fit
+between them, and the runtime does not count gaps towards its goal, so the garbage took new pages, and each was a fault. The benchmark measured idleness for 10 s, and warming
+comes every 45, so it gave 4% or 12% by luck; one run gave 13% with the *short* chain. It now measures for 45 s.
+
+| Warming | The largest node's peak (MiB) | Idle with a short chain (% of a core, over 45 s) | With 10,000 segments |
+|---|---|---|---|
+| Pieces of 1 MiB | 481, 515; alone, 417, and 511 while profiled | 3.6, 4.6 | 5.8, 4.4 |
+| Pieces of one page | alone, 401: gaps within pages still cost some nodes 60 to 70 MiB | | |
+| **and only until the pages in use reach the heap's goal** | 370, 366 | 4.2, 5.1 | 5.3, 4.8 |
+
+Except where it says alone, the first and last builds ran at once on the same 8 cores, at a load average of 5 to 15. The idle figures differ by less than their noise.
+A warming now takes about a quarter of a second of CPU, or 0.6% of a core; one that took new pages took up to 0.8 s.
+
+Two things follow the rate of recent swaps, here 70 to 120 a second, and were left. About 40 MiB of what a member still holds is etcd's mapped file, grown by the history of
+those changes. And the minute of higher CPU after the chain is built goes to timers; by its length, these are the ones with which each replica drops a prepared copy that is never used.
+A real load of large batches on a heap so scattered might take new pages as the warming did. That was not measured.
+
 ## An idle node
 
 `perf` showed almost no work: the time went to waking up, 450 to 880 times a second counting all threads, for timers and pings that each
