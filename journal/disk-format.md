@@ -48,9 +48,10 @@ It is not undecidable. A tear leaves each sector old or new, and damage seldom d
 
 The checksum is seeded with the sector's position and, on purpose, not with the nonce. So what a recycled file held before is as sound as what replaces it, and
 the rule needs no knowledge of which write was under way: a sector that is neither sound nor zeros is damage. It follows that a file is not recycled if it is in
-the old format or known to be damaged, and that the format is in the file's name, where damage cannot hide it.
+the old format or this run has seen damage in it, and that the format is in the file's name, where damage cannot hide it.
 
-Only the first frame that is missing or flawed is judged. Damage further on, in a recycled file's unused part, has cost nothing.
+Only the first frame that is missing or flawed is judged. Damage further on, in a recycled file's unused part, has cost nothing. If a new copy happens to end just there,
+it says that it is damaged when it is not, and is made again.
 
 The price is 0.8% of the space, a pass over the bytes each way, and a folder that older builds refuse. All four seeds now pass, on the commits where they failed with only this
 change applied. In 2933039121 the course is the same up to the seal, which now says `n1 has lost data`, and waits.
@@ -58,7 +59,7 @@ Four tests had used a flipped bit to stand for a tear; they now put a sector bac
 
 ## What it cannot tell
 
-A sector of the last group that reads as zeros, or as it was before, is a tear as far as anything on the disk can show. The sidecar settles it
+A sector of the last group that reads as zeros, or as that place in this or another copy's file once did, is a tear as far as anything on the disk can show. The sidecar settles it
 2 s after the last write, or at a clean stop; after a crash, 2 s after the copy is next opened. The same goes for a file that loses its
 end beyond the sidecar, and for a copy that vanishes whole: those are older disks, which only other nodes can notice.
 

@@ -108,13 +108,11 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	if f.written, err = os.ReadFile(f.path(memoryFile)); errors.Is(err, fs.ErrNotExist) {
 		*m, err = memory{Format: folderFormat, Node: node, Disk: newID(), Ticket: newID()}, nil
 	} else if err == nil {
-		err = json.Unmarshal(f.written, m)
+		err = m.parse(f.written)
 	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("cannot read the identity of the folder %s: %w", dir, err)
-	case m.Format < oldestFolderFormat || m.Format > folderFormat:
-		return nil, fmt.Errorf("the folder %s has format %d, and this version knows %d", dir, m.Format, folderFormat)
 	case m.Node != node:
 		return nil, fmt.Errorf("the folder %s belongs to node %s, not to %s", dir, m.Node, node)
 	case m.Cluster == "":
@@ -169,6 +167,14 @@ func (f *folder) renew() error {
 		return err
 	}
 	return errors.Join(renameio.WriteFile(f.path(labelFile), f.get().label(), 0o600), disk.SyncDir(f.path(segmentsDir)))
+}
+
+func (m *memory) parse(text []byte) error {
+	err := json.Unmarshal(text, m)
+	if err == nil && (m.Format < oldestFolderFormat || m.Format > folderFormat) {
+		err = fmt.Errorf("it has format %d, and this version knows %d", m.Format, folderFormat)
+	}
+	return err
 }
 
 func (m *memory) label() []byte { return fmt.Appendln(nil, m.Disk) }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,7 +30,7 @@ func (f *StoppedFolder) Owner() (node, cluster string, format int, err error) {
 	var m memory
 	text, err := os.ReadFile(filepath.Join(f.dir, memoryFile))
 	if err == nil {
-		err = json.Unmarshal(text, &m)
+		err = m.parse(text)
 	}
 	return m.Node, m.Cluster, m.Format, err
 }

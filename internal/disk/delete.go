@@ -103,7 +103,7 @@ func totalSize(spares []*spare) (bytes int64) {
 	return bytes
 }
 
-// addSpare keeps a file for reuse only if its sectors are sound: others would pass for damage in its next life.
+// addSpare keeps a file for reuse only if its sectors are thought sound: others may pass for damage in its next life.
 func (s *Store) addSpare(name string, size int64, sound bool) {
 	f := &spare{name, size, s.loop.Now().Add(s.opts.SpareFor)}
 	if sound {
