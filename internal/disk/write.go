@@ -2,11 +2,8 @@ package disk
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -127,29 +124,7 @@ func (c *copyFile) writeGroup() {
 		if buf == nil {
 			buf = newBuffer(size)
 		}
-		if way := os.Getenv("WAY"); way != "" && len(g.frames) > 3 {
-			var parts errgroup.Group
-			for frames := range slices.Chunk(g.frames, max(2, (len(g.frames)+3)/4)) {
-				parts.Go(func() error {
-					part := group{g.identity, frames[0].position, g.commit, frames}
-					data := buf[part.start-g.start : part.end()-g.start]
-					part.encode(data)
-					if way == "write" {
-						_, err := file.WriteAt(data, part.start)
-						return err
-					}
-					return nil
-				})
-			}
-			if err := parts.Wait(); err != nil {
-				return err
-			}
-			if way == "write" {
-				return file.Sync()
-			}
-		} else {
-			g.encode(buf[:size])
-		}
+		g.encode(buf[:size])
 		return writeAndSync(file, buf[:size], g.start)
 	}, func(err error) {
 		s.buffers.put(buf, large)
