@@ -57,8 +57,8 @@ func TestDamageIsNotTakenForATornEnd(t *testing.T) {
 				fs.FlipBit(name, headerBit(n))
 			}
 		}, nil},
-		{"the last batch", true, func(_ *rig, fs *memfs.FS, name string) { fs.FlipBit(name, batchBit(14)) }, []loglet.Offset{0, 14}},
-		{"the last header", true, func(_ *rig, fs *memfs.FS, name string) { fs.FlipBit(name, headerBit(14)) }, []loglet.Offset{0, 14}},
+		{"the last batch", true, func(r *rig, _ *memfs.FS, name string) { r.tear(name, 14*block+sector) }, []loglet.Offset{0, 14}},
+		{"the last header", true, func(r *rig, _ *memfs.FS, name string) { r.tear(name, 14*block) }, []loglet.Offset{0, 14}},
 		{"the whole file", true, func(r *rig, fs *memfs.FS, name string) { r.must(fs.Remove(name)) }, nil},
 		{"the end of the file", true, func(r *rig, fs *memfs.FS, name string) {
 			f, err := fs.Open(name)
@@ -114,6 +114,15 @@ func TestDamageToAnySectorOfTheLastGroupIsNoticed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDamageInTheLastGroupSparesTheRestOfIt(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.must(r.write(1, 0, 15)) // one group of several frames
+	fs = fs.Crash(nil)
+	fs.FlipBit(r.file(".copy").Name, batchBit(0))
+	r.next(fs).wantHeld(1, damaged, 1, 15)
 }
 
 // A write must not cover the only sign of damage, for the sidecar that records it may fail.

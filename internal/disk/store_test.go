@@ -336,6 +336,6 @@ func TestCloseProvesTheLastGroup(t *testing.T) {
 	r := start(t, fs)
 	r.writeEach(1, 0, 3)
 	r.store.Close()
-	fs.FlipBit(r.file(".copy").Name, batchBit(2))
+	r.tear(r.file(".copy").Name, 2*block)
 	r.next(fs).wantReadErr(1, 2, disk.ErrDamaged)
 }
