@@ -27,6 +27,9 @@ const (
 	answerWeight = 16 << 10
 	// A move sends the backlog again, so it waits this long for there to be none.
 	movePatience = 100 * time.Millisecond
+	// On the sequencer's node it waits half as long for a sign of life, as the standby
+	// does, unless one has been late within lateMemory.
+	lateMemory = 20 * time.Second
 )
 
 // An appendStream is one attempt to get a writer's queue answered, by one node.
@@ -49,6 +52,8 @@ type appendStream struct {
 	sending    bool
 	timeouts   int
 	patient    bool      // what the node was last told
+	heavy      bool      // as of the last full window
+	late       time.Time // when the node last was
 	delivering bool      // the receiver is in the caller's callbacks
 	fromIdle   bool      // the next response is the first since nothing was owed
 	spent      bool      // the log takes nothing more from this identity
@@ -116,6 +121,8 @@ func (s *appendStream) watch() {
 	if s.patient {
 		silence = min(silence*patientFactor<<min(2*s.timeouts, 4), maxPatience)
 		silence += rand.N(silence / 2)
+	} else if s.heavy && s.sequencer == s.conn.node.endpoint && time.Since(s.late) > lateMemory {
+		silence /= 2
 	}
 	s.dog.start(ns.patience(silence, s.timeouts))
 }
@@ -164,8 +171,12 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	}
 
 	w.mu.Lock()
-	if took := s.dog.stop(); s.fromIdle {
+	took := s.dog.stop()
+	if s.fromIdle {
 		s.conn.nodes.observe(took)
+	}
+	if took >= s.conn.nodes.silence/ticksOfPatience {
+		s.late = time.Now()
 	}
 	s.fromIdle, s.delivering = false, true
 	err := s.match(response.Outcomes)
@@ -248,9 +259,9 @@ func (s *appendStream) followSequencer() {
 	if s.windowBytes += answerWeight; s.windowBytes < heavyBytes && !behind {
 		return
 	}
-	heavy := behind || time.Since(s.window) < heavyWindow
+	s.heavy = behind || time.Since(s.window) < heavyWindow
 	s.window, s.windowBytes = time.Now(), 0
-	if !heavy || s.scouting || s.sequencer == s.conn.node.endpoint {
+	if !s.heavy || s.scouting || s.sequencer == s.conn.node.endpoint {
 		return
 	}
 	to := s.conn.nodes.acquireAt(s.sequencer)

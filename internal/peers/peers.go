@@ -22,6 +22,8 @@ const (
 	minPatience    = 5
 	maxPatience    = 64
 	patienceMemory = 20 * time.Second
+	// A peer that is watched closely gets only shortPatience, if it has lately answered every ping within a tick.
+	shortPatience = 2
 
 	// A peer is pinged at every tick while something depends on it, and otherwise rarely.
 	interestTicks = 50
@@ -62,9 +64,11 @@ type Peer struct {
 
 	silent   int // ticks since the oldest unanswered ping, or 0
 	quiet    int // ticks since the last ping
-	interest int // ticks of close watching left
+	interest int // ticks of watching left
+	urgency  int // ticks of close watching left
 	patience int
 	slowAt   time.Time
+	lateAt   time.Time
 }
 
 // A Table is a node's opinion of every node, itself included.
@@ -139,6 +143,14 @@ func (t *Table) Watch(name string) {
 	}
 }
 
+// WatchClosely is Watch for a node whose silence holds up much work. Its loss is worth more risk of a false alarm.
+func (t *Table) WatchClosely(name string) {
+	if p := t.find(name); p != nil {
+		p.urgency = interestTicks
+		t.Watch(name)
+	}
+}
+
 // Lost reports whether a run is over, as far as this node can tell. The run
 // was known to be going at the given time, so older reports say nothing of it.
 func (t *Table) Lost(name string, run uint64, known time.Time) bool {
@@ -196,11 +208,11 @@ func (t *Table) tick() {
 	t.beat = t.endpoint.Now().Truncate(idleEvery)
 	for _, p := range t.peers {
 		p.quiet++
-		p.interest = max(0, p.interest-1)
+		p.interest, p.urgency = max(0, p.interest-1), max(0, p.urgency-1)
 		if p.silent > 0 {
 			p.silent++
 		}
-		if p.silent > p.patience {
+		if p.silent > p.patience || p.silent > shortPatience && p.urgency > 0 && t.endpoint.Since(p.lateAt) > patienceMemory {
 			t.markDown(p)
 		}
 		if p.Down && p.quiet >= downTicks || !p.Down && (p.eventful() || !t.beat.Equal(last)) {
@@ -227,7 +239,11 @@ func (t *Table) ping(p *Peer) {
 
 func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 	now := t.endpoint.Now()
-	if p.Run == report.Run && p.silent > p.patience && p.silent < 3*p.patience {
+	late := p.Run == report.Run && p.silent > 1 && p.silent < 3*p.patience
+	if late {
+		p.lateAt = now
+	}
+	if late && p.silent > p.patience {
 		p.patience, p.slowAt = min(2*p.patience, maxPatience), now
 	} else if now.Sub(p.slowAt) > patienceMemory {
 		p.patience, p.slowAt = max(p.patience/2, minPatience), now

@@ -92,16 +92,18 @@ func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error
 	return tail, err
 }
 
-// Marks is how a node follows sequencers. It watches closely those that are busy.
+// Marks is how a node follows sequencers. It watches those that are at work.
 func Marks(e *rpc.Endpoint, peers *peers.Table) virtuallog.MarkSource {
 	return func(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
-		node := log.Chain.Open().Sequencer
-		mark, err := markMethod.Call(t, e, node, &markRequest{*addressOf(log), after}, markHold+askTimeout)
+		open := log.Chain.Open()
+		mark, err := markMethod.Call(t, e, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+askTimeout)
 		if err != nil {
 			return batch.Edge{}, err
 		}
-		if mark.Offset > after {
-			peers.Watch(node)
+		if mark.Offset > after && open.Placement.Busy {
+			peers.WatchClosely(open.Sequencer)
+		} else if mark.Offset > after {
+			peers.Watch(open.Sequencer)
 		}
 		return *mark, nil
 	}
