@@ -223,9 +223,7 @@ func follower(r *rig, metadataLeader string) (string, error) {
 }
 
 func leadingFollower(r *rig, metadataLeader string) (string, error) {
-	err := r.swap(&api.Layout{Nodes: []string{"n4", metadataLeader}})()
-	r.sleep(time.Second) // for the writer to follow
-	return metadataLeader, err
+	return metadataLeader, r.sequenceOn("n4", metadataLeader)
 }
 
 func sequencer(r *rig, metadataLeader string) (string, error) {
@@ -233,13 +231,24 @@ func sequencer(r *rig, metadataLeader string) (string, error) {
 	if err != nil || open.Sequencer != metadataLeader {
 		return open.GetSequencer(), err
 	}
-	return leader(r, "n4")
+	return "n4", r.sequenceOn("n4")
 }
 
+// leader tries until the lead has stayed put, for a busy sequencer is relieved of it after some seconds.
 func leader(r *rig, name string) (string, error) {
-	err := r.swap(&api.Layout{Nodes: []string{name}})()
-	r.sleep(time.Second) // for the writer to follow
-	return name, err
+	if err := r.sequenceOn(name); err != nil {
+		return "", err
+	}
+	status, err := r.client.Status(r.ctx)
+	if err != nil || status.MetadataLeader == name {
+		return name, err
+	}
+	return leader(r, status.MetadataLeader)
+}
+
+func (r *rig) sequenceOn(nodes ...string) error {
+	defer r.sleep(time.Second) // for the writer to follow
+	return r.swap(&api.Layout{Nodes: nodes})()
 }
 
 func failure(pick role, signal syscall.Signal) func(*rig) error {

@@ -53,7 +53,7 @@ type appendStream struct {
 	timeouts   int
 	patient    bool      // what the node was last told
 	heavy      bool      // as of the last full window
-	late       time.Time // when the node last was
+	late       time.Time // when the node last took a quarter of the usual patience
 	delivering bool      // the receiver is in the caller's callbacks
 	fromIdle   bool      // the next response is the first since nothing was owed
 	spent      bool      // the log takes nothing more from this identity
@@ -115,7 +115,9 @@ func (s *appendStream) run() error {
 }
 
 // watch starts the watchdog. The writer's lock is held.
-func (s *appendStream) watch() {
+func (s *appendStream) watch() { s.dog.start(s.patience()) }
+
+func (s *appendStream) patience() time.Duration {
 	ns := s.conn.nodes
 	silence := ns.silence
 	if s.patient {
@@ -124,7 +126,7 @@ func (s *appendStream) watch() {
 	} else if s.heavy && s.sequencer == s.conn.node.endpoint && time.Since(s.late) > lateMemory {
 		silence /= 2
 	}
-	s.dog.start(ns.patience(silence, s.timeouts))
+	return ns.patience(silence, s.timeouts)
 }
 
 // send returns when nothing is ready, or for good at the first failure, whose cause the receiver learns.

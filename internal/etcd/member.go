@@ -244,6 +244,15 @@ func (m *Member) Close() {
 	})
 }
 
+// TakeLead has the leader hand over to this member.
+func (m *Member) TakeLead() error {
+	return m.use(context.Background(), func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, farewell)
+		defer cancel()
+		return m.moveLeader(ctx, m.ID())
+	})
+}
+
 // HandOver spares the others an election. It offers the lead to each in turn,
 // since etcd's own choice waits for seconds on one that is frozen.
 func (m *Member) HandOver() {

@@ -4,6 +4,7 @@
 // itself. So every node follows who has the seats (members.go); each decides
 // whether its own member may run (own.go); and the one whose member leads fills
 // the seats of those that have gone, one change at a time (lead.go, plan.go).
+// The lead is kept away from busy sequencers (relieve.go).
 package members
 
 import (
@@ -90,6 +91,7 @@ func Start(l *loop.Loop, config Config) *Host {
 	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}}
 	l.Go(h.follow)
 	l.Go(h.sit)
+	l.Go(h.relieve)
 	return h
 }
 

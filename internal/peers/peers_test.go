@@ -115,6 +115,28 @@ func TestASlowNodeEarnsPatienceAndLosesItAgain(t *testing.T) {
 	})
 }
 
+func TestACloselyWatchedNodeIsMissedSoonerUnlessItHasBeenLate(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(time.Second)
+		p.hiccup((shortPatience + 2) * tick)
+		if p.changes != 2 {
+			t.Errorf("the first hiccup made %d changes, want down and up", p.changes)
+		}
+		for range 2 * patienceMemory / time.Second {
+			p.hiccup((shortPatience + 2) * tick)
+		}
+		if p.changes != 2 {
+			t.Errorf("later hiccups made %d changes", p.changes-2)
+		}
+		p.Sleep(patienceMemory)
+		p.Isolate("b")
+		if took := p.until(true); took > (shortPatience+2)*tick {
+			t.Errorf("long afterwards, silence was noticed after %v", took)
+		}
+	})
+}
+
 func TestARunIsLostOnlyOnNewsThatIsFresherThanTheRun(t *testing.T) {
 	story(t, func(p *pair) {
 		p.Isolate("b")
