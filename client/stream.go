@@ -53,7 +53,7 @@ type appendStream struct {
 	timeouts   int
 	patient    bool      // what the node was last told
 	heavy      bool      // as of the last full window
-	late       time.Time // when the node last took a quarter of the usual patience
+	late       time.Time // when the node last took over a third of the usual patience
 	delivering bool      // the receiver is in the caller's callbacks
 	fromIdle   bool      // the next response is the first since nothing was owed
 	spent      bool      // the log takes nothing more from this identity
@@ -177,7 +177,7 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	if s.fromIdle {
 		s.conn.nodes.observe(took)
 	}
-	if took >= s.conn.nodes.silence/ticksOfPatience {
+	if took > s.conn.nodes.silence/3 {
 		s.late = time.Now()
 	}
 	s.fromIdle, s.delivering = false, true
