@@ -35,6 +35,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
 | [Separate machines](separate-machines.md) | What changes when links cost something, and power really goes |
 | [Slow machines](slow-machines.md) | Telling a slow sequencer from a slow replica, and from too much load |
+| [Silence](silence.md) | How long to wait for a sequencer that has stopped answering |
 
 | Around the log | |
 |---|---|

@@ -57,6 +57,17 @@ The price is 0.8% of the space, a pass over the bytes each way, and a folder tha
 change applied. In 2933039121 the course is the same up to the seal, which now says `n1 has lost data`, and waits.
 Four tests had used a flipped bit to stand for a tear; they now put a sector back to zeros.
 
+Three runs of each format, by turns, in two sittings. The medians at 150,000/s showed no difference that both sittings agreed on: 2.5-2.7 ms before and 2.7-3.3 after, and then 2.7-3.0 and 2.5-3.4.
+
+| Flat out, thousands a second | First sitting | Second |
+|---|---|---|
+| Before | 525, 803, 777 | 325, 759, 694 |
+| **With checksums** | 638, 734, 708 | 766, 728, 638 |
+| And a large group encoded in four parts at once (`674acf6`) | | 806, 734, 722 |
+| And written in those parts too (the same commit) | | 222, 774, 713 |
+
+So the checksums may cost up to a tenth of the ceiling. Encoding in parts won about 6% back, for a tenth more CPU, which is less than runs differ by. It was removed.
+
 ## What it cannot tell
 
 A sector of the last group that reads as zeros, or as that place in this or another copy's file once did, is a tear as far as anything on the disk can show. The sidecar settles it
