@@ -212,7 +212,7 @@ Eight of the 13 seeds pass with just the fixes applied to `929951a`: the four ab
 Five more were left open at the time. Other commits take other courses from the same seeds.
 
 - 4275932, 4405110 and 4547635 damage the last write before a crash. In each a seal missed committed batches.
-  The [guarantees](../docs/guarantees.md#5-faults-cost-time-not-answers) leave that case out, but the simulator's dice do not.
+  Such damage [is now noticed](disk-format.md#a-checksum-in-each-sector).
 - 4159280 takes a disk back by 150 ms of writes, and a seal missed committed batches. The system could have known, and [now does](vouching.md#a-count-that-rested).
 - 4180026 has more to retire than its own rate of 1 MiB/s can copy in the 90 s allowed. The test was wrong, and [has been replaced](simulator.md#two-seeds-with-large-entries).
 
@@ -261,10 +261,44 @@ a tail of 0 while the only other holder was cut off. The guarantees listed that 
 All four pass since [each sector has a checksum](disk-format.md#a-checksum-in-each-sector).
 The sweep was stopped at its time limit without a summary, some time after its 8,812th seed.
 
+#### With a checksum in each sector
+
+A fourth reader checked `b4d7454`, and then **`dc9cf6f`**, after the last fix. **On that commit nothing failed, and every run finished.**
+
+| Commit | Simulator's seeds | Failed | `verify`'s runs, none failed | Millions of appends | Faults | Recorded runs, none failed | Millions of appends |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `b4d7454` | 480,000 from 20000000 | **2** | 16 | 139 | 1,874 | 4 | 9.7 |
+| `dc9f62d` | 800,000 from 30000000 | 0 | | | | | |
+| **`dc9cf6f`** | 600,000 from 40000000 | 0 | 30 | 223 | 3,354 | 4 | 30.6 |
+
+Seed 20128926 needs 238 s at its own copying rate, and passes with just [the keepers' new limit](simulator.md#two-seeds-with-large-entries). In 20427766 a disk went back by 345 ms of writes, its only witness in reach
+had been killed meanwhile, and a seal missed committed batches. The guarantees leave that out. With [the change to the count](vouching.md#a-count-that-rested) the seed takes another course, so its passing proves nothing.
+
+| Recorded on separate machines, for 230 to 270 s | Load | `b4d7454` | `dc9cf6f` |
+|---|---|---|---|
+| An upgrade from `c2c3192`, with four power cuts on the way; old copies damaged and repaired; the old build refuses a folder; a wipe | 8,000/s of 1 KB | passed | passed |
+| The way back, a disk at a time, with a power cut | 8,000/s of 1 KB | passed | |
+| Three times: one of three nodes is down, the others lose power, one has its last writes spoilt and the other stays away | 3,000/s of 512 B | passed | passed |
+| A pause, a one-way cut, a full disk, a wipe, a kill; three power cuts on all, and a founder never returns | 20,000/s of 1 KB | passed | passed |
+| The sequencer and the store's leader frozen; pauses of 30 to 90 ms; a one-way cut; a lossy link; an older disk; a power cut | 100,000/s of 64 B | | passed |
+
+In the third, the logs waited for the node that was away. **`c2c3192` had the same faults beside `b4d7454`, and lost acknowledged entries**: the recorder counted 1,179 violations.
+In the first upgrade a slip in the script kept the wiped node down for 87 s.
+
+On the simulated disk, 64,000 crashes at random operations gave no false *damaged*, and damage after each gave no silent loss. Reading the code found three claims that went too far, and the documents now say less:
+a sector from the same place in another copy passes for a tear, so does damage to a copy in the old format, and a damaged file can be recycled after a restart.
+
+| Changed test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Four that flipped a bit for a tear, `FuzzRecovery`, and the search for an entry in `e2e` | Yes, for the new format | Yes. Twelve bugs were planted in both commits, and the four catch what they did. The fuzzer excuses less |
+| `TestCloseProvesTheLastGroup`, at first left alone | It could no longer fail | Yes: it fails again without the sidecar |
+| The keepers' 90 s | Yes: the plan's rate could forbid it | Yes, unless the rate alone takes over 70 s. Keepers that are 30% slow, or copy half as much again, still fail |
+| The runbook for a lost majority, which now vouches | Yes: on `c2c3192` it fails if the two nodes stop 4 s apart | It asks for the same results, and passes with that gap |
+
 ### What this check does not cover
 
 - 150,000/s of 1 KB for more than a minute or so, or on separate machines. Nor how long any pause is, 60,000 connections, or more than seven nodes.
 - A missing sync of a copy: these machines keep direct writes through a cut of power. Only the simulator shows that, or tears a write.
-- Real ssh and systemd, and so the unit's restrictions. An archive in S3, or in a folder that machines share. An upgrade that changes a format, or of the etcd loglet's members in turn.
+- Real ssh and systemd, and so the unit's restrictions. An archive in S3, or in a folder that machines share. An upgrade of the etcd loglet's members in turn.
 - Restores, accepted losses, attacks on access control, the config database, HTTP and Python: they have stories in the suite, and were not run here.
 - Clocks that leap, which the check before had; an operator's own etcd; and, outside the simulator, more writers than a log remembers.
