@@ -61,6 +61,7 @@ Runs marked † had progress printing compiled in.
 | `8a0be83`, with the slower repair | quick † | passed twice; 2306 passed | 42, 39; 27 | 463 |
 | **`d1ab25d`** | quick † | passed twice; 2306 passed | 38, 42; 45 | 456 |
 | | slow | passed twice; 2306 passed † | 22, 30; 21 | 449 |
+| `dc9cf6f` | slow | passed twice; 2306 passed | 33, 34; 33 | 449 |
 
 **The margin is fair and not wide.** On the quick disks the longest waits for a whole cluster were about 40 s of the 60 allowed, and the trimmer still fell up to 9 GB behind, mostly while faults were in force.
 On the slow disk the cluster took only 9 to 11 million appends in a run, of the 20 million or so that were offered.

@@ -273,6 +273,7 @@ A fourth reader checked `b4d7454`, and then **`dc9cf6f`**, after the last fix. *
 
 Seed 20128926 needs 238 s at its own copying rate, and passes with just [the keepers' new limit](simulator.md#two-seeds-with-large-entries). In 20427766 a disk went back by 345 ms of writes, its only witness in reach
 had been killed meanwhile, and a seal missed committed batches. The guarantees leave that out. With [the change to the count](vouching.md#a-count-that-rested) the seed takes another course, so its passing proves nothing.
+The cause was then traced. The witness had heard the newer count at 472 ms, was due to save it at 685, and was killed at 652. With the change switched on at 200 ms of that seed, it has saved a newer count by 386.
 
 | Recorded on separate machines, for 230 to 270 s | Load | `b4d7454` | `dc9cf6f` |
 |---|---|---|---|
