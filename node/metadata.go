@@ -41,6 +41,7 @@ func (r *run) startMembers() error {
 	}
 	err := r.loop.Do(context.Background(), func(t *loop.Task) error {
 		r.members = members.Start(t.Loop, members.Config{
+			Kind: members.MetadataStore,
 			Member: etcd.MemberConfig{
 				Name: c.Name, Dir: r.folder.path(metadataDir), Token: self.Cluster, Peers: founders, Profile: etcd.Metadata, Logger: c.Logger,
 				Identity: r.identity, ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),

@@ -31,7 +31,7 @@ func (h *Host) lead(t *loop.Task) {
 		return
 	}
 	for _, n := range h.mislabelled(seats) {
-		if h.label(t, n.Name, !n.Metadata) != nil {
+		if h.label(t, n.Name, !h.Kind.Seated(n)) != nil {
 			return
 		}
 	}
@@ -44,7 +44,7 @@ func (h *Host) lead(t *loop.Task) {
 		err = h.add(t, p.node)
 	case next == promote:
 		if err = t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Promote(ctx, p.id) }); err == nil {
-			h.Logger.Info("promoted a metadata member", "member", p.node)
+			h.Logger.Info("promoted a "+h.Kind.Member, "member", p.node)
 		}
 	case next == remove && p.id == member.ID():
 		h.HandOver(t)
@@ -52,7 +52,7 @@ func (h *Host) lead(t *loop.Task) {
 		err = h.remove(t, etcd.Seat{ID: p.id, Name: p.node}, cmp.Or(p.unwanted, "it is not needed"))
 	}
 	if err != nil {
-		h.Logger.Debug("cannot change the metadata store's members yet", "error", err)
+		h.Logger.Debug("cannot change "+h.Kind.Cluster+"'s members yet", "error", err)
 	}
 }
 
@@ -126,14 +126,14 @@ func (h *Host) place(n metastore.Node) place {
 // mislabelled lists the nodes whose records are wrong about having a seat.
 func (h *Host) mislabelled(seats []etcd.Seat) []metastore.Node {
 	return slices.DeleteFunc(h.Store.Nodes(), func(n metastore.Node) bool {
-		return n.Metadata == slices.ContainsFunc(seats, func(s etcd.Seat) bool { return s.Peer == h.Peer(n.Address) })
+		return h.Kind.Seated(n) == slices.ContainsFunc(seats, func(s etcd.Seat) bool { return s.Peer == h.Peer(n.Address) })
 	})
 }
 
 func (h *Host) label(t *loop.Task, name string, seated bool) error {
 	return t.Within(changeTimeout, func(t *loop.Task) error {
 		return h.Store.UpdateNode(t, name, func(n *metastore.Node) error {
-			n.Metadata = seated
+			*h.Kind.label(n) = seated
 			return nil
 		})
 	})
@@ -151,7 +151,7 @@ func (h *Host) add(t *loop.Task, name string) error {
 	}
 	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.AddLearner(ctx, h.Peer(n.Address)) })
 	if err == nil {
-		h.Logger.Info("added a metadata member, as a learner", "member", name)
+		h.Logger.Info("added a "+h.Kind.Member+", as a learner", "member", name)
 	}
 	return err
 }
@@ -159,7 +159,7 @@ func (h *Host) add(t *loop.Task, name string) error {
 func (h *Host) remove(t *loop.Task, s etcd.Seat, why string) error {
 	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Remove(ctx, s.ID) })
 	if err == nil {
-		h.Logger.Info("removed a metadata member", "member", s.Name, "why", why)
+		h.Logger.Info("removed a "+h.Kind.Member, "member", s.Name, "why", why)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-// Package members keeps the embedded metadata store fully seated, on sound disks.
+// Package members keeps the embedded etcd clusters (kind.go) fully seated, on sound disks.
 //
 // etcd lets a member vote with whatever its disk holds, and replaces none by
 // itself. So every node follows who has the seats (members.go); each decides
@@ -46,6 +46,7 @@ type State struct {
 
 // Config is what a [Host] is made from.
 type Config struct {
+	Kind Kind
 	// Member describes this node's member. Its peers are the founders.
 	Member etcd.MemberConfig
 	// Peer gives the peer port of a node from its address, and Endpoint a client port from a peer port.
@@ -57,6 +58,7 @@ type Config struct {
 	// Save makes a state durable. It blocks.
 	Save func(State) error
 
+	// Client asks the cluster itself. Store has the nodes' records, whichever cluster this is.
 	Client  *etcd.Client
 	Store   *metastore.Store
 	Peers   *peers.Table
@@ -135,11 +137,11 @@ func (h *Host) Close() {
 func (h *Host) Problems() []string {
 	var problems []string
 	if h.held != "" {
-		problems = append(problems, fmt.Sprintf("the metadata member on %s is held back: %s", h.Witness.Name, h.held))
+		problems = append(problems, fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, h.held))
 	}
 	if h.member != nil {
 		if shortfall := h.shortfall(h.member.Seats(), h.member.Leads()); shortfall != "" {
-			problems = append(problems, "of the metadata store's members, "+shortfall)
+			problems = append(problems, "of "+h.Kind.Cluster+"'s members, "+shortfall)
 		}
 	}
 	return problems
@@ -175,7 +177,7 @@ func (h *Host) read(t *loop.Task) ([]etcd.Seat, error) {
 		h.State.Seats = seats
 		h.route()
 		if err := h.save(t); err != nil {
-			h.Logger.Warn("cannot remember the metadata store's members", "error", err)
+			h.Logger.Warn("cannot remember "+h.Kind.Cluster+"'s members", "error", err)
 		}
 	}
 	return seats, nil

@@ -74,7 +74,7 @@ func (h *Host) resume(t *loop.Task) {
 		h.held = fmt.Sprintf("%s; if you know that its disk is not an older copy: switchyard node vouch %s", verdict.Why, h.Witness.Name)
 		if !said && t.Since(began) > 4*reviewEvery {
 			said = true
-			h.Logger.Warn("this node's metadata member is held back", "why", h.held)
+			h.Logger.Warn("this node's "+h.Kind.Member+" is held back", "why", h.held)
 		}
 		if t.Since(began) > h.ReplaceAfter && h.giveUp(t) {
 			return
@@ -195,5 +195,5 @@ func (h *Host) stop(t *loop.Task, cause error) {
 
 func (h *Host) fail(err error) {
 	h.failure = err
-	h.Logger.Warn("this node's metadata member has stopped", "reason", err)
+	h.Logger.Warn("this node's "+h.Kind.Member+" has stopped", "reason", err)
 }

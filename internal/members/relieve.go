@@ -26,7 +26,7 @@ func (h *Host) relieve(t *loop.Task) {
 		case t.Since(since) > relieveAfter+time.Duration(seat)*time.Second:
 			err := t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
 			if since = t.Now(); err == nil {
-				h.Logger.Info("took the lead of the metadata store from a busy sequencer")
+				h.Logger.Info("took the lead of " + h.Kind.Cluster + " from a busy sequencer")
 			}
 		}
 	}

@@ -19,8 +19,10 @@ type Node struct {
 	// Disk is the identity of its data folder.
 	Disk uint64 `json:"disk"`
 	// Metadata is set if it embeds a member of the metadata store.
-	Metadata bool      `json:"metadata,omitempty"`
-	State    NodeState `json:"state,omitempty"`
+	Metadata bool `json:"metadata,omitempty"`
+	// EtcdMember is set if it embeds a member of the etcd protocol's cluster.
+	EtcdMember bool      `json:"etcd_member,omitempty"`
+	State      NodeState `json:"state,omitempty"`
 	// Swept is the last identity under which the folder was cleared of copies that no chain names.
 	// It is zero until the node has joined this store, which cannot answer for what came before.
 	Swept uint64 `json:"swept,omitempty"`
