@@ -3,8 +3,12 @@
 // A batch is encoded once. The same bytes cross the wire, reach the disks and
 // return to readers, who check them against where they expected to find them.
 //
-//	 0        4         5      6     8         16       24      32       40     48        52         56
-//	| CRC32C | version | kind | (0) | segment | offset | first | before | time | entries | previous | body
+//	 0        4         5      6           8         16       24      32       40     48        52         56
+//	| CRC32C | version | kind | described | segment | offset | first | before | time | entries | previous | description | body
+//
+// A segment's first batch, whatever its kind, has a description, which says where in
+// which log the segment belongs. Its size in bytes is in the field "described", which
+// is zero in every other batch. A batch of its own would cost each handover an fsync.
 //
 // The CRC covers all that follows it, the previous batch's CRC included, so the
 // CRC of a segment's last batch stands for the whole segment.
@@ -40,6 +44,8 @@ const (
 
 	// MaxBody is the size of the largest body.
 	MaxBody = loglet.MaxBatch - headerSize
+	// MaxDescription is the size of the largest description, which counts as part of the body.
+	MaxDescription = 1<<16 - 1
 )
 
 var (
@@ -61,19 +67,29 @@ type Edge struct {
 type Batch []byte
 
 // Checkpoint encodes the batches that open a segment at a position.
-func Checkpoint(segment uint64, start Position, now time.Time, table []byte) []Batch {
+func Checkpoint(segment uint64, start Position, now time.Time, description, table []byte) []Batch {
 	var batches []Batch
 	at := Edge{Position: start}
 	for kind := CheckpointPart; kind != CheckpointEnd; {
-		n := min(len(table), MaxBody)
+		n := min(len(table), MaxBody-len(description))
 		if n == len(table) {
 			kind = CheckpointEnd
 		}
-		b := append(make(Batch, headerSize, headerSize+n), table[:n]...)
+		b := append(begin(description, n), table[:n]...)
 		batches = append(batches, b.finish(kind, segment, at, now, 0))
-		table, at = table[n:], b.End()
+		description, table, at = nil, table[n:], b.End()
 	}
 	return batches
+}
+
+// begin returns a blank header and a description, which may be empty, with room for a body.
+func begin(description []byte, bodySize int) Batch {
+	if len(description) > MaxDescription {
+		panic(fmt.Sprintf("batch: a description has %d bytes", len(description)))
+	}
+	b := make(Batch, headerSize, headerSize+len(description)+bodySize)
+	le.PutUint16(b[6:], uint16(len(description)))
+	return append(b, description...)
 }
 
 // Encode makes the batch of records that follows an edge.
@@ -111,6 +127,8 @@ func Intact(raw []byte) (Batch, error) {
 		return nil, errors.New("a batch fails its checksum")
 	case b[4] != version || b.Kind() < CheckpointPart || b.Kind() > Records:
 		return nil, fmt.Errorf("a batch has format %d and kind %d, which this version does not know", b[4], b[5])
+	case b.bodyStart() > len(b):
+		return nil, errors.New("a batch is shorter than its description")
 	}
 	return b, nil
 }
@@ -132,7 +150,12 @@ func (b Batch) Segment() uint64 { return le.Uint64(b[8:]) }
 func (b Batch) Kind() Kind { return Kind(b[5]) }
 
 // Body is the records, or a piece of a checkpoint.
-func (b Batch) Body() []byte { return b[headerSize:] }
+func (b Batch) Body() []byte { return b[b.bodyStart():] }
+
+// Description is empty except in a segment's first batch. Package chain encodes it.
+func (b Batch) Description() []byte { return b[headerSize:b.bodyStart()] }
+
+func (b Batch) bodyStart() int { return headerSize + int(le.Uint16(b[6:])) }
 
 // Time is the sequencer's clock when it made the batch.
 func (b Batch) Time() time.Time { return time.Unix(0, int64(le.Uint64(b[40:]))) }

@@ -68,10 +68,25 @@ func TestCheckRefusesAnyDamageAndAnyOtherPlace(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstBatchHasTheDescription(t *testing.T) {
+	description, table := bytes.Repeat([]byte("d"), MaxDescription), bytes.Repeat([]byte("t"), MaxBody)
+	batches := Checkpoint(7, 9, time.Now(), description, table)
+	if len(batches) != 2 || len(batches[0]) != loglet.MaxBatch {
+		t.Fatalf("there are %d batches, and the first has %d bytes", len(batches), len(batches[0]))
+	}
+	first, err := Check(batches[0], 7, 0)
+	if err != nil || !bytes.Equal(first.Description(), description) || len(batches[1].Description()) > 0 {
+		t.Errorf("the descriptions have %d and %d bytes: %v", len(batches[0].Description()), len(batches[1].Description()), err)
+	}
+	if !bytes.Equal(slices.Concat(batches[0].Body(), batches[1].Body()), table) {
+		t.Error("the bodies are not the table")
+	}
+}
+
 func TestACheckpointIsSplitIntoChainedBatchesThatTakeNoPosition(t *testing.T) {
 	for size, parts := range map[int]int{0: 1, MaxBody: 1, MaxBody + 1: 2, 3 * MaxBody: 3} {
 		table, at := bytes.Repeat([]byte("abcdefg"), size)[:size], Edge{Position: 9}
-		batches := Checkpoint(7, 9, time.Now(), table)
+		batches := Checkpoint(7, 9, time.Now(), nil, table)
 		var joined []byte
 		for i, b := range batches {
 			if len(b) > loglet.MaxBatch || b.Start() != at || (b.Kind() == CheckpointEnd) != (i == parts-1) {
@@ -156,7 +171,7 @@ func FuzzCheck(f *testing.F) {
 	f.Add([]byte(sample()[4:]))
 	f.Fuzz(func(t *testing.T, summed []byte) {
 		b, err := Check(append(le.AppendUint32(nil, crc32.Checksum(summed, castagnoli)), summed...), 7, 3)
-		if err == nil && (b.End().Offset != 4 || b.Kind() > Records || len(b.Body()) != len(b)-headerSize) {
+		if err == nil && (b.End().Offset != 4 || b.Kind() > Records || len(b.Description())+len(b.Body()) != len(b)-headerSize) {
 			t.Errorf("%x passed", b)
 		}
 	})

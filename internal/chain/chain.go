@@ -78,7 +78,7 @@ type Segment struct {
 	Start batch.Position `json:"start"`
 	// End is set once the segment is sealed. The loglet may hold batches beyond
 	// it, but nobody ever asks for them. A segment is either empty, with an end
-	// at offset 0, or opens with a whole checkpoint.
+	// at offset 0, or opens with its [Description] and a whole checkpoint.
 	End *batch.Edge `json:"end,omitempty"`
 	// Sealed is when, by the clock of the node that did it.
 	Sealed time.Time `json:"sealed,omitzero"`

@@ -10,9 +10,15 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
+// maxLocation bounds a destination's URL, which each of the log's segments repeats in its description.
+const maxLocation = 2048
+
 // Check fails if a log's segments could not be placed at a destination. A node that
 // is away counts, for the move can wait until it is back or has been replaced.
 func (k *Keeper) Check(log *virtuallog.Log, to chain.Destination) error {
+	if len(to.Location) > maxLocation {
+		return api.Errorf(api.Error_INVALID, "a location has at most %d bytes, not %d", maxLocation, len(to.Location))
+	}
 	var serving []loglet.Member
 	for _, c := range k.controller.Candidates() {
 		if n, _ := k.logs.Store.Node(c.Node); n.State == metastore.Serving {

@@ -91,11 +91,12 @@ type submission struct {
 	reply   func([]writers.Answer, error)
 }
 
-// start opens the loglet and appends the checkpoint.
+// start opens the loglet, and appends the segment's description and the checkpoint.
 func (s *Sequencer) start(l *ledger) {
 	s.ledger, s.draft, s.Replayed = l, writers.NewDraft(l.table), s.host.Now()
 	s.appender = s.protocol.Open(s.Segment.Placement)
-	for _, b := range batch.Checkpoint(s.Segment.ID, s.Segment.Start, s.host.Now(), l.table.Checkpoint()) {
+	description := s.log.Chain.Describe(s.Segment).Encode()
+	for _, b := range batch.Checkpoint(s.Segment.ID, s.Segment.Start, s.host.Now(), description, l.table.Checkpoint()) {
 		s.send(b, nil)
 	}
 	s.cutSoon()
