@@ -38,10 +38,12 @@ func (f Folder) Put(ctx context.Context, name string, r io.Reader) error {
 	if err := errors.Join(makeDir(f.path(unfinished)), makeDir(filepath.Dir(target))); err != nil {
 		return err
 	}
-	f.sweep()
 	file, err := os.CreateTemp(f.path(unfinished), "")
 	if err != nil {
 		return err
+	}
+	if info, err := file.Stat(); err == nil {
+		f.sweep(info.ModTime())
 	}
 	err = errors.Join(fill(ctx, file, r), file.Close())
 	if err == nil {
@@ -67,11 +69,12 @@ func fill(ctx context.Context, file *os.File, r io.Reader) error {
 	return ctx.Err()
 }
 
-// sweep removes what crashed writers left behind.
-func (f Folder) sweep() {
+// sweep removes what crashed writers left behind. It goes by the file system's clock,
+// because a machine whose own is ahead would fail the Puts of all the others.
+func (f Folder) sweep(now time.Time) {
 	entries, _ := os.ReadDir(f.path(unfinished))
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+		if info, err := entry.Info(); err == nil && now.Sub(info.ModTime()) > abandonedAfter {
 			os.Remove(f.path(path.Join(unfinished, entry.Name())))
 		}
 	}

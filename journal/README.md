@@ -19,6 +19,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Long chains](long-chains.md) | A change costs the same with 10,000 segments, and an idle node wakes on shared beats |
 | [Catch-up](catch-up.md) | Readers that are behind share each read, and the hindmost goes first |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
+| [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [The archive](archive.md) | Objects that are a function of the batches alone |
 | [Stripes](striped.md) | A loglet made of loglets, whose tail is the first gap |
 

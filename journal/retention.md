@@ -8,7 +8,7 @@ when the open segment is in the way: it is mostly trimmed (after 2 s if it holds
 has reached half of a limit of the policy, or it is due for the archive. A segment with no entries is never rolled, so
 an idle log comes to rest. A log with no policy and nothing trimmed in its open segment has no timer at all.
 
-Age is counted from the seal, by the sealer's clock. That keeps entries up to half as long again as asked, and needs no
+Age is counted from the seal, by [a majority of the clocks](clocks.md). That keeps entries up to half as long again as asked, and needs no
 read. Counting from each batch's own time would be exact, but would free no more disk.
 
 **Cursors** hold back retention as they do any trim. Their limit has the same form as retention's, bytes or age, and only

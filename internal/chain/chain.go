@@ -80,8 +80,11 @@ type Segment struct {
 	// it, but nobody ever asks for them. A segment is either empty, with an end
 	// at offset 0, or opens with its [Description] and a whole checkpoint.
 	End *batch.Edge `json:"end,omitempty"`
-	// Sealed is when, by the clock of the node that did it.
+	// Sealed is when, by the clock of the node that did it. That clock may be wrong, so this is only a hint.
 	Sealed time.Time `json:"sealed,omitzero"`
+	// Date is a time by which the segment had been sealed, according to a majority of the nodes' clocks.
+	// Its age is counted from there. It is set soon after the seal, and until then the segment has no age.
+	Date time.Time `json:"date,omitzero"`
 
 	Placement loglet.Placement `json:"placement"`
 	// Whole is set once every copy is known to hold all of the segment. Until

@@ -28,7 +28,7 @@ func (c *Chain) Revise(editions []*Segment) *Change {
 			continue
 		}
 		revised := *next
-		revised.Origin = old.Origin
+		revised.Origin, revised.Date = old.Origin, old.Date
 		change.Segments = append(change.Segments, &revised)
 		for _, p := range old.Placements() {
 			if rest, ok := revised.Leftover(p); ok {

@@ -35,7 +35,36 @@ func (c *Chain) SetPolicy(p Policy) *Change {
 	return change
 }
 
-// Retain trims what the policy does not keep, given how much the open segment holds.
+// Age is how long the segment had been sealed at a time, or less.
+func (s *Segment) Age(now time.Time) time.Duration {
+	if s.Date.IsZero() {
+		return 0
+	}
+	return max(0, now.Sub(s.Date))
+}
+
+// Undated is the number of the first segment that has no date, which is the open one if all
+// the others have. Segments are dated in order, so none after it has a date either.
+func (c *Chain) Undated() uint64 {
+	return c.First + uint64(sort.Search(c.Segments.Len()-1, func(i int) bool { return c.Segments.At(i).Date.IsZero() }))
+}
+
+// SetDate gives a date to the undated segments below a number, all of which had been sealed by then.
+func (c *Chain) SetDate(below uint64, date time.Time) *Change {
+	change := &Change{Head: c.Head}
+	for number := c.Undated(); number < below && len(change.Segments) < MaxRevised; number++ {
+		dated := *c.Segment(number)
+		dated.Date = date
+		change.Segments = append(change.Segments, &dated)
+	}
+	if len(change.Segments) == 0 {
+		return nil
+	}
+	return change
+}
+
+// Retain trims what the policy does not keep, given a time that has certainly come,
+// and how much the open segment holds.
 func (c *Chain) Retain(now time.Time, openBytes uint64) *Change {
 	head := c.Head
 	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, openBytes))
@@ -53,7 +82,7 @@ func (c *Chain) horizon(l Limit, now time.Time, openBytes uint64) batch.Position
 	}
 	beyond := sort.Search(c.Segments.Len()-1, func(i int) bool {
 		s := c.Segments.At(i)
-		return (l.Bytes == 0 || c.Segments.bytesAfter(s.Number)+openBytes < l.Bytes) && (l.Age == 0 || now.Sub(s.Sealed) < l.Age)
+		return (l.Bytes == 0 || c.Segments.bytesAfter(s.Number)+openBytes < l.Bytes) && (l.Age == 0 || s.Age(now) < l.Age)
 	})
 	if beyond == 0 {
 		return 0

@@ -38,6 +38,7 @@ func (e *Engine) Problems(t *loop.Task) []string {
 			say("node %s gets no new segments: %s", p.Name, p.Sick)
 		}
 	}
+	problems = append(problems, e.Peers.ClockProblems()...)
 	for _, c := range e.Store.Chains() {
 		if open := c.Open(); open.Restored != nil && open.Forfeit == nil {
 			say("log %q was restored from a backup, and may have gone on after position %d: to give up what followed, see 'switchyard log accept-loss %[1]s --from %[3]d'",

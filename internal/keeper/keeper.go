@@ -72,6 +72,7 @@ type ward struct {
 	*virtuallog.Log
 	changed  time.Time // when this node last heard of a change to its chain
 	trimming *chore
+	dating   *chore
 	trimSeen batch.Position
 	// setbacks are the segments on which this node's last step did not finish the work, by number.
 	setbacks map[uint64]*setback
@@ -129,6 +130,7 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 		if w == nil {
 			w = &ward{Log: log, head: log.Chain.Head, alarms: map[uint64]*alarm{}}
 			w.trimming = k.newChore("trimming a log", after(0), func(t *loop.Task) error { return k.trim(t, w) })
+			w.dating = k.newChore("dating segments", after(0), func(t *loop.Task) error { return k.date(t, w) })
 			k.wards[log] = w
 		}
 		w.changed = k.Now()

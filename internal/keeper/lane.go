@@ -167,7 +167,8 @@ func (l *lane) jobAt(w *ward, number uint64) job {
 	var wait time.Duration
 	switch step := k.nextStep(w, s); {
 	case step == rest && !l.fills && k.awaitsArchive(w.Chain, s) && !k.outOfReach(s.Placement):
-		wait = max(w.Chain.Policy.ArchiveAfter-k.Since(s.Sealed), time.Second)
+		// It looks again within the hour, since the clocks may have been corrected by then.
+		wait = min(max(w.Chain.Policy.ArchiveAfter-s.Age(k.peers.Reached()), time.Second), time.Hour)
 	case step != rest && (step == fill) == l.fills:
 		if wait = w.setback(s).left(k.Now()); wait <= 0 {
 			return job{s, step}

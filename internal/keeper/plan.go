@@ -67,7 +67,7 @@ func (k *Keeper) destination(c *chain.Chain, s *chain.Segment) chain.Destination
 	if to := k.goal(c, s); to != (chain.Destination{}) {
 		return to
 	}
-	if k.awaitsArchive(c, s) && k.Since(s.Sealed) >= c.Policy.ArchiveAfter {
+	if k.awaitsArchive(c, s) && s.Age(k.peers.Reached()) >= c.Policy.ArchiveAfter {
 		return c.Policy.Archive
 	}
 	return chain.Destination{}

@@ -35,6 +35,7 @@ func TestRepairWritesOnlyTheLostCopiesAndKeepsZonesApart(t *testing.T) {
 				r.create(chain.Layout{Protocol: protocol}, "n1", "n2", "n3")
 				r.grow(20, 4, "n1", "n2", "n3")
 				r.awaitRepaired()
+				r.await("every segment has its date", func() bool { return r.chain().Undated() == r.chain().Open().Number })
 				before := r.sealed()
 
 				r.kill("n3")

@@ -63,6 +63,8 @@ type node struct {
 	fs         *memfs.FS
 	identity   uint64
 	run        *run
+	// clockError is how wrong the wall clock of its next run will be.
+	clockError time.Duration
 }
 
 // story starts a node for each zone given, named n1, n2 and so on.
@@ -89,12 +91,13 @@ type run struct {
 	loop.Driver
 	ended, stalled bool
 	// readings counts the looks at the clock.
-	readings int
+	readings   int
+	clockError time.Duration
 }
 
 func (d *run) Now() time.Time {
 	d.readings++
-	return d.Driver.Now()
+	return d.Driver.Now().Add(d.clockError)
 }
 
 func (d *run) guard(f func()) func() {
@@ -143,7 +146,7 @@ func (p *port) Range(t *loop.Task, prefix string, since metastore.Revision) ([]m
 
 func (r *rig) start(name string) {
 	n := r.nodes[name]
-	n.run = &run{Driver: r.Driver}
+	n.run = &run{Driver: r.Driver, clockError: n.clockError}
 	l := loop.New(n.run, rand.NewPCG(r.NewID(), 0))
 	store, err := disk.Open(l, n.fs, memfs.SmallOptions())
 	require.NoError(r.t, err)

@@ -67,7 +67,7 @@ func (k *Keeper) UnderReplicated(s *chain.Segment) bool {
 		case s.End == nil:
 			return m.Run == 0 || k.peers.Get(m.Node).Run != m.Run
 		}
-		fresh := s.Edition == 0 && m.Run == k.peers.Get(m.Node).Run && k.Since(s.Sealed) < freshFor
+		fresh := s.Edition == 0 && m.Run == k.peers.Get(m.Node).Run && k.Since(s.Sealed).Abs() < freshFor
 		return !s.Whole && !fresh
 	})
 }

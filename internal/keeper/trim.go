@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
@@ -28,6 +29,9 @@ func (k *Keeper) reviewTrim(w *ward) {
 	if k.trims(w) && (k.watchful(w) || c.Drop(c.Open().Number) != nil) {
 		w.trimming.poke()
 	}
+	if c.Undated() < c.Open().Number && k.trims(w) {
+		w.dating.poke()
+	}
 }
 
 // trims reports whether it falls to this node to trim a log. That is its sequencer,
@@ -48,7 +52,7 @@ func (k *Keeper) trim(t *loop.Task, w *ward) error {
 		if change := k.drop(w, c); change != nil {
 			return change
 		}
-		return c.Retain(t.Now(), w.Mark().Bytes)
+		return c.Retain(k.peers.Reached(), w.Mark().Bytes)
 	})
 	if own := k.sequencers.Sequencer(w.Log); err == nil && own != nil {
 		if reason := k.overdue(w, own); reason != "" {
@@ -64,6 +68,23 @@ func (k *Keeper) trim(t *loop.Task, w *ward) error {
 		w.trimming.pokeIn(retainEvery)
 	}
 	return err
+}
+
+var errNoDate = errors.New("no majority of the nodes' clocks agrees")
+
+// date records when a log's segments were sealed. The handover cannot do so itself, because it would
+// have to wait for the other nodes' clocks. A log with no policy is dated too, since it may get one.
+func (k *Keeper) date(t *loop.Task, w *ward) error {
+	open, seen := w.Chain.Open().Number, t.Now()
+	t.Sleep(retainEvery) // Meanwhile every node is pinged.
+	if w.Deleted || !k.trims(w) {
+		return nil
+	}
+	date := k.peers.DateOf(seen)
+	if date.IsZero() {
+		return errNoDate
+	}
+	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.SetDate(open, date) })
 }
 
 // drop removes the segments that trimming has passed, but for the newest committed

@@ -2,7 +2,8 @@
 // run, and how they say they are.
 //
 // The opinion may be wrong. It only ever decides when to hand over and where to
-// look first, so a mistake costs a few milliseconds and never an answer.
+// look first, so a mistake costs a few milliseconds and never an answer. The same
+// pings carry the nodes' clocks, by a majority of which data ages: see clock.go.
 package peers
 
 import (
@@ -46,6 +47,8 @@ type Report struct {
 	Draining bool
 	// Unreachable names the nodes that it takes to be down.
 	Unreachable []string
+	// Clock is what its wall clock shows, in nanoseconds since 1970.
+	Clock int64
 }
 
 var ping = rpc.Method[rpc.Nothing, Report]{Name: "peers.ping"}
@@ -79,6 +82,8 @@ type Table struct {
 	onChange []func()
 	roused   loop.Signal
 	beat     time.Time // on which every peer was last pinged
+	// listed is set once the nodes are known. Until then this node would be a majority by itself.
+	listed bool
 }
 
 // New starts to answer pings with report.
@@ -100,6 +105,7 @@ func (t *Table) OnChange(f func()) { t.onChange = append(t.onChange, f) }
 
 // SetNodes says which nodes there are.
 func (t *Table) SetNodes(names []string) {
+	t.listed = len(names) > 0
 	names = append(slices.Clone(names), t.endpoint.Name)
 	slices.Sort(names)
 	var peers []*Peer
@@ -183,6 +189,7 @@ func (t *Table) find(name string) *Peer {
 
 func (t *Table) ownReport() *Report {
 	report := t.report()
+	report.Clock = t.endpoint.Now().UnixNano()
 	for _, p := range t.peers {
 		if p.Down {
 			report.Unreachable = append(report.Unreachable, p.Name)

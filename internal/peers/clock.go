@@ -1,0 +1,74 @@
+package peers
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A machine can come back from a reboot with a date that is a month out. If it applied
+// "keep seven days" by that date, it would delete everything; if it sealed a segment,
+// the others would take that segment for a month old. So whatever is deleted for its age
+// goes by a majority of the nodes' clocks, which they report with each ping. Any majority
+// includes a right clock as long as the wrong ones are a minority.
+
+// maxSkew is how far apart clocks may be and still agree.
+const maxSkew = 10 * time.Second
+
+// Reached returns a time that the clocks of a majority of the nodes have reached, and that
+// is therefore not in the future. It is the zero time if too few nodes answer.
+func (t *Table) Reached() time.Time {
+	earliest, _ := t.majorityTime(time.Time{})
+	return earliest
+}
+
+// DateOf returns a date for an event that this node had seen by the given time of its own.
+// The date is never before the event, because a majority of the clocks, read after the
+// event, had not passed it. It is the zero time until such a majority answers and agrees.
+func (t *Table) DateOf(seen time.Time) time.Time {
+	earliest, latest := t.majorityTime(seen)
+	if latest.Sub(earliest) > maxSkew {
+		return time.Time{}
+	}
+	return latest
+}
+
+// majorityTime returns the latest time that a majority of the clocks had reached, and the
+// earliest that a majority had not passed. It uses only answers to pings sent since a time.
+// This node's clock only orders its own events here, so it may be as wrong as any.
+func (t *Table) majorityTime(since time.Time) (earliest, latest time.Time) {
+	var clocks []time.Time
+	for _, p := range t.peers {
+		if p.Up && !p.Asked.Before(since) {
+			clocks = append(clocks, time.Unix(0, p.Clock).UTC())
+		}
+	}
+	majority := len(t.peers)/2 + 1
+	if !t.listed || len(clocks) < majority {
+		return time.Time{}, time.Time{}
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[len(clocks)-majority], clocks[majority-1]
+}
+
+// ClockProblems names the nodes whose clocks disagree with the majority's.
+func (t *Table) ClockProblems() []string {
+	// A node that has just woken from a pause holds answers of very different ages.
+	recently := t.endpoint.Now().Add(-pingTimeout)
+	earliest, latest := t.majorityTime(recently)
+	if apart := latest.Sub(earliest); apart > maxSkew {
+		return []string{fmt.Sprintf("the clocks of the nodes that answer are %v apart, and no majority agrees, so retention by age may wait: set the clocks with NTP",
+			apart.Round(maxSkew))}
+	}
+	var problems []string
+	for _, p := range t.peers {
+		if off := time.Unix(0, p.Clock).Sub(latest); p.Up && p.Asked.After(recently) && !latest.IsZero() && off.Abs() > maxSkew {
+			direction := "ahead of"
+			if off < 0 {
+				direction = "behind"
+			}
+			problems = append(problems, fmt.Sprintf("the clock of node %s is %v %s the majority's: set it with NTP", p.Name, off.Abs().Round(maxSkew), direction))
+		}
+	}
+	return problems
+}
