@@ -25,6 +25,8 @@ type Live struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	offloaded sync.WaitGroup
+	// clockError is added to the wall clock.
+	clockError time.Duration
 
 	mu      sync.Mutex
 	queue   []func()
@@ -41,10 +43,14 @@ type Live struct {
 const borrowedRounds = 8
 
 // Start returns a running loop.
-func Start() *Live {
+func Start() *Live { return StartSkewed(0) }
+
+// StartSkewed returns a running loop whose wall clock is wrong by the given amount.
+// It is for fault tests, which cannot set the machine's clock.
+func StartSkewed(clockError time.Duration) *Live {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	l := new(Live)
+	l := &Live{clockError: clockError}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.Loop = New(liveDriver{l}, rand.NewChaCha8(seed))
 	l.timers.alarm = time.AfterFunc(0, func() { l.Post(l.timers.fire) })
@@ -141,7 +147,7 @@ func (l *Live) Do(ctx context.Context, f func(*Task) error) error {
 
 type liveDriver struct{ l *Live }
 
-func (liveDriver) Now() time.Time { return time.Now() }
+func (d liveDriver) Now() time.Time { return time.Now().Add(d.l.clockError) }
 
 func (d liveDriver) Soon(f func()) { d.l.Post(f) }
 

@@ -68,6 +68,9 @@ type Config struct {
 	RepairAfter, ScrubEvery time.Duration
 	RepairRate              uint64
 
+	// ClockError is added to the node's wall clock. It is for fault tests.
+	ClockError time.Duration
+
 	// Loglets adds protocols, by name. Every node of a cluster needs the same ones.
 	Loglets map[string]func(*loop.Loop) loglet.Loglet
 	Logger  *slog.Logger

@@ -65,7 +65,7 @@ func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{config: config, folder: folder, security: security, loop: loop.Start(), ready: make(chan struct{})}
+	r := &run{config: config, folder: folder, security: security, loop: loop.StartSkewed(config.ClockError), ready: make(chan struct{})}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	r.onClose(r.loop.Stop)
 	if err := r.serveHTTP(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
@@ -25,6 +26,9 @@ type auditor struct {
 	versions map[int64]*chain.Chain
 	logs     map[uint64]*auditedLog // by the ID of the chain
 
+	// sealTimes say when each segment's end was recorded, by the ID of the segment.
+	sealTimes map[uint64]time.Duration
+
 	dossiers map[uint64]*dossier // by the ID of the placement
 	// proposals are the placements that have been prepared, oldest first.
 	proposals []*dossier
@@ -40,6 +44,7 @@ type auditedLog struct {
 
 func newAuditor(w *world) *auditor {
 	a := &auditor{w: w, versions: map[int64]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
+	a.sealTimes = map[uint64]time.Duration{}
 	a.truth = metastore.New(rpc.NewEndpoint(w.outside.loop, "auditor", nil), omniscient{w.store}, slog.New(slog.DiscardHandler))
 	a.truth.OnChain(a.chainChanged)
 	w.net.addRule(func(m *message) bool {
@@ -71,6 +76,7 @@ func (a *auditor) chainChanged(name string) {
 	if c.Trim < old.Trim || c.Segments.At(0).Start > c.Trim {
 		w.violate("log %s went from trim point %d to %d, and its first segment starts at %d", name, old.Trim, c.Trim, c.Segments.At(0).Start)
 	}
+	a.checkAges(old, c)
 	for cursor, p := range c.Cursors {
 		if p < c.Trim {
 			w.violate("log %s is trimmed to %d, past %s at %d", name, c.Trim, cursor, p)

@@ -58,6 +58,8 @@ var faults = []fault{
 	}},
 	{"pause", func(w *world, m *machine) func() { return m.node.paused.close(&w.clock) }},
 
+	{"wrong-clock", onFrail(wrongClock)},
+
 	{"isolate", func(w *world, m *machine) func() { return w.cut(across(m.name)) }},
 	{"partition", func(w *world, m *machine) func() {
 		side := []string{m.name}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
@@ -28,6 +29,8 @@ type machine struct {
 	node    *node
 	// lossy is set once its disk has lost something that it had synced.
 	lossy bool
+	// clockError is how wrong the wall clock of its next node will be.
+	clockError time.Duration
 	// leaving is set once an operator means to retire it.
 	leaving bool
 	// backup is its folder at a time since which every witness has heard from it.
@@ -88,6 +91,7 @@ func (m *machine) start() {
 	w := m.w
 	w.tracef(Story, m.name, "starts")
 	n := &node{process: w.newProcess(m.name)}
+	n.skew += m.clockError
 	m.node, m.powered = n, true
 	store, err := disk.Open(n.loop, m.fs, memfs.SmallOptions())
 	if err != nil {

@@ -28,6 +28,7 @@ var (
 	SealFailed   = mark("a seal could not decide")
 	HalfDone     = mark("a handover that was left half done was finished")
 	Dropped      = mark("a trimmed segment was dropped")
+	Dated        = mark("a segment was dated while some clock was wrong")
 	Whole        = mark("a segment was found or made whole")
 	Replaced     = mark("a member of a sealed segment was replaced")
 	Moved        = mark("a sealed segment moved to another protocol")

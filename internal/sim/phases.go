@@ -28,6 +28,7 @@ func (w *world) direct(t *loop.Task) {
 			for wish.ID = t.NewID(); c.create(t, pick(w.dice, w.machines...), wish) != nil; {
 				t.Sleep(5 * time.Millisecond)
 			}
+			c.retainLong(t)
 			loads = append(loads, &workload{client: c})
 		}
 	})

@@ -67,7 +67,7 @@ func (g *gate) close(c *clock) (open func()) {
 }
 
 func (w *world) newProcess(name string) *process {
-	p := &process{w: w, name: name, skew: time.Duration(w.Int64N(int64(4 * time.Second)))}
+	p := &process{w: w, name: name, skew: time.Duration(w.Int64N(int64(rightClocks)))}
 	p.loop = loop.New(p, rand.NewPCG(w.Uint64(), w.Uint64()))
 	w.processes = append(w.processes, p)
 	return p

@@ -103,6 +103,7 @@ var faultKinds = []faultKind{
 		}
 		return p.Name + " killed", n.kill([]*local.Process{p})
 	}},
+	{name: "wrong-clock", weight: 2, survivable: true, inject: (*nemesis).wrongClock},
 	{name: "migrate", weight: 2, inject: (*nemesis).migrate},
 	{name: "archive", weight: 2, inject: (*nemesis).archive},
 	{name: "retire", weight: 2, inject: (*nemesis).retire},

@@ -27,6 +27,8 @@ type nemesis struct {
 	// inForce counts the faults that are yet to be undone, and spoilt is set if this round has cost a disk.
 	inForce int
 	spoilt  bool
+	// skewed is set while some node's clock is wrong.
+	skewed bool
 }
 
 // torment returns with every fault undone, when the time is up or the cluster is stuck.

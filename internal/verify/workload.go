@@ -154,6 +154,9 @@ func (w *workload) createLogs(ctx context.Context) error {
 		if err := w.gateways[0].client.CreateLog(ctx, t.name, &api.Layout{Protocol: oneOf(w.seeds, w.Protocols), SegmentBytes: t.segmentBytes}); err != nil {
 			return fmt.Errorf("creating log %s: %w", t.name, err)
 		}
+		if err := w.gateways[0].client.Log(t.name).SetPolicy(ctx, w.longRetention()); err != nil {
+			return fmt.Errorf("setting the policy of log %s: %w", t.name, err)
+		}
 	}
 	return nil
 }

@@ -130,6 +130,17 @@ var bugs = []bug{
 		{"internal/controller/logs.go", "c.seal(t, log, open); err != nil", "c.seal(t, log, open); false && err != nil"},
 	}},
 
+	// Clocks.
+	{"retention-by-own-clock", "", []edit{
+		{"internal/keeper/trim.go", "Retain(k.peers.Reached(),", "Retain(t.Now(),"},
+	}},
+	{"age-from-the-sealers-clock", "", []edit{
+		{"internal/chain/policy.go", "if s.Date.IsZero() {", "if true {\nreturn now.Sub(s.Sealed)\n} else if false {"},
+	}},
+	{"archiving-by-own-clock", "", []edit{
+		{"internal/keeper/plan.go", "s.Age(k.peers.Reached())", "s.Age(k.Now())"},
+	}},
+
 	// Moves.
 	{"switch-before-the-copy", "", []edit{
 		{"internal/keeper/move.go", "if k.fillable(m) || !s.Placement.Has(m) {", "if k.fillable(m) {"},
