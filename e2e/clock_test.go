@@ -35,7 +35,7 @@ func TestOneWrongClockTrimsNothing(t *testing.T) {
 				})
 			})
 
-			for i, sequencer := range []string{"n2", "n1"} {
+			for i, sequencer := range []string{"n1", "n2", "n1"} {
 				requireAppend(t, long, fmt.Sprint("order ", i), i)
 				requireAppend(t, brief, fmt.Sprint("order ", i), i)
 				require.Equal(t, sequencer, must(long.Swap(bounded(t), &api.Layout{Nodes: []string{sequencer}}))(t).Sequencer)
