@@ -112,7 +112,9 @@ type CreateLogRequest struct {
 	Log    string  `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	Layout *Layout `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Any random number. A retry that repeats it is not told that the log exists.
-	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A log with one replica needs this. See Error.UNCONFIRMED.
+	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *CreateLogRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *CreateLogRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 type CreateLogResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -209,7 +218,9 @@ type DeleteLogRequest struct {
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// Optional, and random. A retry that carries it leaves alone a log that has
 	// been made under the name since the first attempt deleted the old one.
-	RequestId     uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Without this the call only says what would be lost. See Error.UNCONFIRMED.
+	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +267,13 @@ func (x *DeleteLogRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *DeleteLogRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type DeleteLogResponse struct {
@@ -473,7 +491,9 @@ type SwapRequest struct {
 	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	Layout *Layout                `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Any random number. A retry that repeats it waits for the same swap.
-	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Going down to one replica needs this. See Error.UNCONFIRMED.
+	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +547,13 @@ func (x *SwapRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *SwapRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type SwapResponse struct {
@@ -1357,7 +1384,9 @@ type MoveSegmentsRequest struct {
 	// For the archive protocol, an s3:// or file:// URL that every node can reach.
 	Location string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
 	// Only segments that lie wholly before this position move. By default, the tail.
-	Before        *uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	Before *uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	// Migrating a log that has one replica needs this. See Error.UNCONFIRMED.
+	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1447,13 @@ func (x *MoveSegmentsRequest) GetBefore() uint64 {
 		return *x.Before
 	}
 	return 0
+}
+
+func (x *MoveSegmentsRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type MoveSegmentsResponse struct {
@@ -1710,7 +1746,9 @@ type SetPolicyRequest struct {
 	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	Policy *Policy                `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// See Log.Identify.
-	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// A policy whose limits the log is already beyond needs this. See Error.UNCONFIRMED.
+	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1802,13 @@ func (x *SetPolicyRequest) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
+}
+
+func (x *SetPolicyRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type SetPolicyResponse struct {
@@ -1937,17 +1982,20 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
 	"\astripes\x18\x03 \x01(\rR\astripes\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x12#\n" +
-	"\rsegment_bytes\x18\x05 \x01(\x04R\fsegmentBytes\"r\n" +
+	"\rsegment_bytes\x18\x05 \x01(\x04R\fsegmentBytes\"\x90\x01\n" +
 	"\x10CreateLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x04R\trequestId\"\x13\n" +
-	"\x11CreateLogResponse\"C\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1c\n" +
+	"\tconfirmed\x18\n" +
+	" \x01(\bR\tconfirmed\"\x13\n" +
+	"\x11CreateLogResponse\"a\n" +
 	"\x10DeleteLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\"\x13\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"\x13\n" +
 	"\x11DeleteLogResponse\"\x11\n" +
 	"\x0fListLogsRequest\"A\n" +
 	"\x10ListLogsResponse\x12-\n" +
@@ -1962,12 +2010,14 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bsegments\x18\x05 \x01(\x04R\bsegments\x12!\n" +
 	"\fsealed_bytes\x18\x06 \x01(\x04R\vsealedBytes\x12\x1f\n" +
 	"\vswapping_to\x18\a \x01(\tR\n" +
-	"swappingTo\"m\n" +
+	"swappingTo\"\x8b\x01\n" +
 	"\vSwapRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x04R\trequestId\"@\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1c\n" +
+	"\tconfirmed\x18\n" +
+	" \x01(\bR\tconfirmed\"@\n" +
 	"\fSwapResponse\x120\n" +
 	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"#\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
@@ -2033,12 +2083,14 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x11RetireNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
-	"\x12RetireNodeResponse\"\x87\x01\n" +
+	"\x12RetireNodeResponse\"\xa5\x01\n" +
 	"\x13MoveSegmentsRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1a\n" +
 	"\bprotocol\x18\x02 \x01(\tR\bprotocol\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\tR\blocation\x12\x1b\n" +
-	"\x06before\x18\x04 \x01(\x04H\x00R\x06before\x88\x01\x01B\t\n" +
+	"\x06before\x18\x04 \x01(\x04H\x00R\x06before\x88\x01\x01\x12\x1c\n" +
+	"\tconfirmed\x18\n" +
+	" \x01(\bR\tconfirmedB\t\n" +
 	"\a_before\".\n" +
 	"\x14MoveSegmentsResponse\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\"D\n" +
@@ -2061,11 +2113,12 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"cursor_age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tcursorAge\x12\x1d\n" +
 	"\n" +
 	"archive_to\x18\x05 \x01(\tR\tarchiveTo\x12>\n" +
-	"\rarchive_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\farchiveAfter\"j\n" +
+	"\rarchive_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\farchiveAfter\"\x88\x01\n" +
 	"\x10SetPolicyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x13\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1c\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"\x13\n" +
 	"\x11SetPolicyResponse\"\x94\x01\n" +
 	"\x11AcceptLossRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +

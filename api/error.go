@@ -102,5 +102,6 @@ var grpcCodes = map[Error_Code]codes.Code{
 	Error_UNAUTHENTICATED:  codes.Unauthenticated,
 	Error_FORBIDDEN:        codes.PermissionDenied,
 	Error_SUPERSEDED:       codes.Aborted,
+	Error_UNCONFIRMED:      codes.FailedPrecondition,
 	Error_LOST:             codes.DataLoss,
 }

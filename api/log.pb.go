@@ -63,6 +63,9 @@ const (
 	Error_SUPERSEDED Error_Code = 20
 	// An operator has accepted the loss of the position. The log goes on at value.
 	Error_LOST Error_Code = 19
+	// The request would destroy entries or put them at risk, and nothing was changed.
+	// The message says what would be lost. To go ahead, send it again with confirmed set.
+	Error_UNCONFIRMED Error_Code = 30
 )
 
 // Enum value maps for Error_Code.
@@ -89,6 +92,7 @@ var (
 		18: "FORBIDDEN",
 		20: "SUPERSEDED",
 		19: "LOST",
+		30: "UNCONFIRMED",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -112,6 +116,7 @@ var (
 		"FORBIDDEN":        18,
 		"SUPERSEDED":       20,
 		"LOST":             19,
+		"UNCONFIRMED":      30,
 	}
 )
 
@@ -1385,11 +1390,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xc2\x03\n" +
+	"\x14DeleteCursorResponse\"\xd3\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x04R\x05value\"\xd9\x02\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\"\xea\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +
@@ -1416,7 +1421,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tFORBIDDEN\x10\x12\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x14\x12\b\n" +
-	"\x04LOST\x10\x132\xe4\x04\n" +
+	"\x04LOST\x10\x13\x12\x0f\n" +
+	"\vUNCONFIRMED\x10\x1e2\xe4\x04\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
 	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12A\n" +

@@ -165,17 +165,18 @@ func (c *Client) Log(name string) *Log {
 
 // CreateLog creates a log, and returns once it takes appends. A nil layout asks
 // for the defaults. It fails with [ErrLogExists] if another call made the log.
-func (c *Client) CreateLog(ctx context.Context, name string, layout *api.Layout) error {
-	request := &api.CreateLogRequest{Log: name, Layout: layout, RequestId: rand.Uint64() | 1}
+// A layout with one replica must be [Confirmed].
+func (c *Client) CreateLog(ctx context.Context, name string, layout *api.Layout, options ...ChangeOption) error {
+	request := &api.CreateLogRequest{Log: name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
 	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.CreateLogResponse, error) {
 		return api.NewAdminClient(to).CreateLog(ctx, request)
 	})
 	return err
 }
 
-// DeleteLog deletes a log and all its entries.
+// DeleteLog deletes a log and all its entries. Calling it is the confirmation.
 func (c *Client) DeleteLog(ctx context.Context, name string) error {
-	request, tried := &api.DeleteLogRequest{Log: name, RequestId: rand.Uint64() | 1}, false
+	request, tried := &api.DeleteLogRequest{Log: name, RequestId: rand.Uint64() | 1, Confirmed: true}, false
 	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.DeleteLogResponse, error) {
 		response, err := api.NewAdminClient(to).DeleteLog(ctx, request)
 		if tried && err != nil && errors.Is(api.AsError(err), ErrNoSuchLog) {

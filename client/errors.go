@@ -51,6 +51,8 @@ var (
 	ErrUnauthenticated error = api.Errorf(api.Error_UNAUTHENTICATED, "unauthenticated")
 	// ErrSuperseded means that a later swap took the place of this one.
 	ErrSuperseded error = api.Errorf(api.Error_SUPERSEDED, "superseded")
+	// ErrUnconfirmed means that a change would destroy entries or put them at risk, and was not [Confirmed].
+	ErrUnconfirmed error = api.Errorf(api.Error_UNCONFIRMED, "unconfirmed")
 	// ErrForbidden means that the credentials do not grant the request.
 	ErrForbidden error = api.Errorf(api.Error_FORBIDDEN, "forbidden")
 

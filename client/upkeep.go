@@ -37,8 +37,9 @@ func (c *Client) progress(ctx context.Context, request *api.GetProgressRequest) 
 
 // Migrate swaps the log to a protocol, and has every older segment that is not
 // archived moved to it. It returns once the cluster has taken that on: see [Log.Moving].
-func (l *Log) Migrate(ctx context.Context, protocol string) error {
-	_, err := l.move(ctx, &api.MoveSegmentsRequest{Log: l.name, Protocol: protocol})
+// For a log with one replica it must be [Confirmed].
+func (l *Log) Migrate(ctx context.Context, protocol string, options ...ChangeOption) error {
+	_, err := l.move(ctx, &api.MoveSegmentsRequest{Log: l.name, Protocol: protocol, Confirmed: confirmed(options)})
 	return err
 }
 
@@ -67,10 +68,11 @@ func (l *Log) Moving(ctx context.Context) (*api.Progress, error) {
 	return l.client.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Log{Log: l.name}})
 }
 
-// SetPolicy replaces the log's policy, which [Log.Chain] shows.
-func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy) error {
+// SetPolicy replaces the log's policy, which [Log.Chain] shows. A policy whose
+// limits the log is already beyond must be [Confirmed].
+func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy, options ...ChangeOption) error {
 	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.SetPolicyResponse, error) {
-		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Policy: policy})
+		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Policy: policy, Confirmed: confirmed(options)})
 	})
 	return err
 }

@@ -69,7 +69,7 @@ func TestTheCommandsThroughALogsLife(t *testing.T) {
 	completions, _, _ := sy.run([]string{"__complete", "read", "--timeout", "1m", "or"})
 	require.Equal(t, "orders\n:4\n", completions)
 
-	sy.ok("log", "delete", "orders")
+	sy.ok("log", "delete", "orders", "--yes")
 	require.Contains(t, sy.fails("chain", "orders"), "switchyard log list")
 	require.Contains(t, sy.with("x").fails("append", "nothing"), "switchyard log list")
 	sy.ok("log", "create", "orders")

@@ -71,7 +71,7 @@ func dialBare(t *testing.T, node *local.Process) *grpc.ClientConn {
 // createLog creates a log with the given entries.
 func (c *cluster) createLog(t *testing.T, name string, layout *api.Layout, entries ...string) *client.Log {
 	t.Helper()
-	require.NoError(t, c.client.CreateLog(bounded(t), name, layout))
+	require.NoError(t, c.client.CreateLog(bounded(t), name, layout, client.Confirmed))
 	log := c.client.Log(name)
 	for i, entry := range entries {
 		requireAppend(t, log, entry, i)

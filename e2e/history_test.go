@@ -153,11 +153,11 @@ func TestAPolicyReachesAnIdleLog(t *testing.T) {
 	require.Equal(t, []string{"first", "second"}, readAll(t, log))
 
 	require.NoError(t, log.SetCursor(bounded(t), "slow", 1))
-	policy := c.command(t).json("log", "policy", "orders", "--retain-age", "1s")
+	policy := c.command(t).json("log", "policy", "orders", "--retain-age", "1s", "--yes")
 	require.Equal(t, location, policy["archive_to"], "one flag changed another's part")
 	await(t, "retention reaches the cursor", func() bool { return trimPoint() == 1 })
 
-	c.command(t).ok("log", "policy", "orders", "--cursor-age", "1s")
+	c.command(t).ok("log", "policy", "orders", "--cursor-age", "1s", "--yes")
 	await(t, "retention passes the cursor", func() bool { return trimPoint() == 2 })
 	await(t, "the archive is empty", func() bool { return len(objects(t, location)) == 0 })
 	require.Len(t, chain(t, log), 1, "an idle log went on rolling")

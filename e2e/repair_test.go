@@ -280,7 +280,7 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 	require.Contains(t, cmd.fails("read", "orders", "--from", "5"), "the log goes on at 8")
 
 	cmd.ok("log", "accept-loss", "scratch", "--from", "0", "--yes")
-	cmd.ok("log", "delete", "scratch")
+	cmd.ok("log", "delete", "scratch", "--yes")
 	cmd.finishes("node", "retire", "n4", "--wait")
 	cmd.finishes("node", "retire", "n5", "--wait")
 	c.awaitHealthy(t)

@@ -46,6 +46,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The replica library](replica.md) | A digest finds divergence, and nobody stops for it |
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
+| [Slips](slips.md) | The node refuses what would destroy entries, and says what would be lost |
 | [Watching](watching.md) | Counting on the loop, and few series for each log |
 
 | Checking | |

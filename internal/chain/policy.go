@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 )
 
@@ -23,6 +24,14 @@ type Policy struct {
 type Limit struct {
 	Bytes uint64        `json:"bytes,omitempty"`
 	Age   time.Duration `json:"age,omitempty"`
+}
+
+// Check fails if the policy makes no sense.
+func (p Policy) Check() error {
+	if min(p.Retain.Age, p.Cursors.Age, p.ArchiveAfter) < 0 {
+		return api.Errorf(api.Error_INVALID, "an age cannot be negative")
+	}
+	return nil
 }
 
 // SetPolicy replaces the policy.

@@ -46,7 +46,7 @@ finish.`,
 	f.IntVar(&config.Logs, "logs", 1, "deal the clients over this many logs, named LOG-0, LOG-1 and so on")
 	f.Float64Var(&config.Rate, "rate", 10_000, "appends a second, in all; 0 is as fast as they are answered")
 	f.DurationVar(&config.Burst, "burst", 0, "send each such period's appends all at its start")
-	f.Var(&size, "size", "the size of an entry (default 1024, or 500 with --mixed)")
+	f.Var(entrySize{&size}, "size", "the size of an entry (default 1024, or 500 with --mixed)")
 	f.BoolVar(&config.Mixed, "mixed", false, "mix sizes, with --size as the median and a tail to 1 MiB")
 	f.DurationVar(&config.Duration, "duration", 10*time.Second, "how long to measure; 0 is until interrupted")
 	f.DurationVar(&config.Warmup, "warmup", 0, "how long to run before measuring")

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/node"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -27,7 +28,7 @@ func TestInspectListsDumpsAndFindsAFlippedBit(t *testing.T) {
 		return out.String(), err
 	}
 	c := cluster.Client()
-	require.NoError(t, c.CreateLog(t.Context(), "a", &api.Layout{Replicas: 1}))
+	require.NoError(t, c.CreateLog(t.Context(), "a", &api.Layout{Replicas: 1}, client.Confirmed))
 	for _, entry := range []string{"first", "second", "\xff\n"} {
 		_, err := c.Log("a").Append(t.Context(), []byte(entry))
 		require.NoError(t, err)

@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"fmt"
+	"strings"
+	"unicode"
+
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
@@ -20,7 +24,8 @@ func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 	return layout
 }
 
-// byteSize is a flag that takes 1048576, 1MiB or 1MB.
+// byteSize is a flag that takes 1MiB, 1MB or 1048576B. It refuses a bare number other than 0,
+// because whoever types --retain-bytes 500 is unlikely to mean 500 bytes.
 type byteSize uint64
 
 func (*byteSize) Type() string { return "size" }
@@ -34,6 +39,18 @@ func (s *byteSize) String() string {
 
 func (s *byteSize) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
+	if err == nil && size > 0 && !strings.ContainsFunc(text, unicode.IsLetter) {
+		return fmt.Errorf("a size needs a unit, as in %[1]sB, %[1]sMiB or %[1]sGiB", text)
+	}
 	*s = byteSize(size)
+	return err
+}
+
+// entrySize is a byteSize that may be a bare number, as the sizes of entries usually are.
+type entrySize struct{ *byteSize }
+
+func (s entrySize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	*s.byteSize = byteSize(size)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -30,11 +31,12 @@ protocol with three replicas, and its segments roll at 512 MiB.`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	layout := addLayoutFlags(cmd, "protocol")
+	confirm := addConfirmation(cmd, "accept the risk of --replicas 1")
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
-			if err := c.CreateLog(ctx, args[0], layout); err != nil {
-				return err
+			if err := c.CreateLog(ctx, args[0], layout, confirm.options()...); err != nil {
+				return explainUnconfirmed(err)
 			}
 			return flags.print(cmd, map[string]any{"created": args[0]}, func(w io.Writer) {
 				fmt.Fprintln(w, "created", args[0])
@@ -79,14 +81,24 @@ func printLogs(w io.Writer, logs []*api.LogSummary) {
 
 func newLogDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "delete LOG",
-		Short:   "Delete a log and all its entries, for good",
-		Example: `  switchyard log delete orders`,
-		Args:    takes("LOG"),
+		Use:   "delete LOG",
+		Short: "Delete a log and all its entries, for good",
+		Long: `Delete a log and all its entries, archived ones too. Without --yes it only says
+what would be lost, and fails.`,
+		Example: `  switchyard log delete orders
+  switchyard log delete orders --yes`,
+		Args: takes("LOG"),
 	}
+	confirm := addConfirmation(cmd, "do it")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			if !confirm.yes {
+				return explainUnconfirmed(c.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+					_, err := api.NewAdminClient(conn).DeleteLog(ctx, &api.DeleteLogRequest{Log: args[0]})
+					return err
+				}))
+			}
 			if err := c.DeleteLog(ctx, args[0]); err != nil {
 				return err
 			}

@@ -23,8 +23,9 @@ Readers and writers do not notice.`,
 	}
 	to := cmd.Flags().String("to", "", "the `name` of the protocol")
 	must(cmd.RegisterFlagCompletionFunc("to", completeProtocol))
+	confirm := addConfirmation(cmd, "for a log with one replica, accept that its history is left with one copy")
 	runMove(cmd, func(ctx context.Context, log *client.Log) (string, error) {
-		return fmt.Sprintf("%s is on %s", log.Name(), *to), log.Migrate(ctx, *to)
+		return fmt.Sprintf("%s is on %s", log.Name(), *to), explainUnconfirmed(log.Migrate(ctx, *to, confirm.options()...))
 	})
 	return cmd
 }

@@ -22,7 +22,10 @@ func newLogPolicyCommand() *cobra.Command {
 		Long: `Show a log's policy, after changing the parts that flags name. Zero removes a limit.
 The policy acts on whole segments, so a log keeps somewhat more than it says.
 
-Cursors hold back all trimming, the policy's too, unless they are given a limit.`,
+Cursors hold back all trimming, the policy's too, unless they are given a limit.
+
+If the log is already beyond a new limit, the command says what would be trimmed,
+and changes nothing without --yes.`,
 		Example: `  switchyard log policy orders --retain-bytes 2TB --retain-age 168h
   switchyard log policy orders --cursor-age 48h
   switchyard log policy orders --archive-to s3://bucket/orders --archive-after 24h`,
@@ -53,6 +56,7 @@ Cursors hold back all trimming, the policy's too, unless they are given a limit.
 	archive := cmd.Flags().String("archive-to", "", "the s3:// or file:// `URL` to archive to; empty for none")
 	given("archive-to", func(p *api.Policy) { p.ArchiveTo = *archive })
 
+	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
@@ -66,8 +70,8 @@ Cursors hold back all trimming, the policy's too, unless they are given a limit.
 				edit(policy)
 			}
 			if !proto.Equal(policy, chain.Policy) {
-				if err := log.SetPolicy(ctx, policy); err != nil {
-					return err
+				if err := log.SetPolicy(ctx, policy, confirm.options()...); err != nil {
+					return explainUnconfirmed(err)
 				}
 			}
 			return flags.print(cmd, policy, func(w io.Writer) { printPolicy(w, policy) })

@@ -25,12 +25,13 @@ none is lost. The cluster finishes a swap even if this command is interrupted.`,
 		Args: takes("LOG"),
 	}
 	layout := addLayoutFlags(cmd, "to")
+	confirm := addConfirmation(cmd, "accept the risk of going down to --replicas 1")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
-			segment, err := c.Log(args[0]).Swap(ctx, layout)
+			segment, err := c.Log(args[0]).Swap(ctx, layout, confirm.options()...)
 			if err != nil {
-				return err
+				return explainUnconfirmed(err)
 			}
 			return flags.print(cmd, &api.SwapResponse{Segment: segment}, func(w io.Writer) {
 				fmt.Fprintf(w, "%s uses %s from position %d, with sequencer %s", args[0], segment.GetProtocol(), segment.GetStart(), segment.GetSequencer())

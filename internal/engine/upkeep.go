@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
@@ -62,9 +61,6 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 
 // SetPolicy replaces a log's policy.
 func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
-	if min(policy.Retain.Age, policy.Cursors.Age, policy.ArchiveAfter) < 0 {
-		return api.Errorf(api.Error_INVALID, "an age cannot be negative")
-	}
 	log, err := e.latest(t, ref)
 	if err == nil && policy.Archive != (chain.Destination{}) {
 		err = e.Keeper.Check(log, policy.Archive)

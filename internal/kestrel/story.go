@@ -75,7 +75,7 @@ func (s *story) setUp(ctx context.Context) (err error) {
 	log.Printf("starting 5 nodes and %d replicas", s.replicas)
 	// Snapshots come about as often, and history reaches as far back, at any scale.
 	peakBytes := s.peakRate * valueBytes
-	err = s.startSwitchyard(ctx, "etcd", s.replicas, "--snapshot-every", fmt.Sprint(int(float64(peakBytes)*0.7*s.phase.Seconds())), "--history", fmt.Sprint(max(3*peakBytes, 32<<20)))
+	err = s.startSwitchyard(ctx, "etcd", s.replicas, "--snapshot-every", fmt.Sprint(int(float64(peakBytes)*0.7*s.phase.Seconds()), "B"), "--history", fmt.Sprint(max(3*peakBytes, 32<<20), "B"))
 	if err != nil {
 		return err
 	}

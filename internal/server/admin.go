@@ -20,6 +20,9 @@ import (
 // CreateLog implements [api.AdminServer].
 func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api.CreateLogResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.CreateLogResponse, error) {
+		if err := warnOfReplicas(req.Log, req.Layout, safeReplicas); err != nil && !req.Confirmed {
+			return nil, err
+		}
 		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
 	})
 }
@@ -27,6 +30,9 @@ func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api
 // DeleteLog implements [api.AdminServer].
 func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api.DeleteLogResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.DeleteLogResponse, error) {
+		if !req.Confirmed {
+			return nil, s.warnOfDeletion(t, req.Log)
+		}
 		return &api.DeleteLogResponse{}, s.Engine.DeleteLog(t, req.Log, cmp.Or(req.RequestId, t.NewID()))
 	})
 }
@@ -42,6 +48,9 @@ func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.Lis
 // Swap implements [api.AdminServer].
 func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.SwapResponse, error) {
+		if err := s.warnOfSwap(t, req.Log, req.Layout); err != nil && !req.Confirmed {
+			return nil, err
+		}
 		segment, err := s.Engine.Swap(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
 		if err != nil {
 			return nil, err

@@ -28,6 +28,9 @@ func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest)
 		if err := s.mayArchive(ctx, t, req.Log, req.Location); err != nil {
 			return nil, err
 		}
+		if err := s.warnOfMigration(t, req.Log, req.Protocol); err != nil && !req.Confirmed {
+			return nil, err
+		}
 		to := chain.Destination{Protocol: req.Protocol, Location: req.Location}
 		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), caller(ctx))
 		return &api.MoveSegmentsResponse{Before: uint64(before)}, err
@@ -63,6 +66,14 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 	return call(ctx, s, func(t *loop.Task) (*api.SetPolicyResponse, error) {
 		if err := s.mayArchive(ctx, t, req.Log, p.GetArchiveTo()); err != nil {
 			return nil, err
+		}
+		if err := policy.Check(); err != nil {
+			return nil, err
+		}
+		if !req.Confirmed {
+			if err := s.warnOfPolicy(t, req.Log, policy); err != nil {
+				return nil, err
+			}
 		}
 		return &api.SetPolicyResponse{}, s.Engine.SetPolicy(t, ref(req), policy)
 	})

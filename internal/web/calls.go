@@ -13,19 +13,21 @@ func activity(c *call) (any, error) { return c.monitor.Activity(c.ctx, c.log()) 
 func listLogs(c *call) (any, error) { return c.ListLogs(c.ctx, &api.ListLogsRequest{}) }
 
 func createLog(c *call) (any, error) {
-	req := &api.CreateLogRequest{Log: c.log(), Layout: new(api.Layout)}
+	req := &api.CreateLogRequest{Log: c.log(), Confirmed: c.confirmed(), Layout: new(api.Layout)}
 	if err := c.decode(req.Layout); err != nil {
 		return nil, err
 	}
 	return c.CreateLog(c.ctx, req)
 }
 
-func deleteLog(c *call) (any, error) { return c.DeleteLog(c.ctx, &api.DeleteLogRequest{Log: c.log()}) }
+func deleteLog(c *call) (any, error) {
+	return c.DeleteLog(c.ctx, &api.DeleteLogRequest{Log: c.log(), Confirmed: c.confirmed()})
+}
 
 func chain(c *call) (any, error) { return c.GetChain(c.ctx, &api.GetChainRequest{Log: c.log()}) }
 
 func swap(c *call) (any, error) {
-	req := &api.SwapRequest{Log: c.log(), Layout: new(api.Layout)}
+	req := &api.SwapRequest{Log: c.log(), Confirmed: c.confirmed(), Layout: new(api.Layout)}
 	if err := c.decode(req.Layout); err != nil {
 		return nil, err
 	}

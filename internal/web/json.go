@@ -30,6 +30,8 @@ type call struct {
 
 func (c *call) log() string { return c.PathValue("log") }
 
+func (c *call) confirmed() bool { return c.URL.Query().Get("confirmed") == "true" }
+
 // decode takes an empty body for an empty message.
 func (c *call) decode(message proto.Message) error {
 	if len(c.body) == 0 {
@@ -131,6 +133,9 @@ func newFailure(e *api.Error) (f failure) {
 
 func fail(w http.ResponseWriter, err error) {
 	e := api.AsError(err)
+	if e.Code == api.Error_UNCONFIRMED {
+		e = api.Errorf(e.Code, "%s; nothing was changed: add ?confirmed=true to go ahead", e.Message)
+	}
 	if e.Retryable() {
 		w.Header().Set("Retry-After", "1")
 	}

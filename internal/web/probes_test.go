@@ -86,7 +86,7 @@ func TestAHalfDoneSwapIsUnhealthyButRestartsNothing(t *testing.T) {
 func TestAStuckReaderIsUnhealthyUntilItGetsPast(t *testing.T) {
 	cluster, sites := start(t, switchyardtest.Nodes(4))
 	s := sites["n1"]
-	s.ok(t, "PUT /v1/logs/a", `{"replicas": 1, "nodes": ["n4", "n2"]}`)
+	s.ok(t, "PUT /v1/logs/a?confirmed=true", `{"replicas": 1, "nodes": ["n4", "n2"]}`)
 	s.ok(t, "POST /v1/logs/a/entries", `{"entries": ["only on n4"]}`)
 	s.ok(t, "POST /v1/logs/a/swap", `{"nodes": ["n2", "n3"]}`)
 	cluster.Kill("n4")

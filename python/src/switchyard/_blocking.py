@@ -69,8 +69,8 @@ class Client:
     def log(self, name: str) -> "Log":
         return Log(self._client.log(name))
 
-    def create_log(self, name: str, layout: admin_pb2.Layout | None = None) -> "Log":
-        return Log(_run(self._client.create_log(name, layout)))
+    def create_log(self, name: str, layout: admin_pb2.Layout | None = None, *, confirmed: bool = False) -> "Log":
+        return Log(_run(self._client.create_log(name, layout, confirmed=confirmed)))
 
     def delete_log(self, name: str) -> None:
         _run(self._client.delete_log(name))
@@ -137,8 +137,8 @@ class Log:
     def delete_cursor(self, name: str) -> None:
         _run(self._log.delete_cursor(name))
 
-    def swap(self, layout: admin_pb2.Layout) -> admin_pb2.Segment:
-        return _run(self._log.swap(layout))
+    def swap(self, layout: admin_pb2.Layout, *, confirmed: bool = False) -> admin_pb2.Segment:
+        return _run(self._log.swap(layout, confirmed=confirmed))
 
     def chain(self) -> admin_pb2.GetChainResponse:
         return _run(self._log.chain())

@@ -55,15 +55,20 @@ class Client:
         """The handle on a log, the same one each time. It does not check that the log exists."""
         return self._logs.get(name) or self._logs.setdefault(name, Log(self._nodes, self._open_writers, name))
 
-    async def create_log(self, name: str, layout: admin_pb2.Layout | None = None) -> "Log":
-        """Creates a log, and returns it once it takes appends. Raises `LogExists` if another call made it."""
-        request = admin_pb2.CreateLogRequest(log=name, layout=layout, request_id=secrets.randbits(64) | 1)
+    async def create_log(self, name: str, layout: admin_pb2.Layout | None = None, *, confirmed: bool = False) -> "Log":
+        """Creates a log, and returns it once it takes appends. Raises `LogExists` if another call made it.
+
+        A layout with one replica raises `Unconfirmed`, unless it is `confirmed`.
+        """
+        request = admin_pb2.CreateLogRequest(
+            log=name, layout=layout, request_id=secrets.randbits(64) | 1, confirmed=confirmed
+        )
         await _call(self._nodes, lambda node: node.admin.CreateLog, request, changes=True)
         return self.log(name)
 
     async def delete_log(self, name: str) -> None:
-        """Deletes a log and all its entries, if it exists."""
-        request = admin_pb2.DeleteLogRequest(log=name, request_id=secrets.randbits(64) | 1)
+        """Deletes a log and all its entries, if it exists. Calling it is the confirmation."""
+        request = admin_pb2.DeleteLogRequest(log=name, request_id=secrets.randbits(64) | 1, confirmed=True)
         with contextlib.suppress(errors.NoSuchLog):
             await _call(self._nodes, lambda node: node.admin.DeleteLog, request, changes=True)
 
@@ -157,9 +162,14 @@ class Log:
         """What keeps a retry from reaching a later log of the same name."""
         return (await _call(self._nodes, lambda node: node.log.Identify, log_pb2.IdentifyRequest(log=self.name))).log_id
 
-    async def swap(self, layout: admin_pb2.Layout) -> admin_pb2.Segment:
-        """Opens a segment with this layout, and returns it once it takes appends."""
-        request = admin_pb2.SwapRequest(log=self.name, layout=layout, request_id=secrets.randbits(64) | 1)
+    async def swap(self, layout: admin_pb2.Layout, *, confirmed: bool = False) -> admin_pb2.Segment:
+        """Opens a segment with this layout, and returns it once it takes appends.
+
+        Going down to one replica raises `Unconfirmed`, unless it is `confirmed`.
+        """
+        request = admin_pb2.SwapRequest(
+            log=self.name, layout=layout, request_id=secrets.randbits(64) | 1, confirmed=confirmed
+        )
         return (await _call(self._nodes, lambda node: node.admin.Swap, request, changes=True)).segment
 
     async def chain(self) -> admin_pb2.GetChainResponse:

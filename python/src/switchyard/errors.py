@@ -137,6 +137,12 @@ class Lost(Error):
     code = log_pb2.Error.LOST
 
 
+class Unconfirmed(Error):
+    """The change would put entries at risk, and was not confirmed. The message says what would be lost."""
+
+    code = log_pb2.Error.UNCONFIRMED
+
+
 class Superseded(Error):
     """A later swap took the place of this one."""
 

@@ -69,10 +69,13 @@ class CreateLogRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     LAYOUT_FIELD_NUMBER: _builtins.int
     REQUEST_ID_FIELD_NUMBER: _builtins.int
+    CONFIRMED_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     """Up to 128 letters, digits, dots, dashes and underscores."""
     request_id: _builtins.int
     """Any random number. A retry that repeats it is not told that the log exists."""
+    confirmed: _builtins.bool
+    """A log with one replica needs this. See Error.UNCONFIRMED."""
     @_builtins.property
     def layout(self) -> Global___Layout: ...
     def __init__(
@@ -81,10 +84,11 @@ class CreateLogRequest(_message.Message):
         log: _builtins.str = ...,
         layout: Global___Layout | None = ...,
         request_id: _builtins.int = ...,
+        confirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -111,20 +115,24 @@ class DeleteLogRequest(_message.Message):
 
     LOG_FIELD_NUMBER: _builtins.int
     REQUEST_ID_FIELD_NUMBER: _builtins.int
+    CONFIRMED_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     request_id: _builtins.int
     """Optional, and random. A retry that carries it leaves alone a log that has
     been made under the name since the first attempt deleted the old one.
     """
+    confirmed: _builtins.bool
+    """Without this the call only says what would be lost. See Error.UNCONFIRMED."""
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
         request_id: _builtins.int = ...,
+        confirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "request_id", b"request_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -226,9 +234,12 @@ class SwapRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     LAYOUT_FIELD_NUMBER: _builtins.int
     REQUEST_ID_FIELD_NUMBER: _builtins.int
+    CONFIRMED_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     request_id: _builtins.int
     """Any random number. A retry that repeats it waits for the same swap."""
+    confirmed: _builtins.bool
+    """Going down to one replica needs this. See Error.UNCONFIRMED."""
     @_builtins.property
     def layout(self) -> Global___Layout: ...
     def __init__(
@@ -237,10 +248,11 @@ class SwapRequest(_message.Message):
         log: _builtins.str = ...,
         layout: Global___Layout | None = ...,
         request_id: _builtins.int = ...,
+        confirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "layout", b"layout", "log", b"log", "request_id", b"request_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -637,6 +649,7 @@ class MoveSegmentsRequest(_message.Message):
     PROTOCOL_FIELD_NUMBER: _builtins.int
     LOCATION_FIELD_NUMBER: _builtins.int
     BEFORE_FIELD_NUMBER: _builtins.int
+    CONFIRMED_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     protocol: _builtins.str
     """Empty cancels the earlier request. If the protocol takes appends, and before
@@ -646,6 +659,8 @@ class MoveSegmentsRequest(_message.Message):
     """For the archive protocol, an s3:// or file:// URL that every node can reach."""
     before: _builtins.int
     """Only segments that lie wholly before this position move. By default, the tail."""
+    confirmed: _builtins.bool
+    """Migrating a log that has one replica needs this. See Error.UNCONFIRMED."""
     def __init__(
         self,
         *,
@@ -653,10 +668,11 @@ class MoveSegmentsRequest(_message.Message):
         protocol: _builtins.str = ...,
         location: _builtins.str = ...,
         before: _builtins.int | None = ...,
+        confirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "before", b"before"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "before", b"before", "location", b"location", "log", b"log", "protocol", b"protocol"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "before", b"before", "confirmed", b"confirmed", "location", b"location", "log", b"log", "protocol", b"protocol"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__before: _TypeAlias = _typing.Literal["before"]  # noqa: Y015
     _WhichOneofArgType__before: _TypeAlias = _typing.Literal["_before", b"_before"]  # noqa: Y015
@@ -790,9 +806,12 @@ class SetPolicyRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     POLICY_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    CONFIRMED_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     log_id: _builtins.int
     """See Log.Identify."""
+    confirmed: _builtins.bool
+    """A policy whose limits the log is already beyond needs this. See Error.UNCONFIRMED."""
     @_builtins.property
     def policy(self) -> Global___Policy: ...
     def __init__(
@@ -801,10 +820,11 @@ class SetPolicyRequest(_message.Message):
         log: _builtins.str = ...,
         policy: Global___Policy | None = ...,
         log_id: _builtins.int = ...,
+        confirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "log_id", b"log_id", "policy", b"policy"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "log", b"log", "log_id", b"log_id", "policy", b"policy"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -606,6 +606,10 @@ class Error(_message.Message):
         """The swap was not made, because a later one took its place."""
         LOST: Error._Code.ValueType  # 19
         """An operator has accepted the loss of the position. The log goes on at value."""
+        UNCONFIRMED: Error._Code.ValueType  # 30
+        """The request would destroy entries or put them at risk, and nothing was changed.
+        The message says what would be lost. To go ahead, send it again with confirmed set.
+        """
 
     class Code(_Code, metaclass=_CodeEnumTypeWrapper): ...
     CODE_UNSPECIFIED: Error.Code.ValueType  # 0
@@ -649,6 +653,10 @@ class Error(_message.Message):
     """The swap was not made, because a later one took its place."""
     LOST: Error.Code.ValueType  # 19
     """An operator has accepted the loss of the position. The log goes on at value."""
+    UNCONFIRMED: Error.Code.ValueType  # 30
+    """The request would destroy entries or put them at risk, and nothing was changed.
+    The message says what would be lost. To go ahead, send it again with confirmed set.
+    """
 
     CODE_FIELD_NUMBER: _builtins.int
     MESSAGE_FIELD_NUMBER: _builtins.int

@@ -1,0 +1,21 @@
+# Slips
+
+**Question.** Who asks before an operator's slip destroys data?
+**Answer.** The node. It refuses with `UNCONFIRMED` and says what would be lost, so that the command line, HTTP and gRPC ask alike.
+**Commits.** `server, cli: what destroys entries says so, and needs a confirmation`.
+
+**The problem.** `log delete` destroyed a log at once, `--retain-bytes 500` meant 500 bytes, and `--replicas 1` was taken without a word.
+
+| Option | Why not, or why |
+|---|---|
+| Ask in the command line only | `curl -X DELETE` and a deployment script would have no guard, and the command line does not know the tail or the sizes |
+| Prompt on a terminal | Scripts have none, and the same command would behave in two ways |
+| Keep a deleted log for a day | It helps only with deletion, and an operator often deletes a log because the disks are full |
+| **The node refuses a request that is not marked as confirmed** | One rule at every door. The refusal is also the dry run |
+
+A policy needs confirming if it lowers a limit that the log is already beyond. That test errs towards asking: it counts the open segment, and
+every segment with any entry beyond the limit. Our first version compared how far the old and the new policy reach, and so stayed quiet when both
+reached into the open segment. Migrating a log that has one replica asks too, because its older segments would lose their other two copies.
+
+`DeleteLog` in the Go and Python clients confirms by itself. A program cannot be asked, and the name says what the call does. `Swap`, `SetPolicy` and
+`CreateLog` do not say so, and take an option. `trim --before` names the very positions that go, and does not ask. The dashboard offers none of these changes.
