@@ -1026,7 +1026,9 @@ type NodeStatus struct {
 	UsedBytes      uint64 `protobuf:"varint,6,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	MetadataMember bool   `protobuf:"varint,7,opt,name=metadata_member,json=metadataMember,proto3" json:"metadata_member,omitempty"`
 	// Of the build that it last started with.
-	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	// Set if it embeds a member of the cluster behind the etcd protocol.
+	EtcdMember    bool `protobuf:"varint,16,opt,name=etcd_member,json=etcdMember,proto3" json:"etcd_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1115,6 +1117,13 @@ func (x *NodeStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetEtcdMember() bool {
+	if x != nil {
+		return x.EtcdMember
+	}
+	return false
 }
 
 type VouchNodeRequest struct {
@@ -2059,7 +2068,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x19.switchyard.v1.NodeStatusR\x05nodes\x12-\n" +
 	"\x04logs\x18\x05 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x124\n" +
-	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\"\xe7\x01\n" +
+	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\"\x88\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2071,7 +2080,9 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x06 \x01(\x04R\tusedBytes\x12'\n" +
 	"\x0fmetadata_member\x18\a \x01(\bR\x0emetadataMember\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\"&\n" +
+	"\aversion\x18\b \x01(\tR\aversion\x12\x1f\n" +
+	"\vetcd_member\x18\x10 \x01(\bR\n" +
+	"etcdMember\"&\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x13\n" +
 	"\x11VouchNodeResponse\"6\n" +

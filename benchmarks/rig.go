@@ -69,7 +69,7 @@ func startRig(ctx context.Context, name string) (*rig, error) {
 		return nil, err
 	}
 	r := &rig{report: report{Case: name}}
-	if r.cluster, err = local.Start(ctx, local.Config{Binary: path, Dir: dir, Nodes: 5, Secure: *secure, NoEtcdLoglet: name != "etcd"}); err != nil {
+	if r.cluster, err = local.Start(ctx, local.Config{Binary: path, Dir: dir, Nodes: 5, Secure: *secure}); err != nil {
 		return nil, err
 	}
 	if r.client, err = client.Dial(r.cluster.Endpoints(), r.clientOptions()...); err != nil {

@@ -16,5 +16,5 @@ COPY --from=build /src/bin/switchyard /usr/local/bin/
 COPY --from=build --chown=65532:65532 /out/ /var/lib/
 ENV PATH=/usr/local/bin
 USER 65532:65532
-EXPOSE 7400-7404
+EXPOSE 7400-7406
 ENTRYPOINT ["switchyard"]

@@ -41,7 +41,7 @@ func TestTutorial(t *testing.T) {
 
 func TestHTTP(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Nodes: 4, NoEtcdLoglet: true})
+	cluster := localtest.Start(t, local.Config{Nodes: 4})
 	follow(t, []string{"NODE=" + cluster.Node("n2").HTTP}, strings.NewReplacer(), "http.md")
 }
 

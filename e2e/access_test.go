@@ -234,7 +234,7 @@ func (p *pouring) stop(t *testing.T) []error {
 
 func TestAccessOutlastsTheMetadataStoreAndRestarts(t *testing.T) {
 	t.Parallel()
-	c := startSecure(t, local.Config{Nodes: 5, NoEtcdLoglet: true})
+	c := startSecure(t, local.Config{Nodes: 5})
 	c.createLog(t, "a", &api.Layout{Nodes: []string{"n4", "n5", "n3"}})
 	good, revoked := c.issue(t, "p", "append:a"), c.issue(t, "p", "append:a")
 	c.Node("n5").Kill()
@@ -271,7 +271,7 @@ func TestAccessOutlastsTheMetadataStoreAndRestarts(t *testing.T) {
 
 func TestASecureNodeJoinsAndTakesASeatInTheMetadataStore(t *testing.T) {
 	t.Parallel()
-	c := startSecure(t, local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: []string{"--repair-after=1s"}})
+	c := startSecure(t, local.Config{Nodes: 3, NodeArgs: []string{"--repair-after=1s"}})
 	log, run := c.createLog(t, "a", nil, "before"), c.command(t)
 	authority := filepath.Dir(c.Manifest().CA)
 	run.ok("certs", "--dir", authority, "n4=127.0.0.1")

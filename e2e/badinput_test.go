@@ -73,7 +73,6 @@ func TestABadRequestGetsATypedErrorAndHarmsNothing(t *testing.T) {
 		{"the chain of no log", only(admin.GetChain(ctx, &api.GetChainRequest{Log: "nothing"})), api.Error_NO_SUCH_LOG, 0},
 		{"a swap of no log", swapTo("nothing", nil), api.Error_NO_SUCH_LOG, 0},
 		{"a swap to no protocol", swapTo("orders", &api.Layout{Protocol: "pigeon"}), api.Error_NO_SUCH_PROTOCOL, 0},
-		{"a swap to a protocol that is not set up", swapTo("orders", &api.Layout{Protocol: "etcd"}), api.Error_NO_SUCH_PROTOCOL, 0},
 		{"a swap to no node", swapTo("orders", &api.Layout{Nodes: []string{"n9"}}), api.Error_NO_SUCH_NODE, 0},
 		{"a log of no protocol", create("other", &api.Layout{Protocol: "pigeon"}), api.Error_NO_SUCH_PROTOCOL, 0},
 		{"a log of two replicas", create("other", &api.Layout{Replicas: 2}), api.Error_INVALID, 0},
@@ -150,7 +149,7 @@ func sendGarbage(t *testing.T, address string, message []byte) {
 
 func TestANodeRefusesAFolderThatIsNotItsToUse(t *testing.T) {
 	t.Parallel()
-	config := local.Config{Nodes: 4, NoEtcdLoglet: true}
+	config := local.Config{Nodes: 4}
 	ours, theirs := start(t, config), start(t, config)
 	ours.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n1", "n2"}}, "ours")
 	theirs.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n1", "n2"}}, "theirs")

@@ -118,7 +118,7 @@ func TestAnOperatorsEtcdHasAnAuthorityOfItsOwn(t *testing.T) {
 	for i, name := range []string{"a", "b", "c"} {
 		endpoints = append(endpoints, fmt.Sprint("127.0.0.1:", first+10*i))
 		run.start("node", "--name", name, "--dir", t.TempDir(), "--listen", endpoints[i], "--certs", filepath.Join(ours, name),
-			"--metadata", store, "--metadata-certs", theirs+"/user", "--etcd-loglet", store, "--etcd-loglet-certs", theirs+"/user")
+			"--metadata", store, "--metadata-certs", theirs+"/user")
 	}
 	node := must(client.Dial(endpoints, client.WithTLS(must(certs.Load(ours+"/a", nil))(t).Config())))(t)
 	defer node.Close()

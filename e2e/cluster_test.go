@@ -24,7 +24,7 @@ const (
 )
 
 // small is the least cluster that works.
-var small = local.Config{Nodes: 3, NoEtcdLoglet: true}
+var small = local.Config{Nodes: 3}
 
 // A cluster is running processes and a client of them.
 type cluster struct {

@@ -54,7 +54,7 @@ func TestDevOutlivesANodeStopsItsChildrenAndResumes(t *testing.T) {
 	require.Zero(t, revived.interrupt(), &revived.stderr)
 
 	require.Zero(t, dev.interrupt(), &dev.stderr)
-	for _, p := range append(cluster.Nodes, cluster.Etcd...) {
+	for _, p := range cluster.Nodes {
 		require.ErrorIs(t, syscall.Kill(p.PID, 0), syscall.ESRCH, "%s is still there", p.Name)
 	}
 

@@ -36,7 +36,7 @@ func startCuttable(t *testing.T, nodes int) *cuttable {
 	n, err := network.New()
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
-	c := start(t, local.Config{Nodes: nodes, NoEtcdLoglet: true, Advertise: func(name string, port int) int {
+	c := start(t, local.Config{Nodes: nodes, Advertise: func(name string, port int) int {
 		front, err := n.Front(name, port)
 		require.NoError(t, err)
 		return front

@@ -107,7 +107,7 @@ func TestDoors(t *testing.T) {
 	root, conn := c.issue(t, "root", "cluster"), dialTLS(t, n1.Endpoint, c.trust)
 	inner := map[string]string{
 		"mesh": port(n1, 2), "metadata peers": port(n1, 3), "metadata clients": port(n1, 4),
-		"etcd clients": port(c.Etcd()[0], 0), "etcd peers": port(c.Etcd()[0], 1),
+		"etcd clients": port(n1, 6), "etcd peers": port(n1, 5),
 	}
 	authority := must(certs.OpenAuthority(filepath.Dir(n1.Certs)))(t)
 	certificate := func(a *certs.Authority, name string, node bool, life time.Duration) *tls.Config {
@@ -275,7 +275,6 @@ func TestNothingListensBeyondLoopbackInTheClear(t *testing.T) {
 	listen, own := fmt.Sprint("0.0.0.0:", first), fmt.Sprint("127.0.0.1:", first)
 	for _, args := range [][]string{
 		{"node", "--name", "a", "--advertise", own, "--founders", "a=" + own},
-		{"etcd", "--name", "a", "--founders", "a=" + own},
 		{"db", "--log", "a"},
 	} {
 		assert.Contains(t, run.dies(append(args, "--dir", t.TempDir(), "--listen", listen)...), "--insecure")

@@ -119,7 +119,7 @@ func TestALogMovesOnFromALostSequencerWhenOnlyReadersWait(t *testing.T) {
 
 func TestClientsLeaveAFrozenGateway(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{NoEtcdLoglet: true})
+	c := start(t, local.Config{})
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}})
 	gateways := []*local.Process{c.Node("n4"), c.Node("n5")}
 	load := startLoad(t, []string{gateways[0].Endpoint, gateways[1].Endpoint}, "orders")

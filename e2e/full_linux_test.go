@@ -30,7 +30,7 @@ func withSmallDisks(t *testing.T, nodes int, names []string, body func(*cluster)
 	const binaryVariable = "SWITCHYARD_TEST_MOUNTS"
 	t.Parallel()
 	if binary := os.Getenv(binaryVariable); binary != "" {
-		config := local.Config{Binary: binary, Dir: t.TempDir(), Nodes: nodes, NoEtcdLoglet: true}
+		config := local.Config{Binary: binary, Dir: t.TempDir(), Nodes: nodes}
 		for _, name := range names {
 			dir := filepath.Join(config.Dir, name)
 			require.NoError(t, os.Mkdir(dir, 0o700))

@@ -74,21 +74,6 @@ func objects(t *testing.T, location string) []blob.Object {
 	return objects
 }
 
-func TestAfterMigratingTheEtcdLogletCanBeSwitchedOff(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 3})
-	log := c.createLog(t, "orders", &api.Layout{Protocol: "etcd", SegmentBytes: 16 << 10})
-	load := startLoad(t, c.Endpoints(), "orders")
-	await(t, "the log has some segments", func() bool { return len(chain(t, log)) > 3 })
-
-	require.Equal(t, "orders is on quorum\n", c.command(t).finishes("migrate", "orders", "--to", "quorum"))
-	for _, p := range c.Etcd() {
-		p.Kill()
-	}
-	load.advance()
-	c.requireAgreement(t, "orders", load.finish())
-}
-
 func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 	blobtest.Each(t, func(t *testing.T, location string) {
 		c := start(t, small)

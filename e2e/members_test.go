@@ -13,7 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/local"
 )
 
-var hasty = local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: []string{"--repair-after", "2s"}}
+var hasty = local.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "2s"}}
 
 // awaitMembers waits until just those nodes are members of the metadata store, and all vote.
 func (c *cluster) awaitMembers(t *testing.T, want ...string) {
@@ -108,7 +108,7 @@ func TestASecondProcessCannotTakeALiveName(t *testing.T) {
 func TestARollingRestartUnderLoad(t *testing.T) {
 	t.Parallel()
 	// However slow the machine, no node is away for long enough to lose its seat.
-	c := start(t, local.Config{Nodes: 4, NoEtcdLoglet: true, NodeArgs: []string{"--repair-after", "1h"}})
+	c := start(t, local.Config{Nodes: 4, NodeArgs: []string{"--repair-after", "1h"}})
 	log := c.createLog(t, "orders", nil)
 	load := startLoad(t, c.Endpoints(), "orders")
 	for _, p := range c.Nodes() {
@@ -126,7 +126,7 @@ func TestARollingRestartUnderLoad(t *testing.T) {
 
 func TestTheOpenSegmentServesWhileTheMetadataStoreIsDown(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 6, NoEtcdLoglet: true})
+	c := start(t, local.Config{Nodes: 6})
 	c.awaitAllHealthy(t)
 	members, others := c.Nodes()[:3], c.Endpoints()[3:]
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n6"}})
@@ -141,7 +141,7 @@ func TestTheOpenSegmentServesWhileTheMetadataStoreIsDown(t *testing.T) {
 
 func TestABusySequencerDoesNotGoOnLeadingTheMetadataStore(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 3, NoEtcdLoglet: true})
+	c := start(t, local.Config{Nodes: 3})
 	leader := c.status(t).MetadataLeader
 	log := c.createLog(t, "orders", nil)
 	var burst time.Time
@@ -164,7 +164,7 @@ func TestABusySequencerDoesNotGoOnLeadingTheMetadataStore(t *testing.T) {
 
 func TestAMemberRetiresAndItsNameIsRefused(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, NoEtcdLoglet: true})
+	c := start(t, local.Config{Nodes: 4})
 	log := c.createLog(t, "orders", nil, "first")
 	leader := c.Node(c.status(t).MetadataLeader)
 	require.Zero(t, c.command(t).start("node", "retire", leader.Name, "--wait").wait())

@@ -13,7 +13,7 @@ import (
 func TestAClusterRunsOnAnOperatorsOwnEtcd(t *testing.T) {
 	t.Parallel()
 	store := etcdtest.Start(t, etcd.Metadata)
-	c := start(t, local.Config{Nodes: 4, NoEtcdLoglet: true, Metadata: store.Endpoints()})
+	c := start(t, local.Config{Nodes: 4, Metadata: store.Endpoints()})
 	log := c.createLog(t, "orders", nil)
 	load := startLoad(t, c.Endpoints(), "orders")
 	swap(t, log, "quorum")

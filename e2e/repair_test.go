@@ -18,7 +18,7 @@ import (
 
 // five has two nodes, n4 and n5, that hold no metadata.
 func five(nodeArgs ...string) local.Config {
-	return local.Config{Nodes: 5, NoEtcdLoglet: true, NodeArgs: nodeArgs}
+	return local.Config{Nodes: 5, NodeArgs: nodeArgs}
 }
 
 func (c *cluster) status(t *testing.T) *api.StatusResponse {
@@ -144,7 +144,7 @@ func TestDamageIsRepaired(t *testing.T) {
 	for finder, args := range map[string][]string{"scrub": {"--scrub-every", "1s"}, "read": nil} {
 		t.Run(finder, func(t *testing.T) {
 			t.Parallel()
-			c := start(t, local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: args})
+			c := start(t, local.Config{Nodes: 3, NodeArgs: args})
 			log := c.createLog(t, "orders", on())
 			want := grow(t, log, grow(t, log, nil, on()), on())
 			intact := func(file string) bool {

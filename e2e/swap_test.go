@@ -73,7 +73,7 @@ func TestRacingSwapsEndInOneChain(t *testing.T) {
 
 func TestALogMovesToOtherNodesAndRollsBySize(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 6, NoEtcdLoglet: true})
+	c := start(t, local.Config{Nodes: 6})
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}})
 	swap(t, log, "quorum") // of an empty segment
 	load := startLoad(t, c.Endpoints(), "orders")

@@ -15,6 +15,8 @@ type Placement struct {
 	Children []Placement `json:"children,omitempty"`
 	// Location is the protocol's own, such as a URL.
 	Location string `json:"location,omitempty"`
+	// Generation is the etcd protocol's own: which founding of its cluster has the batches.
+	Generation uint64 `json:"generation,omitempty"`
 	// Busy hints that the segment is likely to fill up.
 	Busy bool `json:"busy,omitempty"`
 }
@@ -31,6 +33,19 @@ type Member struct {
 	// Copy names the member's data. It is never reused, but a later placement of
 	// the same segment may keep it.
 	Copy uint64 `json:"copy"`
+}
+
+// A SelfRepairing store keeps its copies on nodes of its own choice, and replaces them
+// by itself. Its placements have no members, so it is asked where they are.
+type SelfRepairing interface {
+	Holders(Placement) Holders
+}
+
+// Holders are the nodes that have a placement's copies, as one node last heard.
+type Holders struct {
+	Nodes []string
+	// Majority is set if enough of them answer for a write, and Whole if no copy is missing.
+	Majority, Whole bool
 }
 
 // A Request asks for a placement.

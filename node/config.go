@@ -17,13 +17,15 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A node listens on five ports in a row. These are their distances from the first.
+// A node listens on seven ports in a row. These are their distances from the first.
 const (
 	clientPort = iota
 	httpPort
 	meshPort
 	metadataPeerPort
 	metadataClientPort
+	etcdPeerPort
+	etcdClientPort
 	// Ports is how many there are.
 	Ports
 )
@@ -51,18 +53,16 @@ type Config struct {
 	Join []string
 	// Metadata lists the endpoints of an operator's own etcd, to hold the metadata.
 	Metadata []string
-	// EtcdLoglet lists the endpoints of the etcd cluster that holds etcd segments.
-	EtcdLoglet []string
 
 	// Certs is a folder with ca.crt, tls.crt and tls.key, from `switchyard certs`. It turns on
 	// TLS and access control. Without it a node listens only on loopback, unless it is Insecure.
 	Certs    string
 	Insecure bool
-	// MetadataCerts and EtcdLogletCerts are such folders for calling an operator's own etcd.
-	MetadataCerts, EtcdLogletCerts string
+	// MetadataCerts is such a folder for calling an operator's own etcd.
+	MetadataCerts string
 
 	// RepairAfter is how long a node may be away before its segments are copied
-	// again and its seat in the metadata store goes to another,
+	// again and its seats in the embedded etcd clusters go to another,
 	// RepairRate how many bytes a second this node copies at most, and
 	// ScrubEvery how often it reads all that it holds. Zero means the default.
 	RepairAfter, ScrubEvery time.Duration

@@ -17,6 +17,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/vouch"
 )
@@ -31,6 +32,7 @@ const (
 	counterFile = "counter"
 	segmentsDir = "segments"
 	metadataDir = "metadata"
+	etcdDir     = "etcd"
 	// labelFile has the identity under which the segments are held. They may be on a
 	// volume of their own, whose loss leaves the rest of the folder as it was.
 	labelFile = segmentsDir + "/identity"
@@ -67,6 +69,8 @@ type memory struct {
 	Secure bool `json:"secure,omitempty"`
 	charter
 	Members members.State `json:"members,omitzero"`
+	// Etcd is about the etcd protocol's cluster. It outlives a restore, as the segments do.
+	Etcd etcdcluster.State `json:"etcd,omitzero"`
 	// LostTo is the furthest that any log has gone on after a gap. It outlives a restore.
 	LostTo batch.Position `json:"lost_to,omitempty"`
 }
@@ -80,9 +84,8 @@ type charter struct {
 	// Tickets are those of the folders that founded it.
 	Tickets map[string]uint64 `json:"tickets,omitempty"`
 	// Nodes has the address of each node, by name.
-	Nodes      map[string]string `json:"nodes,omitempty"`
-	Metadata   []string          `json:"metadata,omitempty"`
-	EtcdLoglet []string          `json:"etcd_loglet,omitempty"`
+	Nodes    map[string]string `json:"nodes,omitempty"`
+	Metadata []string          `json:"metadata,omitempty"`
 }
 
 func newID() uint64 { return rand.Uint64() | 1 }
@@ -158,9 +161,15 @@ func (f *folder) update(edit func(*memory)) error {
 }
 
 // renew gives the folder a new identity, for good. What it holds stays, and may be
-// read, but it answers for no segment and no seat of the metadata store.
+// read, but it answers for no segment and no seat of an etcd cluster.
 func (f *folder) renew() error {
-	if err := f.update(func(m *memory) { m.Disk, m.Members.Own, m.Members.Founding = newID(), 0, false }); err != nil {
+	err := f.update(func(m *memory) {
+		m.Disk = newID()
+		for _, state := range []*members.State{&m.Members, &m.Etcd.Members} {
+			state.Own, state.Founding = 0, false
+		}
+	})
+	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(f.path(segmentsDir), 0o700); err != nil {

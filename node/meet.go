@@ -89,9 +89,6 @@ func (r *run) meet() error {
 		if len(c.Metadata) > 0 {
 			m.Metadata = c.Metadata
 		}
-		if len(c.EtcdLoglet) > 0 {
-			m.EtcdLoglet = c.EtcdLoglet
-		}
 	})
 	if err == nil {
 		err = r.dialMetadata()

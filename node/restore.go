@@ -69,7 +69,7 @@ func Restore(name, dir string, r io.Reader, storeLost bool) (halted []string, er
 	}
 	return halted, f.update(func(m *memory) {
 		m.Ticket, m.Members = newID(), members.State{}
-		m.charter = charter{Backup: backupID(backup), EtcdLoglet: m.EtcdLoglet}
+		m.charter = charter{Backup: backupID(backup)}
 	})
 }
 

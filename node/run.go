@@ -12,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/mesh"
@@ -52,6 +53,8 @@ type run struct {
 	grpc    *grpc.Server
 	site    *web.Site
 
+	etcdCluster *etcdcluster.Part
+
 	ctx     context.Context // ends with the reason why the run did
 	cancel  context.CancelCauseFunc
 	ready   chan struct{}
@@ -80,7 +83,7 @@ func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
 // before the metadata store is up, since its members need their word to start.
 func (r *run) join() error {
 	for _, step := range []func() error{
-		r.meet, r.startEngine, r.startMembers, r.serveGRPC,
+		r.meet, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
 		r.finishRestore, r.register, r.rememberGaps, r.rememberSecurity, r.attachHTTP,
 	} {
 		if err := step(); err != nil {
@@ -111,6 +114,7 @@ func (r *run) drain(ctx context.Context) {
 		if r.members != nil {
 			r.members.HandOver(t)
 		}
+		r.etcdCluster.Host().HandOver(t)
 		r.engine.Drain(t, drainPatience)
 		return nil
 	})
@@ -149,11 +153,8 @@ func (r *run) startEngine() error {
 		r.loop.Stop()
 		store.Close()
 	})
-	etcdLoglet, err := etcdloglet.New(r.loop.Loop, self.EtcdLoglet, r.etcdLoglet)
-	if err != nil {
-		return err
-	}
-	r.onClose(etcdLoglet.Close)
+	r.etcdCluster = etcdcluster.New(r.loop.Loop)
+	etcdLoglet := etcdloglet.New(r.loop.Loop, r.etcdCluster)
 	listener, err := r.listen(meshPort)
 	if err != nil {
 		return err

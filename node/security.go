@@ -23,7 +23,7 @@ type security struct {
 	identity *certs.Identity
 	keyring  *access.Keyring
 
-	metadata, etcdLoglet etcd.Dialer
+	metadata, etcdProtocol etcd.Dialer
 }
 
 func loadSecurity(c *Config, folder *folder) (s security, err error) {
@@ -42,14 +42,12 @@ func loadSecurity(c *Config, folder *folder) (s security, err error) {
 		return s, err
 	}
 	if s.identity != nil {
-		s.keyring, s.metadata, s.etcdLoglet = new(access.Keyring), s.identity.DialNode, s.identity.DialNode
+		s.keyring, s.metadata, s.etcdProtocol = new(access.Keyring), s.identity.DialNode, s.identity.DialNode
 	}
-	for dialer, dir := range map[*etcd.Dialer]string{&s.metadata: c.MetadataCerts, &s.etcdLoglet: c.EtcdLogletCerts} {
-		if identity, err := certs.Load(dir, c.Logger); err != nil {
-			return s, err
-		} else if identity != nil {
-			*dialer = identity.Dial
-		}
+	if identity, err := certs.Load(c.MetadataCerts, c.Logger); err != nil {
+		return s, err
+	} else if identity != nil {
+		s.metadata = identity.Dial
 	}
 	return s, nil
 }

@@ -18,7 +18,7 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	found, save := r.folder.counter()
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
 		Disk: self.Disk, Run: r.engine.Run, Found: found, Save: save,
-		Writes: func() uint64 { return store.Writes() + r.members.Writes() },
+		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
 		Refuted: func(why string) {
 			r.config.Logger.Warn("this folder is an older copy, and starts again under a new identity", "why", why)
 			r.loop.Offload(func(context.Context) { r.cancel(cmp.Or(r.folder.renew(), errRenewed)) }, func() {})

@@ -18,7 +18,7 @@ import (
 )
 
 func TestAgainstACluster(t *testing.T) {
-	endpoints := localtest.Start(t, local.Config{Nodes: 3, NoEtcdLoglet: true}).Endpoints()
+	endpoints := localtest.Start(t, local.Config{Nodes: 3}).Endpoints()
 	c, err := client.Dial(endpoints)
 	require.NoError(t, err)
 	defer c.Close()

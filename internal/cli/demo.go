@@ -77,7 +77,7 @@ type demoRow struct {
 }
 
 func (d *demo) run(ctx context.Context, dir string) (err error) {
-	fmt.Fprintln(d.out, "Starting five nodes, and an etcd cluster of three, as separate processes.")
+	fmt.Fprintln(d.out, "Starting five nodes as separate processes.")
 	if d.cluster, err = startLocal(ctx, local.Config{Dir: dir}); err != nil {
 		return err
 	}

@@ -26,9 +26,8 @@ func newDevCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "dev [-- NODE FLAGS]",
 		Short: "Run a whole cluster on this machine, until interrupted",
-		Long: `Run a cluster of separate processes on loopback, until interrupted: the nodes, and
-three members of an etcd cluster for the etcd protocol. Started again on the same
-folder, it resumes that cluster, without the nodes that have retired.
+		Long: `Run a cluster of separate processes on loopback, until interrupted. Started again
+on the same folder, it resumes that cluster, without the nodes that have retired.
 
 Once all are ready it writes cluster.json in the folder, with each node's pid and
 command. Kill or freeze a node to see what happens: dev does not revive it.`,

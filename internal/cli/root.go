@@ -33,7 +33,6 @@ func commands() []*cobra.Command {
 		newNodeCommand(),
 		newDemoCommand(),
 		newMetadataCommand(),
-		newEtcdCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),
 		newDBCommand(),

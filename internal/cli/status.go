@@ -68,7 +68,7 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 	}
 
 	fmt.Fprintln(w)
-	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "USED", "FREE", "VERSION")
+	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "ETCD", "USED", "FREE", "VERSION")
 	for _, node := range status.Nodes {
 		var role string
 		switch {
@@ -77,11 +77,15 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 		case node.MetadataMember:
 			role = "member"
 		}
+		var etcd string
+		if node.EtcdMember {
+			etcd = "member"
+		}
 		var used, free string // if they are known, and the caller may see them
 		if node.UsedBytes+node.FreeBytes > 0 {
 			used, free = humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes)
 		}
-		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, used, free, node.Version)
+		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, etcd, used, free, node.Version)
 	}
 	if len(status.Logs) > 0 {
 		fmt.Fprintln(w)

@@ -36,22 +36,25 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 	if before != nil && *before <= log.Chain.Open().Start {
 		return e.Keeper.Send(t, log, to, *before)
 	}
-	checked, err := e.Gateway.Tail(t, log)
-	if err != nil {
-		return 0, err
-	}
-	tail, open := checked.Mark.Position, log.Chain.Open()
-	if before != nil && *before > tail {
-		return 0, gateway.PastTail(log, *before, tail)
-	}
 
-	// The open segment is sealed for the purpose only if all of it is to go.
-	wish := chain.Wish{ID: t.NewID(), By: by, Reason: "moving segments to " + to.Protocol}
+	// The open segment is sealed for the purpose only if all of it is to go. A log that swaps
+	// needs no tail check first, which the protocol that it leaves may be unable to answer.
+	wish, seal := chain.Wish{ID: t.NewID(), By: by, Reason: "moving segments to " + to.Protocol}, true
 	if _, err := e.Logs.Protocols.Loglet(to.Protocol); err == nil && before == nil {
 		wish.Layout.Protocol = to.Protocol
+	} else {
+		checked, err := e.Gateway.Tail(t, log)
+		if err != nil {
+			return 0, err
+		}
+		tail := checked.Mark.Position
+		if before != nil && *before > tail {
+			return 0, gateway.PastTail(log, *before, tail)
+		}
+		seal = tail > log.Chain.Open().Start && (before == nil || *before == tail)
 	}
-	full := tail > open.Start && (before == nil || *before == tail)
-	if (full || wish.Layout.Protocol != "") && !to.Holds(open.Placement) {
+	open := log.Chain.Open()
+	if seal && !to.Holds(open.Placement) {
 		if open, err = e.Controller.Swap(t, log, wish); err != nil {
 			return 0, err
 		}

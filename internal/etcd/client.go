@@ -7,6 +7,10 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.uber.org/zap"
 )
 
 // A Client asks an etcd cluster through whichever member answers. It is safe for
@@ -20,6 +24,8 @@ type Client struct {
 	closed context.Context
 	close  context.CancelFunc
 	secure Dialer
+	// cluster, unless it is zero, is the ID of the only cluster whose answers count.
+	cluster uint64
 	// pace says how long a small read may take before it is worth asking elsewhere.
 	pace pace
 
@@ -40,19 +46,35 @@ const (
 // NewClient returns a client that uses local, if it is not nil, and the client
 // ports at endpoints. It does not wait for a connection.
 func NewClient(profile Profile, local *Member, endpoints []string, secure Dialer) (*Client, error) {
+	return newClient(profile, 0, local, endpoints, secure)
+}
+
+func newClient(profile Profile, cluster uint64, local *Member, endpoints []string, secure Dialer) (*Client, error) {
 	if local == nil && len(endpoints) == 0 {
 		return nil, errors.New("no etcd endpoints were given")
 	}
-	c := &Client{secure: secure, pace: pace{floor: tunings[profile].patience, ceiling: maxPatience}}
+	c := &Client{secure: secure, cluster: cluster, pace: pace{floor: tunings[profile].patience, ceiling: maxPatience}}
 	c.closed, c.close = context.WithCancel(context.Background())
-	if local != nil {
-		c.local = localRoute(local)
-	}
+	c.SetLocal(local)
 	if err := c.SetEndpoints(endpoints); err != nil {
 		c.Close()
 		return nil, err
 	}
 	return c, nil
+}
+
+// NewClientOf returns a client of just the cluster that was founded with a member's peers
+// and token. A member of an earlier cluster may still be listening at one of the endpoints.
+func NewClientOf(founder MemberConfig, endpoints []string, secure Dialer) (*Client, error) {
+	peers, err := types.NewURLsMap(founder.initialCluster())
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), founder.Token, peers)
+	if err != nil {
+		return nil, err
+	}
+	return newClient(founder.Profile, uint64(cluster.ID()), nil, endpoints, secure)
 }
 
 // SetLocal replaces the local member, which may be nil.
@@ -63,6 +85,7 @@ func (c *Client) SetLocal(local *Member) {
 		c.local = nil
 	} else if c.local == nil || c.local.member != local {
 		c.local = localRoute(local)
+		c.local.only = c.cluster
 	}
 }
 
@@ -90,6 +113,7 @@ func (c *Client) SetEndpoints(endpoints []string) error {
 		if r, err := dial(endpoints[i], c.secure); err != nil {
 			errs = append(errs, err)
 		} else {
+			r.only = c.cluster
 			c.remotes = append(c.remotes, r)
 		}
 	}

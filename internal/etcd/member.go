@@ -116,15 +116,11 @@ func StartMember(config MemberConfig) (*Member, error) {
 func (m *Member) embedConfig() *embed.Config {
 	scheme := schemeOf(m.config.Identity != nil)
 	urls := func(address string) []url.URL { return []url.URL{{Scheme: scheme, Host: address}} }
-	var peers []string
-	for name, address := range m.config.Peers {
-		peers = append(peers, name+"="+scheme+"://"+address)
-	}
 	c := embed.NewConfig()
 	c.Name, c.Dir = m.config.Name, m.config.Dir
 	c.ListenPeerUrls, c.AdvertisePeerUrls = nil, urls(m.config.AdvertisePeer)
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, urls(m.config.AdvertiseClient)
-	c.InitialCluster = strings.Join(peers, ",")
+	c.InitialCluster = m.config.initialCluster()
 	c.InitialClusterToken = cmp.Or(m.config.Token, c.InitialClusterToken)
 	// etcd's own check refuses most changes for five seconds after any member connects.
 	c.StrictReconfigCheck = false
@@ -139,6 +135,14 @@ func (m *Member) embedConfig() *embed.Config {
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(m.stopping, m.config.Logger, m.wedge))
 	m.config.Profile.tune(c)
 	return c
+}
+
+func (c MemberConfig) initialCluster() string {
+	var peers []string
+	for name, address := range c.Peers {
+		peers = append(peers, name+"="+schemeOf(c.Identity != nil)+"://"+address)
+	}
+	return strings.Join(peers, ",")
 }
 
 func schemeOf(secure bool) string {

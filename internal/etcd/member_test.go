@@ -11,9 +11,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/etcd/etcdtest"
@@ -119,5 +122,29 @@ func TestDamagedFolderIsAnErrorNotAnExit(t *testing.T) {
 	config.Logger = slog.New(slog.DiscardHandler)
 	if _, err := etcd.StartMember(config); err == nil {
 		t.Error("the member started on a database of zeros")
+	}
+}
+
+// A member of a cluster that has retired may not have heard so, and still listens where its successor will.
+func TestAClientTakesNoAnswerFromAnEarlierCluster(t *testing.T) {
+	t.Parallel()
+	cluster := etcdtest.Start(t, etcd.Data)
+	for token, heard := range map[string]bool{embed.NewConfig().InitialClusterToken: true, "a later founding": false} {
+		founder := cluster.Members[0].Config
+		founder.Token = token
+		client, err := etcd.NewClientOf(founder, cluster.Endpoints(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		for cluster.Leader(); ; {
+			_, err := client.Seats(t.Context())
+			if err == nil || strings.Contains(err.Error(), "another etcd cluster") {
+				if heard != (err == nil) {
+					t.Errorf("with the token %q: %v", token, err)
+				}
+				break
+			}
+		}
 	}
 }

@@ -106,6 +106,20 @@ func (c *Client) Read(ctx context.Context, read *pb.RangeRequest, work time.Dura
 	return o.answer, o.err
 }
 
+// ReadImmutable reads keys that are written in order and never change. It takes any member's word
+// for the keys that it has, and so works without a majority. Only an empty answer is linearizable.
+func (c *Client) ReadImmutable(ctx context.Context, from, to []byte, work time.Duration) (*pb.RangeResponse, error) {
+	o := race(ctx, c, c.routes(), work, func(ctx context.Context, r *route) (*pb.RangeResponse, error) {
+		found, err := r.kv.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: to, Serializable: true})
+		if err == nil && len(found.Kvs) == 0 {
+			// The member may be behind. If it has no majority to ask, this waits, and the next member gets its turn.
+			return r.kv.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: to})
+		}
+		return found, err
+	})
+	return o.answer, o.err
+}
+
 func (c *Client) read(ctx context.Context, routes []*route, read *pb.RangeRequest, work time.Duration) outcome[*pb.RangeResponse] {
 	o := race(ctx, c, routes, work, func(ctx context.Context, r *route) (*pb.RangeResponse, error) {
 		return r.kv.Range(ctx, read)

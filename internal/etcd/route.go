@@ -24,6 +24,8 @@ type route struct {
 	kv       pb.KVClient
 	watch    pb.WatchClient
 	cluster  pb.ClusterClient
+	// only, unless it is zero, is the ID of the only cluster whose answers count.
+	only uint64
 
 	// One of these is set.
 	member *Member
@@ -90,12 +92,16 @@ type request[T any] func(context.Context, *route) (T, error)
 
 func (ask request[T]) on(ctx context.Context, r *route) (answer T, err error) {
 	if r.member == nil {
-		return ask(ctx, r)
-	}
-	err = r.member.use(ctx, func(ctx context.Context) (err error) {
 		answer, err = ask(ctx, r)
-		return err
-	})
+	} else {
+		err = r.member.use(ctx, func(ctx context.Context) (err error) {
+			answer, err = ask(ctx, r)
+			return err
+		})
+	}
+	if a, ok := any(answer).(interface{ GetHeader() *pb.ResponseHeader }); ok && err == nil && r.only != 0 && a.GetHeader().GetClusterId() != r.only {
+		return *new(T), fmt.Errorf("%s is a member of another etcd cluster", r.endpoint)
+	}
 	return answer, err
 }
 

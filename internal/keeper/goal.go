@@ -52,7 +52,7 @@ func (k *Keeper) Sending(t *loop.Task, log *virtuallog.Log) (Progress, error) {
 			continue
 		}
 		if p.add(s); k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
-			p.Stuck = append(p.Stuck, describeMissing(c, s, s))
+			p.Stuck = append(p.Stuck, k.describeMissing(c, s, s))
 		}
 	}
 	if p.Done = p.Segments == 0; !p.Done {

@@ -72,7 +72,7 @@ func (k *Keeper) finishRetirements(t *loop.Task) error {
 }
 
 func (k *Keeper) mayRetire(t *loop.Task, name string) bool {
-	if n, _ := k.logs.Store.Node(name); n.State != metastore.Retiring || n.Metadata {
+	if n, _ := k.logs.Store.Node(name); n.State != metastore.Retiring || n.Metadata || n.EtcdMember {
 		return false
 	}
 	about, last := topic{Node: name}, k.obstacles[name]
@@ -110,7 +110,7 @@ func (k *Keeper) Retirement(t *loop.Task, name string) (Progress, error) {
 		}) {
 			short++
 		} else if k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
-			p.Stuck = append(p.Stuck, describeMissing(c, s, s))
+			p.Stuck = append(p.Stuck, k.describeMissing(c, s, s))
 		}
 	}
 	if short > 0 {
@@ -118,6 +118,14 @@ func (k *Keeper) Retirement(t *loop.Task, name string) (Progress, error) {
 	}
 	if n.Metadata && p.Segments == 0 {
 		p.Stuck = append(p.Stuck, name+" is still a member of the metadata store, until another node has taken its place")
+	}
+	for c, s := range k.segments(t, k.heldBy(name)) {
+		if !(topic{Node: name}).covers(c, s) {
+			p.add(s)
+		}
+	}
+	if n.EtcdMember {
+		p.Stuck = append(p.Stuck, name+" is still a member of the etcd protocol, until another node has taken its place and its entries")
 	}
 	p.Stuck = append(p.Stuck, k.gather(t, topic{Node: name})...)
 	p.Done = n.State == metastore.Retired && p.Segments == 0

@@ -60,6 +60,9 @@ func (k *Keeper) segments(t *loop.Task, keep func(*chain.Chain, *chain.Segment) 
 
 // UnderReplicated reports whether one of a segment's copies is out of reach or incomplete.
 func (k *Keeper) UnderReplicated(s *chain.Segment) bool {
+	if h, ok := k.holders(s.Placement); ok {
+		return !s.Empty() && !h.Whole
+	}
 	return !s.Empty() && anyMember(s.Placement, func(m loglet.Member) bool {
 		switch {
 		case !k.present(m):
@@ -97,7 +100,7 @@ func (k *Keeper) Repair(t *loop.Task) Progress {
 		}
 	}
 	for _, m := range missing[:min(len(missing), maxProblems)] {
-		p.Stuck = append(p.Stuck, describeMissing(m.c, m.first, m.last))
+		p.Stuck = append(p.Stuck, k.describeMissing(m.c, m.first, m.last))
 	}
 	if more := len(missing) - maxProblems; more > 0 {
 		p.Stuck = append(p.Stuck, fmt.Sprintf("%d more ranges of positions are out of reach", more))
@@ -112,6 +115,9 @@ func (k *Keeper) Repair(t *loop.Task) Progress {
 // missing reports whether too little of a segment answers: for a sealed one, no
 // copy, and for the open one, too few to say where it ends.
 func (k *Keeper) missing(s *chain.Segment) bool {
+	if h, ok := k.holders(s.Placement); ok {
+		return k.holdersMissing(s, h)
+	}
 	if s.End != nil {
 		return k.outOfReach(s.Placement)
 	}
@@ -121,8 +127,8 @@ func (k *Keeper) missing(s *chain.Segment) bool {
 	})
 }
 
-func describeMissing(c *chain.Chain, first, last *chain.Segment) string {
-	nodes := strings.Join(first.Placement.Nodes(), ", ")
+func (k *Keeper) describeMissing(c *chain.Chain, first, last *chain.Segment) string {
+	nodes := strings.Join(k.Nodes(first), ", ")
 	if last.End == nil {
 		return fmt.Sprintf("log %q may be missing positions from %d on, because too few of their copies answer (%s): bring those nodes back, %s",
 			c.Name, first.Start, nodes, remedy(c, first, last))

@@ -68,7 +68,7 @@ func (s *site) close() {
 
 // startSwitchyard starts five nodes with one log. It makes the replicas, but does not start them.
 func (s *site) startSwitchyard(ctx context.Context, protocol string, replicas int, args ...string) (err error) {
-	if s.cluster, err = local.Start(ctx, local.Config{Binary: s.binary, Dir: s.dir, NoEtcdLoglet: protocol != "etcd"}); err != nil {
+	if s.cluster, err = local.Start(ctx, local.Config{Binary: s.binary, Dir: s.dir}); err != nil {
 		return err
 	}
 	if s.client, err = client.Dial(s.cluster.Endpoints()); err != nil {

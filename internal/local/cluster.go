@@ -8,7 +8,6 @@
 //	cluster.json      how to reach and restart each node; there from when all are ready until they stop
 //
 //	+0, +10, ...      nodes n1, n2, ..., of which the first three are founders
-//	+190, +192, +194  e1 to e3, the etcd loglet's own cluster
 package local
 
 import (
@@ -32,12 +31,9 @@ const (
 	DefaultNodes = 5
 
 	founders     = 3
-	maxNodes     = etcdOffset / nodeSpacing
+	maxNodes     = RangeSize / nodeSpacing
 	nodeSpacing  = 10
-	portsPerNode = 5
-	etcdMembers  = 3
-	etcdOffset   = 190
-	portsPerEtcd = 2
+	portsPerNode = 7
 )
 
 // Config describes a cluster. Only Binary and Dir must be set.
@@ -50,8 +46,6 @@ type Config struct {
 	Nodes int
 	// Port starts the range. By default it is the one that Dir has had, or a free one.
 	Port int
-	// NoEtcdLoglet saves three processes, and the nodes then lack that protocol.
-	NoEtcdLoglet bool
 	// Metadata lists the endpoints of an etcd to use instead of the embedded one.
 	Metadata []string
 	// Secure turns on TLS and access control. A cluster that has had them keeps them.
@@ -74,7 +68,6 @@ type Cluster struct {
 	nodes  []*Process
 	// slots is how many nodes have been given ports, retired ones too.
 	slots int
-	etcd  []*Process
 	// nodeArgs end the command of every node that knows the founders.
 	nodeArgs []string
 	// asNode is n1's certificate, if the cluster is secure.
@@ -184,22 +177,7 @@ func (c *Cluster) chooseShape(config Config) (shape, error) {
 
 // plan works out each process's command.
 func (c *Cluster) plan(config Config, s shape) {
-	var shared []string
-	if !config.NoEtcdLoglet {
-		var members []string
-		for i := range etcdMembers {
-			p := c.planProcess("etcd", fmt.Sprint("e", i+1), s.Port+etcdOffset+i*portsPerEtcd, portsPerEtcd)
-			p.probe = func(ctx context.Context) error { return probeEtcd(ctx, p.Endpoint, c.asNode) }
-			members = append(members, p.Name+"="+p.Endpoint)
-			c.etcd = append(c.etcd, p)
-		}
-		for _, p := range c.etcd {
-			p.Command = append(p.Command, "--founders", strings.Join(members, ","))
-		}
-		shared = append(shared, "--etcd-loglet", strings.Join(Endpoints(c.etcd), ","))
-	}
-
-	var members []string
+	var shared, members []string
 	for range s.Nodes {
 		p, advertised := c.addNode()
 		members = append(members, p.Name+"="+advertised)
@@ -226,15 +204,10 @@ func (c *Cluster) StartGuest(name string) (*Process, error) {
 	return p, p.Start()
 }
 
-func (c *Cluster) planProcess(verb, name string, port, ports int) *Process {
-	p := newProcess(name, c.dir, port, ports)
-	p.Command = []string{c.config.Binary, verb, "--name", name, "--dir", p.Dir, "--listen", p.Endpoint}
-	return p
-}
-
 // nextNode plans a node at the first ports that none has.
 func (c *Cluster) nextNode(name string) *Process {
-	p := c.planProcess("node", name, c.shape.Port+c.slots*nodeSpacing, portsPerNode)
+	p := newProcess(name, c.dir, c.shape.Port+c.slots*nodeSpacing, portsPerNode)
+	p.Command = []string{c.config.Binary, "node", "--name", name, "--dir", p.Dir, "--listen", p.Endpoint}
 	if p.HTTP = "http://" + loopback(p.port+1); c.shape.Secure {
 		p.HTTP = "https://" + loopback(p.port+1)
 	}
@@ -271,11 +244,8 @@ func (c *Cluster) Endpoints() []string { return Endpoints(c.nodes) }
 // Nodes returns the nodes, n1 first.
 func (c *Cluster) Nodes() []*Process { return slices.Clone(c.nodes) }
 
-// Etcd returns the members of the etcd loglet's cluster.
-func (c *Cluster) Etcd() []*Process { return slices.Clone(c.etcd) }
-
-// Processes returns the nodes and then the members of the etcd loglet's cluster.
-func (c *Cluster) Processes() []*Process { return slices.Concat(c.nodes, c.etcd) }
+// Processes returns all the cluster's processes, which are its nodes.
+func (c *Cluster) Processes() []*Process { return c.Nodes() }
 
 // Node returns the node with the given name, or nil.
 func (c *Cluster) Node(name string) *Process {

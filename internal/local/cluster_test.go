@@ -33,7 +33,7 @@ func impersonate(role string, args []string) error {
 		return fmt.Errorf("told to crash")
 	}
 	if role == "parent" {
-		if _, err := Start(context.Background(), Config{Binary: os.Args[0], Dir: args[0], NoEtcdLoglet: true}); err != nil {
+		if _, err := Start(context.Background(), Config{Binary: os.Args[0], Dir: args[0]}); err != nil {
 			return err
 		}
 		time.Sleep(time.Hour) // until it is killed
@@ -44,7 +44,7 @@ func impersonate(role string, args []string) error {
 }
 
 func start(t *testing.T, config Config) (*Cluster, error) {
-	config.Binary, config.NoEtcdLoglet = os.Args[0], true
+	config.Binary = os.Args[0]
 	c, err := Start(t.Context(), config)
 	if err == nil {
 		t.Cleanup(c.Stop)

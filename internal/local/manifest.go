@@ -21,7 +21,6 @@ const (
 type Manifest struct {
 	Endpoints []string          `json:"endpoints"`
 	Nodes     []ManifestProcess `json:"nodes"`
-	Etcd      []ManifestProcess `json:"etcd,omitempty"`
 	// If the cluster is secure, these files let a client do anything.
 	CA              string `json:"ca,omitempty"`
 	AccessTokenFile string `json:"access_token_file,omitempty"`
@@ -46,7 +45,7 @@ func (c *Cluster) Manifest() Manifest {
 		}
 		return all
 	}
-	m := Manifest{Endpoints: c.Endpoints(), Nodes: describe(c.nodes), Etcd: describe(c.etcd)}
+	m := Manifest{Endpoints: c.Endpoints(), Nodes: describe(c.nodes)}
 	if c.asNode != nil {
 		m.CA, m.AccessTokenFile = filepath.Join(c.dir, certsDir, certs.AuthorityFile), filepath.Join(c.dir, adminTokenFile)
 	}

@@ -16,7 +16,7 @@ import (
 // safe: it is a fault like any other.
 const stopGrace = 5 * time.Second
 
-// A Process is a node or an etcd member, through any number of restarts. Its
+// A Process is a node or a database server, through any number of restarts. Its
 // methods are safe for concurrent use.
 type Process struct {
 	Name string

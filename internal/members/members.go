@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/etcd"
@@ -69,7 +69,8 @@ type Config struct {
 // A Host is one node's part in the store. It must be used on the loop.
 type Host struct {
 	Config
-	loop *loop.Loop
+	loop  *loop.Loop
+	tasks []*loop.Task
 
 	lost    bool // the last attempt to read the seats failed
 	unsaved bool
@@ -78,7 +79,10 @@ type Host struct {
 
 	member *etcd.Member // nil unless one runs here
 	// started is the last that was started, even if the loop stopped before it heard so.
-	started atomic.Pointer[etcd.Member]
+	// Starts and Close happen away from the loop, and take turns under starting.
+	starting sync.Mutex
+	started  *etcd.Member
+	closed   bool
 	// failure is why the member's data will not be used again in this run.
 	failure error
 	// held says why a member that has a seat here is not running.
@@ -91,9 +95,7 @@ type Host struct {
 // Start starts a node's part.
 func Start(l *loop.Loop, config Config) *Host {
 	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}}
-	l.Go(h.follow)
-	l.Go(h.sit)
-	l.Go(h.relieve)
+	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.relieve)}
 	return h
 }
 
@@ -121,16 +123,28 @@ func (h *Host) Writes() uint64 {
 
 // HandOver has another member lead, if this node's does.
 func (h *Host) HandOver(t *loop.Task) {
-	if member := h.member; member != nil {
+	if h != nil && h.member != nil {
+		member := h.member
 		_ = t.Block(changeTimeout, func(context.Context) error { member.HandOver(); return nil })
 	}
 }
 
 // Close stops the member. It blocks, and is called once the loop has stopped.
 func (h *Host) Close() {
-	if member := h.started.Load(); member != nil {
-		member.Close()
+	h.starting.Lock()
+	defer h.starting.Unlock()
+	if h.closed = true; h.started != nil {
+		h.started.Close()
 	}
+}
+
+// Stop ends this node's part in a cluster that has retired, while the loop goes on.
+func (h *Host) Stop(t *loop.Task) {
+	for _, task := range h.tasks {
+		task.Cancel()
+	}
+	h.member = nil
+	_ = t.Block(diskTimeout, func(context.Context) error { h.Close(); return nil })
 }
 
 // Problems says what is wrong with the store's seats, as far as it concerns this node.

@@ -150,9 +150,14 @@ func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
 		config.Existing, config.Peers = true, map[string]string{config.Name: config.AdvertisePeer}
 	}
 	member, err := loop.Block(t, diskTimeout, func(context.Context) (*etcd.Member, error) {
+		h.starting.Lock()
+		defer h.starting.Unlock()
+		if h.closed {
+			return nil, loop.ErrStopped
+		}
 		member, err := etcd.StartMember(config)
 		if err == nil {
-			h.started.Store(member)
+			h.started = member
 		}
 		return member, err
 	})

@@ -100,7 +100,7 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 		err = Persist(t, func() error {
 			_, err := s.Refresh(t, name)
 			if err == nil && refused && s.versions[name] == version {
-				return s.Sync(t) // It was a node's record that had changed.
+				return s.Sync(t) // It was a node's record, or the etcd cluster's, that had changed.
 			}
 			return err
 		})
@@ -115,6 +115,11 @@ func (s *Store) encodeChange(name string, c *chain.Chain, change *chain.Change) 
 	if err != nil {
 		return nil, err
 	}
+	conditions, err := s.guardEtcdCluster(c, change)
+	if err != nil {
+		return nil, err
+	}
+	txn.If = append(txn.If, conditions...)
 	pairs := append(txn.Then, Pair{Key: headKey(name), Value: encode(change.Head)})
 	for _, segment := range change.Segments {
 		pairs = append(pairs, Pair{Key: segmentKey(name, change.Head.ID, segment.Number), Value: encode(segment)})

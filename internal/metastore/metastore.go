@@ -7,6 +7,7 @@
 //	cluster                    the identity of a cluster whose store is an operator's own
 //	restore                    the backup that the store began as, if any
 //	live/nodes/NAME            a node
+//	live/etcd                  the founding of the etcd protocol's cluster
 //	live/access/DIGEST         an access token
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
 //	live/logs/NAME/ID/NUMBER   a segment of the log with that ID
@@ -67,6 +68,9 @@ type Store struct {
 	onChain   []func(name string)
 	onNodes   []func()
 	onGarbage []func(Bin)
+
+	etcdCluster   EtcdCluster
+	onEtcdCluster []func()
 }
 
 // New starts to mirror kv.
@@ -186,6 +190,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			byLog[name] = append(byLog[name], pair)
 		} else if strings.HasPrefix(pair.Key, nodePrefix) && pair.Value != nil {
 			errs = append(errs, s.absorbNode(pair))
+		} else if pair.Key == etcdClusterKey && pair.Value != nil {
+			errs = append(errs, s.absorbEtcdCluster(pair))
 		} else if strings.HasPrefix(pair.Key, deadPrefix) && pair.Value != nil {
 			s.announceGarbage(binOf(pair.Key))
 		}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A node's last two ports are those of the metadata store.
-	portsPerNode, firstMetadataPort = 5, 3
+	// Two of a node's ports are those of the metadata store.
+	portsPerNode, firstMetadataPort = 7, 3
 	// outsider is the origin of a connection that a client made. It is never cut.
 	outsider = "client"
 )
@@ -96,7 +96,9 @@ func (n *Network) Front(name string, port int) (int, error) {
 				if err != nil {
 					return
 				}
-				n.workers.Go(func() { n.relay(caller, Link{To: name, Metadata: i >= firstMetadataPort}, port+i) })
+				n.workers.Go(func() {
+					n.relay(caller, Link{To: name, Metadata: i == firstMetadataPort || i == firstMetadataPort+1}, port+i)
+				})
 			}
 		})
 	}

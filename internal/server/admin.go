@@ -147,7 +147,7 @@ func (s *Server) summaries() []*api.LogSummary {
 func (s *Server) describe(segment *chain.Segment) *api.Segment {
 	described := &api.Segment{
 		Number: segment.Number, Start: uint64(segment.Start), Protocol: segment.Placement.Protocol,
-		Sequencer: segment.Sequencer, Nodes: segment.Placement.Nodes(), UnderReplicated: s.Engine.Keeper.UnderReplicated(segment),
+		Sequencer: segment.Sequencer, Nodes: s.Engine.Keeper.Nodes(segment), UnderReplicated: s.Engine.Keeper.UnderReplicated(segment),
 		Location: segment.Placement.Location, Moving: segment.Moving != nil,
 		Opened: timestamppb.New(segment.Origin.Time), Reason: segment.Origin.Reason, By: segment.Origin.By,
 	}
@@ -163,7 +163,7 @@ func (s *Server) describe(segment *chain.Segment) *api.Segment {
 func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
 	p := s.Engine.Peers.Get(n.Name)
 	status := &api.NodeStatus{
-		Name: n.Name, Endpoint: n.Address, Zone: n.Zone, Version: n.Version, MetadataMember: n.Metadata, FreeBytes: p.Free, UsedBytes: p.Used,
+		Name: n.Name, Endpoint: n.Address, Zone: n.Zone, Version: n.Version, MetadataMember: n.Metadata, EtcdMember: n.EtcdMember, FreeBytes: p.Free, UsedBytes: p.Used,
 	}
 	switch {
 	case n.State == metastore.Retiring:

@@ -94,10 +94,11 @@ var faultKinds = []faultKind{
 		})
 	}},
 	{name: "etcd-member", weight: 1, survivable: true, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
-		if len(n.cluster.Etcd()) == 0 {
+		members := n.etcdMembers()
+		if len(members) == 0 {
 			return "", nil
 		}
-		p := oneOf(rng, n.cluster.Etcd())
+		p := oneOf(rng, members)
 		if oneIn(rng, 2) {
 			return p.Name + " frozen", freeze(p)
 		}

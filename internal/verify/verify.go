@@ -134,11 +134,10 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	defer cancel()
 	var proxyErr error
 	r.cluster, err = local.Start(ctx, local.Config{
-		Binary:       r.Binary,
-		Dir:          r.Dir,
-		Nodes:        r.Nodes,
-		Secure:       r.Secure,
-		NoEtcdLoglet: !slices.Contains(r.Protocols, "etcd"),
+		Binary: r.Binary,
+		Dir:    r.Dir,
+		Nodes:  r.Nodes,
+		Secure: r.Secure,
 		// Copies are replaced while a fault still lasts, and scrubbed while they are being moved.
 		NodeArgs: []string{"--repair-after", "1s", "--scrub-every", "10s"},
 		Advertise: func(name string, port int) int {

@@ -157,7 +157,7 @@ func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
 func TestThePageShowsAndAllowsOnlyWhatItsAccessTokenGrants(t *testing.T) {
 	t.Parallel()
 	p := open(t, "about:blank")
-	cluster := localtest.Start(t, local.Config{Nodes: 3, Secure: true, NoEtcdLoglet: true})
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Secure: true})
 	c, err := client.Dial(cluster.Endpoints(), cluster.ClientOptions()...)
 	require.NoError(t, err)
 	defer c.Close()

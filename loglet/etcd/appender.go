@@ -19,7 +19,7 @@ type appender struct {
 func (l *Loglet) Open(p loglet.Placement) loglet.Appender {
 	a := new(appender)
 	a.task = l.loop.Go(func(t *loop.Task) {
-		err := a.commit(t, l, keysOf(p))
+		err := a.commit(t, l, p)
 		for {
 			a.await(t)
 			a.answer(len(a.dones), err)
@@ -29,10 +29,10 @@ func (l *Loglet) Open(p loglet.Placement) loglet.Appender {
 }
 
 // commit writes batches until one fails.
-func (a *appender) commit(t *loop.Task, l *Loglet, k keys) error {
+func (a *appender) commit(t *loop.Task, l *Loglet, p loglet.Placement) error {
 	for next := loglet.Offset(0); ; {
 		a.await(t)
-		n, open, err := l.putGroup(t, k, k.open(), next, a.batches)
+		n, open, err := l.putGroup(t, p, keysOf(p).open(), next, a.batches)
 		if err != nil {
 			return err
 		}
@@ -66,7 +66,7 @@ func (a *appender) Append(batch []byte, done func(error)) {
 	a.arrived.Broadcast()
 }
 
-// Failing names nobody: no node holds a copy, and etcd copes with its own members.
+// Failing names nobody: the segment would get the same members again, and etcd copes with those that fail.
 func (a *appender) Failing() []string { return nil }
 
 func (a *appender) Close() { a.task.Cancel() }

@@ -1,5 +1,5 @@
 // Package etcd is the simple, slow loglet: batches are keys in an etcd cluster,
-// which is not the one that holds the metadata.
+// which the nodes embed, and which is not the one that holds the metadata.
 //
 // A segment is these keys, under a prefix made of its placement's ID:
 //
@@ -21,7 +21,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -39,36 +38,33 @@ const (
 	firstPage, maxPage = 4, 128
 )
 
-var errNoCluster = errors.New("the etcd loglet has no cluster: start one with `switchyard etcd`, and give its endpoints to every node with --etcd-loglet")
+// A Cluster is the etcd cluster that holds the batches. It is founded when it is first
+// needed and retired when it no longer is, so there may be one generation after another.
+type Cluster interface {
+	// Generation returns the one on which new segments are placed.
+	Generation() (uint64, error)
+	// Client returns the way to a generation, or [loglet.ErrSpoiled] if that has retired.
+	Client(generation uint64) (*etcd.Client, error)
+	// Holders says which nodes run a generation's members.
+	Holders(generation uint64) loglet.Holders
+}
 
 // Loglet implements [loglet.Loglet].
 type Loglet struct {
-	loop   *loop.Loop
-	client *etcd.Client // nil if there are no endpoints
+	loop    *loop.Loop
+	cluster Cluster
 }
 
-var _ loglet.Loglet = (*Loglet)(nil)
+var (
+	_ loglet.Loglet        = (*Loglet)(nil)
+	_ loglet.SelfRepairing = (*Loglet)(nil)
+)
 
-// New returns the loglet on the etcd cluster at endpoints, without waiting for
-// a connection. With no endpoints, every use fails and says what to do. If secure is
-// not nil, it makes the connections.
-func New(l *loop.Loop, endpoints []string, secure etcd.Dialer) (*Loglet, error) {
-	if len(endpoints) == 0 {
-		return &Loglet{loop: l}, nil
-	}
-	client, err := etcd.NewClient(etcd.Data, nil, endpoints, secure)
-	if err != nil {
-		return nil, err
-	}
-	return &Loglet{loop: l, client: client}, nil
-}
+// New returns the loglet on a cluster.
+func New(l *loop.Loop, cluster Cluster) *Loglet { return &Loglet{l, cluster} }
 
-// Close releases the connections. It may be called from anywhere.
-func (l *Loglet) Close() {
-	if l.client != nil {
-		l.client.Close()
-	}
-}
+// Holders implements [loglet.SelfRepairing].
+func (l *Loglet) Holders(p loglet.Placement) loglet.Holders { return l.cluster.Holders(p.Generation) }
 
 // keys names the keys of one placement.
 type keys string
@@ -84,27 +80,27 @@ func (k keys) batches() string { return k.data() + "batch/" }
 func (k keys) batch(offset loglet.Offset) string { return fmt.Sprintf("%s%016x", k.batches(), offset) }
 
 func errGone(p loglet.Placement) error {
-	return fmt.Errorf("%w: etcd does not hold %016x: it was deleted, or this is another etcd cluster", loglet.ErrSpoiled, p.ID)
+	return fmt.Errorf("%w: etcd does not hold %016x, so it must have been deleted", loglet.ErrSpoiled, p.ID)
 }
 
 // Place implements [loglet.Store]. The etcd cluster decides how many copies there are.
 func (l *Loglet) Place(loglet.Request) (loglet.Placement, error) {
-	if l.client == nil {
-		return loglet.Placement{}, api.Errorf(api.Error_NO_SUCH_PROTOCOL, "%v", errNoCluster)
-	}
-	return loglet.Placement{ID: l.loop.NewID()}, nil
+	generation, err := l.cluster.Generation()
+	return loglet.Placement{ID: l.loop.NewID(), Generation: generation}, err
 }
 
 // Prepare implements [loglet.Loglet].
 func (l *Loglet) Prepare(t *loop.Task, p loglet.Placement) error {
 	k := keysOf(p)
-	_, err := l.write(t, etcd.Absent(k.made()), etcd.Put(k.made(), nil), etcd.Put(k.kept(), nil), etcd.Put(k.open(), nil))
+	_, err := l.write(t, p, etcd.Absent(k.made()), etcd.Put(k.made(), nil), etcd.Put(k.kept(), nil), etcd.Put(k.open(), nil))
 	return err
 }
 
 // CheckOpen implements [loglet.Loglet].
 func (l *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
-	found, err := l.read(t, &pb.RangeRequest{Key: []byte(keysOf(p).open()), CountOnly: true}, 0)
+	found, err := persist(t, l, p, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
+		return c.Read(ctx, &pb.RangeRequest{Key: []byte(keysOf(p).open()), CountOnly: true}, 0)
+	})
 	if err == nil && found.Count == 0 {
 		return loglet.ErrSealed
 	}
@@ -114,7 +110,7 @@ func (l *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
 // Seal implements [loglet.Loglet]. Every call returns the same tail.
 func (l *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	k := keysOf(p)
-	sealed, err := l.write(t, etcd.Present(k.kept()), etcd.Delete(k.open()), etcd.CountPrefix(k.batches()))
+	sealed, err := l.write(t, p, etcd.Present(k.kept()), etcd.Delete(k.open()), etcd.CountPrefix(k.batches()))
 	if err != nil {
 		return 0, err
 	}
@@ -127,13 +123,12 @@ func (l *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 // Read implements [loglet.Store].
 func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	var (
-		k       = keysOf(p)
 		batches [][]byte
 		size    int
 	)
 	for page := firstPage; ; {
 		end := min(r.To, r.From+loglet.Offset(page))
-		found, err := l.read(t, &pb.RangeRequest{Key: []byte(k.batch(r.From)), RangeEnd: []byte(k.batch(end))}, time.Duration(page)*time.Millisecond)
+		found, err := l.readBatches(t, p, r.From, end)
 		if err != nil {
 			return nil, err
 		}
@@ -153,7 +148,7 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 // Fill implements [loglet.Store].
 func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
 	k := keysOf(p)
-	if _, err := l.write(t, etcd.Absent(k.made()), etcd.Put(k.made(), nil), etcd.Put(k.kept(), nil)); err != nil {
+	if _, err := l.write(t, p, etcd.Absent(k.made()), etcd.Put(k.made(), nil), etcd.Put(k.kept(), nil)); err != nil {
 		return err
 	}
 	next, err := l.Seal(t, p)
@@ -166,7 +161,7 @@ func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 				return err
 			}
 		}
-		n, ok, err := l.putGroup(t, k, k.kept(), next, batches)
+		n, ok, err := l.putGroup(t, p, k.kept(), next, batches)
 		if err != nil {
 			return err
 		}
@@ -179,59 +174,67 @@ func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 }
 
 // Delete implements [loglet.Store]. The space returns when etcd next compacts
-// and defragments, which members started by `switchyard etcd` do within seconds.
+// and defragments, which its members do within seconds.
 func (l *Loglet) Delete(t *loop.Task, p loglet.Placement) error {
 	k := keysOf(p)
 	// A full etcd refuses any transaction that could write, so the usual case has none.
-	deleted, err := l.write(t, etcd.Present(k.made()), etcd.DeletePrefix(k.data()))
-	if err != nil || deleted.Succeeded {
+	deleted, err := l.write(t, p, etcd.Present(k.made()), etcd.DeletePrefix(k.data()))
+	if errors.Is(err, loglet.ErrSpoiled) {
+		return nil // It went with its cluster.
+	} else if err != nil || deleted.Succeeded {
 		return err
 	}
-	_, err = l.write(t, nil, etcd.Put(k.made(), nil), etcd.DeletePrefix(k.data()))
+	_, err = l.write(t, p, nil, etcd.Put(k.made(), nil), etcd.DeletePrefix(k.data()))
 	return err
 }
 
 // putGroup writes as many of the batches as fit in one transaction, from offset
 // first on, provided that the key guard exists. It returns how many fit.
-func (l *Loglet) putGroup(t *loop.Task, k keys, guard string, first loglet.Offset, batches [][]byte) (n int, guarded bool, err error) {
+func (l *Loglet) putGroup(t *loop.Task, p loglet.Placement, guard string, first loglet.Offset, batches [][]byte) (n int, guarded bool, err error) {
 	var puts []*pb.RequestOp
-	size := 0
+	k, size := keysOf(p), 0
 	for i, batch := range batches[:min(len(batches), maxGroupBatches)] {
 		if size += len(batch); size > maxGroupBytes && i > 0 {
 			break
 		}
 		puts = append(puts, etcd.Put(k.batch(first+loglet.Offset(i)), batch))
 	}
-	written, err := l.write(t, etcd.Present(guard), puts...)
+	written, err := l.write(t, p, etcd.Present(guard), puts...)
 	return len(puts), written.GetSucceeded(), err
 }
 
 // write applies the operations if the condition holds, or is nil. It may do so more than once.
-func (l *Loglet) write(t *loop.Task, condition *pb.Compare, operations ...*pb.RequestOp) (*pb.TxnResponse, error) {
+func (l *Loglet) write(t *loop.Task, p loglet.Placement, condition *pb.Compare, operations ...*pb.RequestOp) (*pb.TxnResponse, error) {
 	txn := &pb.TxnRequest{Success: operations}
 	if condition != nil {
 		txn.Compare = []*pb.Compare{condition}
 	}
-	return persist(t, l, func(ctx context.Context) (*pb.TxnResponse, error) { return l.client.Write(ctx, txn) })
+	return persist(t, l, p, func(ctx context.Context, c *etcd.Client) (*pb.TxnResponse, error) { return c.Write(ctx, txn) })
 }
 
-func (l *Loglet) read(t *loop.Task, read *pb.RangeRequest, work time.Duration) (*pb.RangeResponse, error) {
-	return persist(t, l, func(ctx context.Context) (*pb.RangeResponse, error) { return l.client.Read(ctx, read, work) })
+// readBatches needs no majority. A batch never changes, so any member that has it will do, even
+// the last one left. Only that there is no such batch takes a majority to say.
+func (l *Loglet) readBatches(t *loop.Task, p loglet.Placement, from, to loglet.Offset) (*pb.RangeResponse, error) {
+	k, work := keysOf(p), time.Duration(to-from)*time.Millisecond
+	return persist(t, l, p, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
+		return c.ReadImmutable(ctx, []byte(k.batch(from)), []byte(k.batch(to)), work)
+	})
 }
 
-// persist repeats a request until etcd answers it or the timeout has passed.
-func persist[T any](t *loop.Task, l *Loglet, request func(context.Context) (*T, error)) (*T, error) {
-	if l.client == nil {
-		return nil, errNoCluster
-	}
+// persist repeats a request until the placement's cluster answers it or the timeout has passed.
+func persist[T any](t *loop.Task, l *Loglet, p loglet.Placement, request func(context.Context, *etcd.Client) (*T, error)) (*T, error) {
 	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 100 * time.Millisecond}
 	for began := t.Now(); ; backoff.Wait(t) {
-		answer, err := loop.Block(t, timeout, request)
+		var answer *T
+		client, err := l.cluster.Client(p.Generation)
+		if err == nil {
+			answer, err = loop.Block(t, timeout, func(ctx context.Context) (*T, error) { return request(ctx, client) })
+		}
 		if err == nil {
 			return answer, nil
 		}
-		if etcd.Refused(err) || t.Since(began) >= timeout {
-			return nil, fmt.Errorf("the etcd loglet: %w", err)
+		if etcd.Refused(err) || errors.Is(err, loglet.ErrSpoiled) || t.Since(began) >= timeout {
+			return nil, fmt.Errorf("the etcd protocol: %w", err)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,16 +27,9 @@ type node struct {
 }
 
 func newNode(tb testing.TB, endpoints []string) node {
-	live := loop.Start()
-	l, err := etcdloglet.New(live.Loop, endpoints, nil)
-	if err != nil {
-		tb.Fatal(err)
-	}
-	tb.Cleanup(func() {
-		live.Stop()
-		l.Close()
-	})
-	return node{l, tb, live}
+	cluster, live := etcdtest.Dial(tb, endpoints), loop.Start()
+	tb.Cleanup(live.Stop)
+	return node{etcdloglet.New(live.Loop, cluster), tb, live}
 }
 
 func (n node) must(f func(*loop.Task) error) {
@@ -171,10 +163,22 @@ func TestDeleteFreesDisk(t *testing.T) {
 	awaitSizes("shrink", func(size int64) bool { return size < 20<<20 })
 }
 
-func TestWithoutEndpointsPlaceSaysWhatToDo(t *testing.T) {
-	if _, err := newNode(t, nil).Place(loglet.Request{}); err == nil || !strings.Contains(err.Error(), "--etcd-loglet") {
-		t.Errorf("Place returned %v", err)
-	}
+func TestOneMemberIsEnoughToReadASealedSegment(t *testing.T) {
+	t.Parallel()
+	cluster := etcdtest.Start(t, etcd.Data)
+	n := newNode(t, cluster.Endpoints())
+	p, a := n.open()
+	n.must(func(t *loop.Task) error { return appendAll(t, a, []byte("x"), 300) })
+	cluster.AwaitAll()
+	cluster.Members[0].Kill()
+	cluster.Members[1].Freeze()
+	n.must(func(task *loop.Task) error {
+		batches, err := n.Read(task, p, loglet.Range{To: 300, Limit: 1 << 20})
+		if err == nil && len(batches) != 300 {
+			t.Errorf("read %d batches of 300", len(batches))
+		}
+		return err
+	})
 }
 
 func BenchmarkAppend(b *testing.B) {

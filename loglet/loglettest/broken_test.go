@@ -55,11 +55,7 @@ func TestSuiteCatchesPlantedBugs(t *testing.T) {
 			h := Harness{Outages: []Fault{freeze}}
 			for range 2 {
 				live := loop.Start()
-				sound, err := etcdloglet.New(live.Loop, cluster.Endpoints(), nil)
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer sound.Close()
+				sound := etcdloglet.New(live.Loop, etcdtest.Dial(t, cluster.Endpoints()))
 				defer live.Stop()
 				h.Nodes = append(h.Nodes, Node{live, &broken{sound, live.Loop, b, make(map[uint64]bool)}})
 			}

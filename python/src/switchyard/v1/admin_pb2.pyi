@@ -500,6 +500,7 @@ class NodeStatus(_message.Message):
     USED_BYTES_FIELD_NUMBER: _builtins.int
     METADATA_MEMBER_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
+    ETCD_MEMBER_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     endpoint: _builtins.str
     zone: _builtins.str
@@ -510,6 +511,8 @@ class NodeStatus(_message.Message):
     metadata_member: _builtins.bool
     version: _builtins.str
     """Of the build that it last started with."""
+    etcd_member: _builtins.bool
+    """Set if it embeds a member of the cluster behind the etcd protocol."""
     def __init__(
         self,
         *,
@@ -521,10 +524,11 @@ class NodeStatus(_message.Message):
         used_bytes: _builtins.int = ...,
         metadata_member: _builtins.bool = ...,
         version: _builtins.str = ...,
+        etcd_member: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoint", b"endpoint", "free_bytes", b"free_bytes", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,0 +1,50 @@
+# The `etcd` protocol's members
+
+**The question:** how does the `etcd` protocol become as safe as `quorum`, without a cost to clusters that never use it?
+**The answer:** its members run inside the nodes, under the code that guards the metadata store's, from its first use until its last segment has gone.
+**The commits:** "members: a host serves either of two embedded etcd clusters"; "etcd protocol: its members run inside the nodes, under the metadata store's guard".
+
+## The problem
+
+The members were processes of their own, started by `switchyard etcd`, and nobody watched them. With one member down for maintenance
+and another back on an empty disk after a power cut, those two formed a majority. In the reproduction the tail went from 100 to 2, position 2 was
+given again, and `status` listed no problem. A destroyed member was never reported or replaced, and `retire` knew nothing of these segments.
+
+## Where the members run
+
+| Option | Verdict |
+|---|---|
+| Keep the processes, and give them a guard | Vouching needs witnesses, a transport and a list of peers, and replacement needs spare machines. That is a second kind of node |
+| Put the entries in the metadata store's cluster | Every failover would wait behind the appends, and a log could fill the store |
+| **A second embedded cluster** | A second `members.Host` on each node. The witness, the peers' table and the certificates are the node's own |
+
+The flag for an operator's own etcd went too. It would have kept the unguarded path, and nothing could have reported its members.
+
+The price is two more ports, and that the members share a process, a heap and a disk with the node. The founders are chosen away from the
+metadata store's members where the zones allow.
+
+## When the cluster exists
+
+Starting three members in every cluster would be simplest, and would have each of them keep a write-ahead log and send heartbeats for nothing.
+So the first `Place` has a record written to the metadata store by compare-and-swap. It names three nodes *and the identities of their disks*.
+That does the work of the metadata store's tickets: a founder that lost its disk has forgotten that it ever started, but it has another
+identity, so it waits for a majority to give it a new seat. A founder on an older disk has the same identity, and waits for its witnesses like any member.
+
+Founding with one member and growing from there was rejected on paper. A disk put back to the time when its member was alone would be a
+majority by itself, and would need no witness.
+
+The cluster retires once no segment has needed it for `--repair-after`. That was not in the first design, which had no way out for a cluster
+that had lost its majority for good: `status` would have complained for ever, and its dead members could never have retired. One rule
+now covers that case and the ordinary end of a migration. Retirement takes two steps, as a node's does. The record first says *retiring*, and a
+change to a chain that brings in a placement is conditional on the record, so that a read which then finds no segment is final. A timeout in
+place of the first step would lose entries to a handover that stalls between its prepare and its compare-and-swap.
+
+Generations use the same ports, so a client checks the cluster ID of every answer. A backup of the metadata does not have the record.
+Every node remembers it, and puts it back into a store that is behind.
+
+## What the tests found
+
+- `migrate` could not leave a dead protocol, though `swap` could: it began with a tail check, which that protocol had to answer. A migration that swaps now skips the check.
+- On three nodes, the test with an older disk failed: the member voted. Its disk had gone back to the moment at which its only witness in reach went down, which is the
+  first of [the exceptions](../docs/guarantees.md) and holds for every protocol. The test has a fourth node, which is no member but hears the count.
+- Reads were linearizable, so one surviving member could serve nothing, where one copy of a `quorum` segment is enough. A batch never changes, so any member's copy is now taken.

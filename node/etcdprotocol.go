@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+
+	"github.com/switchyard-log/switchyard/internal/etcd"
+	"github.com/switchyard-log/switchyard/internal/etcdcluster"
+	"github.com/switchyard-log/switchyard/internal/members"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// startEtcdProtocol starts this node's part in the cluster behind the etcd protocol.
+func (r *run) startEtcdProtocol() error {
+	c, self := &r.config, r.folder.get()
+	r.onClose(func() {
+		r.loop.Stop()
+		r.etcdCluster.Close()
+	})
+	config := etcdcluster.Config{
+		Members: members.Config{
+			Member: etcd.MemberConfig{
+				Name: c.Name, Dir: r.folder.path(etcdDir), Identity: r.identity, Logger: c.Logger.With("protocol", "etcd"),
+				ListenPeer: shift(c.Listen, etcdPeerPort), AdvertisePeer: shift(c.Advertise, etcdPeerPort),
+				ListenClient: shift(c.Listen, etcdClientPort), AdvertiseClient: shift(c.Advertise, etcdClientPort),
+			},
+			Peer:         func(address string) string { return shift(address, etcdPeerPort) },
+			Endpoint:     func(peer string) string { return shift(peer, etcdClientPort-etcdPeerPort) },
+			ReplaceAfter: c.RepairAfter,
+
+			Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
+		},
+		Disk: self.Disk, Dial: r.etcdProtocol, State: self.Etcd,
+		Save: func(edit func(*etcdcluster.State)) error {
+			return r.folder.update(func(m *memory) {
+				if m.Disk == self.Disk { // Or else this run is about to end.
+					edit(&m.Etcd)
+				}
+			})
+		},
+	}
+	return r.loop.Do(context.Background(), func(*loop.Task) error {
+		r.engine.AddProblems(r.etcdCluster.Problems)
+		return r.etcdCluster.Start(config)
+	})
+}
