@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -203,6 +204,46 @@ func TestAnOperatorVouchesForANodeWhoseWitnessIsGone(t *testing.T) {
 	requireAppend(t, log, "second", 1)
 	require.NoError(t, c.WaitReady(bounded(t)))
 	c.requireAgreement(t, "orders", []string{"first", "second"})
+}
+
+// n1 and n2 take an entry and a new log without n3. Then all stop, n2 stays away, and one part of n1's
+// folder goes back. An operator vouches for both disks, so only the node's own record can give it away.
+func TestAPartOfAFolderThatIsPutBackAloneDecidesNothing(t *testing.T) {
+	t.Parallel()
+	for part, problem := range map[string]string{
+		"segments":            "n1 has lost data",
+		"metadata":            "its data is an older copy",
+		"metadata/member/wal": "its data is an older copy",
+	} {
+		t.Run(part, func(t *testing.T) {
+			t.Parallel()
+			config := small
+			config.NodeArgs = []string{"--repair-after", "1h"}
+			c := start(t, config)
+			c.awaitAllHealthy(t)
+			n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+			log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n2"}}, "first")
+			rollBack := must(n1.Snapshot(part))(t)
+			n3.Kill()
+			requireAppend(t, log, "acknowledged", 1)
+			require.NoError(t, c.client.CreateLog(bounded(t), "more", nil))
+			outliveTheWindow()
+			outliveTheWindow() // A member's index takes one tick to be confirmed, and another to be recorded.
+			c.Kill()
+			require.NoError(t, rollBack())
+			require.NoError(t, errors.Join(n1.Start(), n3.Start()))
+			for _, p := range []*local.Process{n1, n3} {
+				await(t, p.Name+" is vouched for", func() bool { return at(t, p).VouchNode(bounded(t), p.Name) == nil })
+			}
+
+			awaitProblem(t, at(t, n1), problem)
+			require.NoError(t, n2.Start())
+			require.NoError(t, c.WaitReady(bounded(t)))
+			c.requireAgreement(t, "orders", []string{"first", "acknowledged"})
+			requireAppend(t, c.client.Log("more"), "first", 0)
+			c.awaitAllHealthy(t)
+		})
+	}
 }
 
 func TestAFolderThatLostOnlyItsMetadataGetsANewSeat(t *testing.T) {

@@ -10,6 +10,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Its members](metadata-members.md) | A first start takes every founder, and empty seats are filled by themselves |
 | [The `etcd` protocol's members](etcd-members.md) | Inside the nodes, under the metadata store's guard, and only while a segment needs them |
 | [Vouching](vouching.md) | Other nodes tell an intact disk from an older copy |
+| [Older parts](older-parts.md) | A part of a data directory put back alone, and a rollback that restarts hide |
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
 
 | Storage | |

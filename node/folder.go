@@ -58,6 +58,8 @@ type folder struct {
 type memory struct {
 	Format int    `json:"format"`
 	Node   string `json:"node"`
+	// Version counts the changes to this file, so that an older copy of it is noticed.
+	Version uint64 `json:"version"`
 	// Disk is drawn when the folder is made, so an empty one never passes for the one
 	// that it replaces, and again when it turns out to be an older copy.
 	Disk uint64 `json:"disk"`
@@ -123,14 +125,18 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	case m.Founders != founders && m.Founders != "" && founders != "":
 		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q", dir, m.Founders)
 	}
-	label, err := os.ReadFile(f.path(labelFile))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(label, m.label()) {
-		err = f.renew()
+	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
+		return nil, err
 	}
+	recorded, err := vouch.Parse(f.lastCounter)
 	if err != nil {
 		return nil, err
 	}
-	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
+	label, err := os.ReadFile(f.path(labelFile))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!bytes.Equal(label, m.label()) || m.Version < recorded.Parts[memoryFile][m.Disk]) {
+		err = f.renew()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return f, errors.Join(f.update(func(m *memory) { m.Format = folderFormat }), disk.SyncDir(f.dir))
@@ -144,10 +150,11 @@ func (f *folder) update(edit func(*memory)) error {
 	defer f.writing.Unlock()
 	m := *f.get()
 	edit(&m)
-	text, _ := json.MarshalIndent(m, "", "  ")
-	if text = append(text, '\n'); bytes.Equal(text, f.written) {
+	if bytes.Equal(m.text(), f.written) {
 		return nil
 	}
+	m.Version++
+	text := m.text()
 	f.written = nil
 	if err := renameio.WriteFile(f.path(memoryFile), text, 0o600); err != nil {
 		return err
@@ -184,6 +191,17 @@ func (m *memory) parse(text []byte) error {
 		err = fmt.Errorf("it has format %d, and this version knows %d", m.Format, folderFormat)
 	}
 	return err
+}
+
+func (m *memory) text() []byte {
+	text, _ := json.MarshalIndent(m, "", "  ")
+	return append(text, '\n')
+}
+
+// extents is for [vouch.Witness.Track].
+func (f *folder) extents() vouch.Extents {
+	m := f.get()
+	return vouch.Extents{m.Disk: m.Version}
 }
 
 func (m *memory) label() []byte { return fmt.Appendln(nil, m.Disk) }

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 )
 
 // An older build must refuse the folder from then on, since it would overlook the newer copies.
@@ -52,4 +55,28 @@ func TestAFolderThatHasLostItsSegmentsGetsANewIdentity(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(segments))
 	require.NotEqual(t, third, identity())
+}
+
+// The file has the members that the node may have voted with, so an older one would have it ask the wrong witnesses.
+func TestAFolderWithAnOlderMemoryGetsANewIdentity(t *testing.T) {
+	dir := t.TempDir()
+	open := func(lostTo batch.Position) uint64 {
+		f, err := openFolder(dir, "a", "")
+		require.NoError(t, err)
+		defer f.close()
+		require.NoError(t, f.update(func(m *memory) { m.LostTo = lostTo }))
+		_, save := f.counter()
+		require.NoError(t, save(vouch.Record{Parts: map[string]vouch.Extents{memoryFile: f.extents()}}.Encode()))
+		return f.get().Disk
+	}
+	first := open(1)
+	older, err := os.ReadFile(filepath.Join(dir, memoryFile))
+	require.NoError(t, err)
+	require.Equal(t, first, open(2))
+	require.Equal(t, first, open(2))
+
+	require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), older, 0o600))
+	second := open(2)
+	require.NotEqual(t, first, second)
+	require.Equal(t, second, open(2))
 }

@@ -16,6 +16,11 @@ import (
 func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	self := r.folder.get()
 	found, save := r.folder.counter()
+	recorded, err := vouch.Parse(found)
+	if err != nil {
+		return err
+	}
+	store.Expect(recorded.Parts[vouch.SegmentsPart])
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
 		Disk: self.Disk, Run: r.engine.Run, Found: found, Save: save,
 		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
@@ -27,6 +32,8 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	if err != nil {
 		return err
 	}
+	r.witness.Track(vouch.SegmentsPart, store.Extents)
+	r.witness.Track(memoryFile, r.folder.extents)
 	r.witness.SetNodes(slices.Collect(maps.Keys(r.folder.get().Nodes)))
 	r.engine.AddProblems(func() []string {
 		if err := r.witness.Err(); err != nil {

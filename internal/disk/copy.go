@@ -130,7 +130,7 @@ func (c *copyFile) create(t *loop.Task) error {
 		return c.refusal
 	}
 	c.made = true
-	c.adopt(file, index{}, false)
+	c.adopt(file, index{damaged: s.vanished[c.id]}, s.vanished[c.id])
 	return nil
 }
 

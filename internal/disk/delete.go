@@ -70,6 +70,7 @@ func (c *copyFile) remove(t *loop.Task) error {
 	c.resize(0)
 	s.measure(t)
 	delete(s.copies, c.id)
+	s.Settled(c.id)
 	return nil
 }
 

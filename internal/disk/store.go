@@ -94,6 +94,10 @@ type Store struct {
 	points  int                    // in the indexes of those
 	writing map[*copyFile]struct{} // copies with an unanswered write
 
+	// extents is [Store.Extents], and vanished has the copies that had one and whose files are gone.
+	extents  map[uint64]uint64
+	vanished map[uint64]bool
+
 	cache   cache
 	pieces  pieces
 	turns   turns
@@ -133,6 +137,8 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		opts:     o.withDefaults(),
 		copies:   make(map[uint64]*copyFile, len(found.copies)),
 		writing:  make(map[*copyFile]struct{}),
+		extents:  make(map[uint64]uint64),
+		vanished: make(map[uint64]bool),
 		pieces:   pieces{byKey: make(map[pieceKey]*piece)},
 		space:    space{free: free, measured: l.Now()},
 		onMiss:   func(uint64) {},
@@ -179,7 +185,7 @@ func (s *Store) Prepare(id uint64, busy bool, done func(error)) {
 func (s *Store) Inspect(id uint64, done func(Contents, error)) {
 	c := s.copies[id]
 	if c == nil || !c.made || c.deleted {
-		done(Contents{}, nil)
+		done(Contents{Damaged: s.vanished[id]}, nil)
 		return
 	}
 	c.withFile(func(err error) {

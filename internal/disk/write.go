@@ -186,6 +186,7 @@ func (c *copyFile) finishGroup(g *group, err error) {
 		}
 		x.end, x.commit = g.end(), g.commit
 	})
+	s.extents[c.id] = max(s.extents[c.id], uint64(g.end()))
 	c.settle(c.grouped, nil)
 }
 

@@ -115,6 +115,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 	lacksMethod.Handle(e, k.takeLack)
 	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
 	e.Go(k.scrub)
+	e.Go(k.settleExtents)
 	return k
 }
 

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
@@ -16,6 +17,8 @@ const (
 	// auditDelay lets suspects gather, since finding them takes a pass over every chain.
 	auditDelay = time.Second
 	auditAgain = 10 * time.Second
+	// settleEvery bounds the extents that a node saves with each count to a few seconds' copies.
+	settleEvery = 5 * time.Second
 	// A scrub's period has at least minSlots, none longer than maxSlot.
 	minSlots, maxSlot = 4, 5 * time.Minute
 )
@@ -75,11 +78,7 @@ func (k *Keeper) takeStock(t *loop.Task) {
 	k.logs.Store.AwaitLoaded(t)
 	held := k.holdings(t, func(uint64) bool { return true })
 	for _, h := range held {
-		if !unnamed[h.copy] {
-			k.suspect(h.copy)
-		}
-	}
-	for _, h := range held {
+		k.suspect(h.copy) // Its files may be gone, or have been put back from a backup.
 		delete(unnamed, h.copy)
 	}
 
@@ -99,6 +98,29 @@ func (k *Keeper) takeStock(t *loop.Task) {
 		n.Swept = self.Disk
 		return nil
 	})
+}
+
+// settleExtents keeps the disk's extents to the copies of open segments. A copy is recorded
+// before it is written, so one that was written before the chains were read, and is not
+// open in them, never will be.
+func (k *Keeper) settleExtents(t *loop.Task) {
+	closed := func(copies []uint64) []uint64 {
+		open := map[uint64]bool{}
+		for _, c := range k.logs.Store.Chains() {
+			for _, m := range c.Open().Placement.AllMembers() {
+				open[m.Copy] = true
+			}
+		}
+		return slices.DeleteFunc(copies, func(id uint64) bool { return open[id] })
+	}
+	for {
+		t.Sleep(t.UntilBeat(settleEvery))
+		if copies := closed(k.disk.Unsettled()); len(copies) > 0 && k.logs.Store.Sync(t) == nil {
+			for _, id := range closed(copies) {
+				k.disk.Settled(id)
+			}
+		}
+	}
 }
 
 // awaitJoined returns this node's record, once that has the identity of its folder.

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 )
 
 // Snapshot copies the process's folder as it is at one moment, freezing the process
 // meanwhile. The function that it returns puts the copy back, once the process has ended.
-func (p *Process) Snapshot() (rollBack func() error, err error) {
+// If parts of the folder are named, it puts back only those.
+func (p *Process) Snapshot(parts ...string) (rollBack func() error, err error) {
 	if p.Running() {
 		if err := p.Signal(syscall.SIGSTOP); err != nil {
 			return nil, err
@@ -25,10 +27,21 @@ func (p *Process) Snapshot() (rollBack func() error, err error) {
 			return nil, err
 		}
 		if output, err = exec.Command("cp", "-Rp", p.Dir, snapshot).CombinedOutput(); err == nil {
-			return func() error { return errors.Join(p.Wipe(), os.Rename(snapshot, p.Dir)) }, nil
+			return func() error { return p.putBack(snapshot, parts) }, nil
 		}
 	}
 	return nil, fmt.Errorf("copying %s: %w: %s", p.Dir, err, output)
+}
+
+func (p *Process) putBack(snapshot string, parts []string) (err error) {
+	if len(parts) == 0 {
+		parts = []string{"."}
+	}
+	for _, part := range parts {
+		from, to := filepath.Join(snapshot, part), filepath.Join(p.Dir, part)
+		err = errors.Join(err, os.RemoveAll(to), os.Rename(from, to))
+	}
+	return errors.Join(err, os.RemoveAll(snapshot))
 }
 
 // Wipe removes the folder of a process that has ended.

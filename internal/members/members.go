@@ -87,6 +87,8 @@ type Host struct {
 	failure error
 	// held says why a member that has a seat here is not running.
 	held string
+	// synced has the index that the member's log has reached, by seat. It is replaced, never modified.
+	synced vouch.Extents
 
 	// missing is since when, as far as the leader can tell, each seat has been empty.
 	missing map[uint64]time.Time
@@ -95,7 +97,8 @@ type Host struct {
 // Start starts a node's part.
 func Start(l *loop.Loop, config Config) *Host {
 	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}}
-	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.relieve)}
+	h.trackLog()
+	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.relieve), l.Go(h.measureLog)}
 	return h
 }
 

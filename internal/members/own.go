@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/etcd"
@@ -18,7 +17,7 @@ import (
 // vouched for, or in a seat that has never had any.
 func (h *Host) sit(t *loop.Task) {
 	if h.State.Own != 0 {
-		h.failure = t.Block(diskTimeout, func(context.Context) error { return hasLog(h.Member.Dir) })
+		h.failure = h.checkLog(t)
 	}
 	for {
 		own := h.seat(h.State.Seats)
@@ -35,14 +34,6 @@ func (h *Host) sit(t *loop.Task) {
 			t.Sleep(t.UntilBeat(reviewEvery))
 		}
 	}
-}
-
-// hasLog fails for a folder that etcd would take for a new member's.
-func hasLog(dir string) error {
-	if logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal")); len(logs) == 0 {
-		return errors.New("its data is gone")
-	}
-	return nil
 }
 
 // seat finds this node's seat, or returns a zero one.

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 )
 
 // terabyte is the size of a disk that is not full.
@@ -53,5 +54,63 @@ func (m *machine) corrupt(share float64) {
 				m.fs.FlipBit(f.Name, 8*at+m.w.Int64N(8*128))
 			}
 		}
+	}
+}
+
+// restoreAndRestart is restore, followed by many runs that each die before they meet a witness.
+func (m *machine) restoreAndRestart(earlier folder) {
+	const runs = 100
+	m.restore(earlier)
+	for range runs {
+		if len(m.counter) == 0 {
+			return
+		}
+		found, err := vouch.Parse(m.counter)
+		must(err)
+		record := vouch.NewLedger(m.name, m.disk, m.w.Uint64(), found).Record()
+		record.Parts = found.Parts
+		m.counter = record.Encode()
+	}
+}
+
+// restorePart gives a machine that is down an older copy of one part of its folder.
+func (m *machine) restorePart(earlier folder) {
+	if earlier.disk != m.disk {
+		return // Package node tells a part of another identity by its label.
+	}
+	m.w.reach(OlderPart)
+	pick(m.w.dice, (*machine).restoreSegments, (*machine).restoreCopy, (*machine).restoreCounter)(m, earlier)
+}
+
+func (m *machine) restoreSegments(earlier folder) { m.restore(folder{earlier.fs, m.disk, m.counter}) }
+
+func (m *machine) restoreCounter(earlier folder) { m.restore(folder{m.fs, m.disk, earlier.counter}) }
+
+// restoreCopy puts back all the files of one copy, or removes them if it had none then.
+func (m *machine) restoreCopy(earlier folder) {
+	fs := m.fs.Clone()
+	files, _ := fs.List()
+	if len(files) == 0 {
+		return
+	}
+	id, _, _ := strings.Cut(pick(m.w.dice, files...).Name, "-")
+	for _, f := range files {
+		if strings.HasPrefix(f.Name, id) {
+			must(fs.Remove(f.Name))
+		}
+	}
+	must(fs.SyncDir())
+	files, _ = earlier.fs.List()
+	for _, f := range files {
+		if strings.HasPrefix(f.Name, id) {
+			fs.CopyFrom(earlier.fs, f.Name)
+		}
+	}
+	m.restore(folder{fs, m.disk, m.counter})
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
 	}
 }

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/vouch"
+	"github.com/switchyard-log/switchyard/loglet"
 )
 
 // bookkeeper#2908, and Kafka's KIP-966.
@@ -165,5 +168,69 @@ func TestAWriteAfterOneThatFailedAcknowledgesNeither(t *testing.T) {
 		s.expect(s.chain().Open().Number > 0 || !first.answered(), "an append that only n1 has was acknowledged")
 		s.heal()
 		s.awaitAnswer(second)
+	})
+}
+
+// Everything loses power and n1 stays away, so n2 would be vouched for: its count is intact.
+func TestAPartThatIsPutBackAloneCannotCutOffAnEntry(t *testing.T) {
+	for name, harm := range map[string]func(m *machine, earlier folder){
+		"the segments": (*machine).restoreSegments,
+		"one copy":     (*machine).restoreCopy,
+		"no copy":      func(m *machine, _ folder) { m.restoreCopy(m.w.newFolder()) },
+		"the counter":  (*machine).restoreCounter,
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{}, func(s *story) {
+				s.drop(messages("quorum.append", "n1", "n3"))
+				earlier := s.n2.backUp()
+				last := s.write(s.n1)
+				s.wait(2 * vouch.Tick)
+				for _, m := range s.machines {
+					m.cutPower()
+				}
+				harm(s.n2, earlier)
+				s.n3.start()
+				for range 3 { // A restart must not make it forget.
+					s.n2.kill()
+					s.n2.start()
+					s.wait(2 * time.Second)
+				}
+				s.expect(s.chain().Open().Number == 0, "n2 and n3 decided the tail without n1")
+				s.heal()
+				s.awaitSegment(1)
+				s.expect(s.retry(last, s.n3).Value == 1, "the last entry was lost")
+			})
+		})
+	}
+}
+
+func TestASealedCopyThatIsPutBackIsMadeWholeAgain(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		earlier, id := s.n2.backUp(), s.chain().Open().Placement.Filter(func(m loglet.Member) bool { return m.Node == "n2" }).Members[0].Copy
+		s.write(s.n1)
+		s.swapTo("quorum")
+		s.soon(time.Minute, "only the chain says what the copy should hold", func() bool {
+			recorded, _ := vouch.Parse(s.n2.counter)
+			return s.chain().Segment(0).Whole && recorded.Parts[vouch.SegmentsPart][id] == 0
+		})
+		s.n2.cutPower()
+		s.n2.restoreSegments(earlier)
+		s.n2.start()
+		s.soon(10*time.Second, "the copy is whole again", func() bool {
+			reports, _ := disk.CheckFS(s.n2.fs.Clone(), disk.CheckOptions{Only: id})
+			return slices.Equal(slices.Collect(reports)[0].Held, []disk.Range{{To: s.chain().Segment(0).End.Offset}})
+		})
+	})
+}
+
+func TestAnOlderDiskIsRefutedAfterAnyNumberOfRestarts(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		earlier := s.n2.backUp()
+		s.write(s.n1)
+		s.wait(2 * vouch.Tick)
+		s.n2.cutPower()
+		s.n2.restoreAndRestart(earlier)
+		s.n2.start()
+		s.soon(time.Second, "n2 is refuted", func() bool { return s.result.Reached[Refuted] == 1 })
 	})
 }

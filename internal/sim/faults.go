@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -115,18 +116,18 @@ var faults = []fault{
 		m.wipe()
 		return m.start
 	})},
-	{"older-disk", onFrail(func(w *world, m *machine) func() {
-		// Witnesses may miss a step back that is short, or that comes amid other faults.
-		earlier := m.backup
-		if !w.plan.Vouching {
-			earlier = m.backUp()
-		}
+	{"older-disk", onFrail(putBack((*machine).restore))},
+	{"older-part", onFrail(func(w *world, m *machine) func() {
+		// The loss of a part's last moments may go unnoticed, so the machine first has time to record them.
+		began, mend, restart := w.now, w.net.drop(across(m.name)), putBack((*machine).restorePart)(w, m)
+		n := m.node
 		return func() {
-			m.cutPower()
-			m.restore(earlier)
-			m.start()
+			if mend(); w.now-began > 2*vouch.Tick && n != nil && n == m.node && n.paused.shut+n.stalled.shut == 0 {
+				restart()
+			}
 		}
 	})},
+	{"older-disk-in-a-crash-loop", onFrail(putBack((*machine).restoreAndRestart))},
 	{"bit-flips", onFrail(func(w *world, m *machine) func() {
 		m.corrupt(pick(w.dice, 0.05, 0.3, 1))
 		return func() {}
@@ -162,6 +163,22 @@ func (w *world) replace(old *machine) {
 			return err
 		})
 	})
+}
+
+// putBack is a fault that, when it ends, restarts a machine from some of an earlier folder.
+func putBack(restore func(*machine, folder)) func(*world, *machine) func() {
+	return func(w *world, m *machine) func() {
+		// Witnesses may miss a step back that is short, or that comes amid other faults.
+		earlier := m.backup
+		if !w.plan.Vouching {
+			earlier = m.backUp()
+		}
+		return func() {
+			m.cutPower()
+			restore(m, earlier)
+			m.start()
+		}
+	}
 }
 
 // onFrail turns a fault on one of the first machines, which are a minority of any

@@ -97,6 +97,11 @@ func (m *machine) start() {
 	if err != nil {
 		panic(err)
 	}
+	recorded, err := vouch.Parse(m.counter)
+	if err != nil {
+		panic(err)
+	}
+	store.Expect(recorded.Parts[vouch.SegmentsPart])
 	n.engine = engine.New(engine.Config{
 		Self:     metastore.Node{Name: m.name, Address: m.name, Disk: m.disk},
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
@@ -151,6 +156,7 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 		panic(err)
 	}
 	n.witness = witness
+	witness.Track(vouch.SegmentsPart, store.Extents)
 	meet := func() {
 		var names []string
 		for _, other := range m.w.machines {

@@ -45,6 +45,7 @@ var (
 	DiedWriting = mark("a node died in the middle of a write")
 	DiskFailed  = mark("a write or a sync failed")
 	Refuted     = mark("an older disk was refuted")
+	OlderPart   = mark("a part of a folder was put back alone")
 
 	RetryAnswered = mark("a retry got the answer of an earlier attempt")
 	Forgotten     = mark("a retry came after its answer was forgotten")

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
@@ -38,7 +39,7 @@ func (w *world) direct(t *loop.Task) {
 		l.start()
 	}
 	loads[0].churn()
-	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-disk") {
+	if w.plan.Vouching && slices.ContainsFunc(w.plan.Faults, func(name string) bool { return strings.HasPrefix(name, "older-") }) {
 		t.Sleep(w.between(time.Millisecond, 100*time.Millisecond))
 		for _, m := range w.machines {
 			m.backup = m.backUp()

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/history"
@@ -23,7 +26,11 @@ func (n *nemesis) wipe(rng *rand.Rand) (string, func()) {
 func (n *nemesis) rollBack(rng *rand.Rand) (string, func()) {
 	return n.spoil(rng, func(p *local.Process) (func() error, error) {
 		defer time.Sleep(between(rng, rollBackBy, 2*rollBackBy))
-		return p.Snapshot()
+		parts := oneOf(rng, [][]string{nil, nil, nil, {"segments"}, {"metadata"}, {"counter.0", "counter.1"}})
+		if _, err := os.Stat(filepath.Join(p.Dir, "metadata")); err != nil && slices.Contains(parts, "metadata") {
+			parts = nil // It has no member.
+		}
+		return p.Snapshot(parts...)
 	})
 }
 

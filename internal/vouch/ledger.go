@@ -14,11 +14,15 @@ const (
 
 // A Record is what a ledger keeps on the disk.
 type Record struct {
-	Own   []Mark
-	Heard map[string]hearsay
+	Own []Mark
+	// Compared is the last boot in which every other node answered, and none refuted the disk.
+	Compared uint64
+	Heard    map[string]hearsay
 	// InSight lists, for each node, the others with which it could not have worked
 	// without this one hearing of it.
 	InSight map[string][]string
+	// Parts says how far each part of the data directory had been synced.
+	Parts map[string]Extents `cbor:",omitempty"`
 }
 
 // A Word is what one node tells another, in a question or in its answer.
@@ -30,6 +34,9 @@ type Word struct {
 	// Writing, in a question, says that the speaker's count stands for new writes.
 	Writing bool `cbor:",omitempty"`
 
+	// Holds, in an answer, lists the marks of the speaker's earlier runs that the question
+	// had and that its disk holds. Its present mark makes them redundant.
+	Holds []Mark `cbor:",omitempty"`
 	// Doubts, in an answer, names the nodes that may know more of the speaker's disk
 	// than it does, and for which the listener has not stood in.
 	Doubts []string `cbor:",omitempty"`
@@ -60,6 +67,8 @@ type Ledger struct {
 	peers map[string]*peer
 	nodes []string // the others, in order
 	now   int
+	// compared is [Record.Compared].
+	compared uint64
 
 	// sighted has the tick at which this run last had each pair in sight.
 	sighted map[pair]int
@@ -83,7 +92,7 @@ func NewLedger(name string, disk, run uint64, found Record) *Ledger {
 	}
 	mark := Mark{Disk: disk, Run: run}
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
-		l.own, mark.Boot = slices.Clone(last(own, keptRuns-1)), own.current().Boot+1
+		l.own, l.compared, mark.Boot = own.since(found.Compared), found.Compared, own.current().Boot+1
 		for node, others := range found.InSight {
 			for _, other := range others {
 				l.inherited[pair{node, other}] = true
@@ -105,6 +114,9 @@ func (l *Ledger) SetNodes(names []string) {
 			l.peers[name] = new(peer)
 		}
 	}
+	if slices.Equal(names, []string{l.name}) {
+		l.noteCompared()
+	}
 }
 
 // Tick notes that time has passed. The time for which the process was frozen counts.
@@ -115,7 +127,7 @@ func (l *Ledger) Tick(ticks int) {
 
 // Record returns what to write next, with the count one further.
 func (l *Ledger) Record() Record {
-	r := Record{Own: slices.Clone(l.own), Heard: maps.Clone(l.heard), InSight: map[string][]string{}}
+	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard), InSight: map[string][]string{}}
 	r.Own[len(r.Own)-1].Count++
 	for p := range l.sighted {
 		r.InSight[p.node] = append(r.InSight[p.node], p.other)
@@ -133,7 +145,7 @@ func (l *Ledger) Record() Record {
 // Saved notes that a record is on the disk, so that its count may be told.
 func (l *Ledger) Saved(r Record) {
 	l.own = r.Own
-	l.heard[l.name] = l.heard[l.name].with(l.own.current())
+	l.heard[l.name] = l.heard[l.name].without(l.own.holds).with(l.own.current())
 }
 
 // Ask returns the question for a node.
@@ -151,6 +163,11 @@ func (l *Ledger) Ask(to string) *Word {
 func (l *Ledger) Answer(from string, question *Word) *Word {
 	l.absorb(from, question.Marks)
 	answer := &Word{Marks: l.marks(append([]string{l.name, from}, question.Wants...)...)}
+	for _, m := range question.Marks[l.name] {
+		if l.own.holds(m) && m.Run != l.own.current().Run {
+			answer.Holds = append(answer.Holds, m)
+		}
+	}
 	for _, name := range l.nodes {
 		if l.inherited[pair{from, name}] {
 			answer.StandsIn = append(answer.StandsIn, name)
@@ -165,8 +182,10 @@ func (l *Ledger) Answer(from string, question *Word) *Word {
 // Hear takes the answer to a question that this run asked within the last few ticks.
 func (l *Ledger) Hear(from string, answer *Word) {
 	l.absorb(from, answer.Marks)
+	l.heard[from] = l.heard[from].without(func(m Mark) bool { return slices.Contains(answer.Holds, m) })
 	p := l.peers[from]
 	p.tried, p.answered, p.heard, p.doubting = true, true, l.now, len(answer.Doubts) > 0
+	l.noteCompared()
 	for _, name := range answer.StandsIn {
 		if !slices.Contains(p.standsIn, name) {
 			p.standsIn = append(p.standsIn, name)
@@ -180,6 +199,12 @@ func (l *Ledger) Hear(from string, answer *Word) {
 			l.sight(pair{from, name})
 		}
 		l.sight(pair{name, from})
+	}
+}
+
+func (l *Ledger) noteCompared() {
+	if l.refutedBy == "" && !slices.ContainsFunc(l.nodes, func(name string) bool { return !l.answered(name) }) {
+		l.compared = l.own.current().Boot
 	}
 }
 
@@ -213,9 +238,9 @@ func (l *Ledger) marks(names ...string) map[string]hearsay {
 // reach the other witnesses, in case that disk is put back once more.
 func (l *Ledger) absorb(from string, marks map[string]hearsay) {
 	for name, heard := range marks {
-		for i, m := range heard {
-			if known := l.heard[name]; i < len(known) && known[i] == m {
-				continue // Nearly all are, and a search for each would be quadratic.
+		for _, m := range heard {
+			if name == l.name && l.own.holds(m) {
+				continue
 			}
 			if name == l.name && l.refutedBy == "" && l.own.lacks(m) {
 				l.refutedBy = from

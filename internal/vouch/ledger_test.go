@@ -166,7 +166,7 @@ func TestRestartsDoNotCrowdOutTheEvidence(t *testing.T) {
 	w.run(long)
 	w.cut = map[string]bool{"b": true}
 	w.restartFrom("a", old)
-	for range 50 { // by an operator who wonders why it is held back
+	for range 5 * keptRuns { // by a supervisor that wonders why it is held back
 		w.run(1)
 		w.start("a")
 	}
@@ -241,9 +241,9 @@ func TestRefutedDiskStaysRefuted(t *testing.T) {
 
 	w.kill("b")
 	clear(w.cut)
-	for range 8 {
+	for identity := range 100 {
 		w.nodes["a"].disk.id = w.newID()
-		for range 2 * keptRuns {
+		for range max(1, 2*keptRuns*count(identity < 8)) {
 			w.start("a")
 			w.run(2)
 		}
@@ -251,6 +251,48 @@ func TestRefutedDiskStaysRefuted(t *testing.T) {
 	w.restartFrom("a", old)
 	w.run(1)
 	require.True(t, w.verdict("a").Refuted, "c never met b, but has been told")
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// The one witness that knows better hears of many later runs before it meets the disk.
+func TestHearsayDoesNotCrowdOutTheEvidence(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	w.cut["c"] = true
+	old := w.nodes["a"].disk
+	w.run(long)
+	w.restartFrom("a", old)
+	b := w.nodes["b"].ledger
+	for range 5 * keptRuns {
+		w.start("a")
+		b.Answer("a", w.nodes["a"].ledger.Ask("b")) // Its answers are lost.
+	}
+	w.run(1)
+	require.True(t, w.verdict("a").Refuted)
+}
+
+func TestRestartsLeaveNoTraceOnceEveryNodeHasAnswered(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	w.cut["c"] = true
+	for range 5 * keptRuns {
+		w.start("a")
+		w.run(1)
+	}
+	require.Len(t, w.nodes["b"].ledger.heard["a"], 1)
+	clear(w.cut)
+	w.run(2)
+	w.start("a")
+	w.run(2)
+	require.Equal(t, vouched, w.verdict("a"))
+	require.Len(t, w.nodes["a"].disk.record.Own, keptRuns)
+	for _, m := range w.nodes {
+		require.Len(t, m.disk.record.Heard["a"], 1)
+	}
 }
 
 var seeds = flag.Uint64("seeds", 1500, "how many stories to judge by the twin")

@@ -18,13 +18,8 @@ import (
 	"slices"
 )
 
-const (
-	// A disk remembers the last keptRuns runs of itself, and of each of another node's
-	// last keptDisks disks. A witness must keep no fewer than the disk does: the runs
-	// that follow a rollback would push out the one that proves it.
-	keptRuns  = 64
-	keptDisks = 32
-)
+// keptRuns is the least number of its own runs that a disk remembers.
+const keptRuns = 64
 
 // A Mark says that a run counted so far on a disk. The count starts again in each
 // run, so an older disk cannot hide by counting past what it has lost.
@@ -44,40 +39,58 @@ type history []Mark
 func (h history) current() Mark { return h[len(h)-1] }
 
 // lacks reports whether m proves that the disk has gone back.
-func (h history) lacks(m Mark) bool {
-	if m.Disk != h.current().Disk || m.Boot < h[0].Boot {
+func (h history) lacks(m Mark) bool { return m.Disk == h.current().Disk && !h.holds(m) }
+
+// holds reports whether the disk has all that it had at m.
+func (h history) holds(m Mark) bool {
+	if m.Disk != h.current().Disk || m.Boot > h.current().Boot {
 		return false
 	}
-	return !slices.ContainsFunc(h, func(own Mark) bool { return own.Run == m.Run && own.Count >= m.Count })
+	if m.Boot < h[0].Boot {
+		return true // See [history.since].
+	}
+	own := h[m.Boot-h[0].Boot]
+	return own.Run == m.Run && own.Count >= m.Count
 }
 
-// hearsay is what has been heard of one node: the highest mark of each run, with
-// the disks in the order in which they were first heard of.
+// since forgets the old runs before a boot in which every node answered. Whatever a
+// witness knew of those runs has been compared with the disk. While a node stays away
+// nothing is forgotten, because that node may hold the only proof of a rollback.
+func (h history) since(compared uint64) history {
+	for len(h) >= keptRuns && h[0].Boot < compared {
+		h = h[1:]
+	}
+	return slices.Clone(h)
+}
+
+// hearsay is what has been heard of one node: the highest mark of each run, in order.
+//
+// A witness cannot tell which of two runs followed a rollback, so it never drops a mark
+// for its age. It drops one when the disk itself says that it holds that mark, and gives
+// a later one. That normally leaves one mark for each identity that the node has had.
 type hearsay []Mark
+
+func byRun(a, b Mark) int {
+	return cmp.Or(cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Run, b.Run))
+}
 
 // with returns h with m in it, and leaves h as it was.
 func (h hearsay) with(m Mark) hearsay {
-	if i := slices.IndexFunc(h, func(old Mark) bool { return old.Run == m.Run }); i >= 0 {
-		if h[i].Count < m.Count {
-			h = slices.Clone(h)
-			h[i] = m
-		}
-		return h
+	i, found := slices.BinarySearchFunc(h, m, byRun)
+	if !found {
+		return slices.Insert(slices.Clone(h), i, m)
 	}
-	h = append(slices.Clone(h), m)
-	var disks []uint64
-	for _, m := range h {
-		if !slices.Contains(disks, m.Disk) {
-			disks = append(disks, m.Disk)
-		}
+	if h[i].Count < m.Count {
+		h = slices.Clone(h)
+		h[i] = m
 	}
-	var kept hearsay
-	for _, disk := range last(disks, keptDisks) {
-		runs := slices.DeleteFunc(slices.Clone(h), func(m Mark) bool { return m.Disk != disk })
-		slices.SortStableFunc(runs, func(a, b Mark) int { return cmp.Compare(a.Boot, b.Boot) })
-		kept = append(kept, last(runs, keptRuns)...)
-	}
-	return kept
+	return h
 }
 
-func last[S ~[]E, E any](s S, n int) S { return s[max(0, len(s)-n):] }
+// without returns h without the marks that match, and leaves h as it was.
+func (h hearsay) without(match func(Mark) bool) hearsay {
+	if !slices.ContainsFunc(h, match) {
+		return h
+	}
+	return slices.DeleteFunc(slices.Clone(h), match)
+}

@@ -21,7 +21,7 @@ const (
 	keepWithin = 8
 
 	// format is the version of a saved record.
-	format = 1
+	format = 2
 )
 
 var (
@@ -59,20 +59,42 @@ type Witness struct {
 	refuted bool
 	resting bool // the last tick found no writes, and none has been announced since
 	keeping bool // a save is due, for a count that has been heard
+
+	// found is what the last run recorded of each part, and parts measures those that this run tracks.
+	found map[string]Extents
+	parts map[string]func() Extents
+}
+
+// Encode returns what [Config.Save] is given.
+func (r Record) Encode() []byte {
+	encoded, _ := cbor.Marshal(r) // It has only numbers and strings.
+	return append([]byte{format}, encoded...)
+}
+
+// Parse decodes what [Config.Save] was given. A new disk has the zero record.
+func Parse(saved []byte) (r Record, err error) {
+	if len(saved) == 0 {
+		return r, nil
+	}
+	if saved[0] != format {
+		return r, fmt.Errorf("the disk's counter has format %d, and this version knows %d", saved[0], format)
+	}
+	if err := cbor.Unmarshal(saved[1:], &r); err != nil {
+		return r, fmt.Errorf("reading the disk's counter: %w", err)
+	}
+	return r, nil
 }
 
 // Start records the new run on the disk, and then begins to speak.
 func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
-	var found Record
-	if len(config.Found) > 0 {
-		if config.Found[0] != format {
-			return nil, fmt.Errorf("the disk's counter has format %d, and this version knows %d", config.Found[0], format)
-		}
-		if err := cbor.Unmarshal(config.Found[1:], &found); err != nil {
-			return nil, fmt.Errorf("reading the disk's counter: %w", err)
-		}
+	found, err := Parse(config.Found)
+	if err != nil {
+		return nil, err
 	}
-	w := &Witness{Endpoint: e, config: config, ledger: NewLedger(e.Name, config.Disk, config.Run, found), asking: map[string]bool{}}
+	w := &Witness{
+		Endpoint: e, config: config, ledger: NewLedger(e.Name, config.Disk, config.Run, found), asking: map[string]bool{},
+		found: found.Parts, parts: map[string]func() Extents{},
+	}
 	for w.save(); w.saving; {
 		w.saved.Wait(t)
 	}
@@ -168,12 +190,10 @@ func (w *Witness) save() {
 	}
 	w.saving = true
 	record := w.ledger.Record()
+	record.Parts = w.measure()
 	var err error
 	w.Offload(func(context.Context) {
-		var encoded []byte
-		if encoded, err = cbor.Marshal(record); err == nil {
-			err = w.config.Save(append([]byte{format}, encoded...))
-		}
+		err = w.config.Save(record.Encode())
 	}, func() {
 		w.saving, w.err = false, nil
 		if err != nil {

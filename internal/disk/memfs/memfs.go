@@ -152,6 +152,14 @@ func (m *FS) Crash(r *rand.Rand) *FS {
 	return c
 }
 
+// CopyFrom puts a file of another disk on this one, as durable as it is there.
+func (m *FS) CopyFrom(other *FS, name string) {
+	n := other.Clone().names[name]
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.names[name], m.durable[name] = n, n
+}
+
 // FlipBit damages the durable and the visible contents of a file, and reports
 // whether it had that bit.
 func (m *FS) FlipBit(name string, bit int64) bool {

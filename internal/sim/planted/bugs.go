@@ -33,6 +33,20 @@ var bugs = []bug{
 		{"loglet/quorum/append.go", "need := majority(a.placement); synced >= need", "need := majority(a.placement); synced >= need || synced > 0 && synced+possible < need"},
 	}},
 
+	// Older disks.
+	{"part-put-back-unnoticed", "", []edit{
+		{"internal/disk/extents.go", "c.index.end = int64(end)", "_ = end"},
+	}},
+	{"removed-copy-unnoticed", "", []edit{
+		{"internal/disk/extents.go", "s.vanished[id] = true", ""},
+	}},
+	{"older-sealed-copy-unnoticed", "", []edit{
+		{"internal/keeper/scrub.go", "k.suspect(h.copy) // Its files", "if !unnamed[h.copy] { k.suspect(h.copy) } // Its files"},
+	}},
+	{"restarts-hide-a-rollback", "", []edit{
+		{"internal/vouch/mark.go", "&& h[0].Boot < compared", ""},
+	}},
+
 	// The seal.
 	{"no-repair", "BUG_NO_REPAIR", []edit{
 		{seal, "if need <= 0 || floor == tail {", "if true {"},
