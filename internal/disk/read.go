@@ -143,8 +143,7 @@ func (c *copyFile) scrubSome(t *loop.Task, rest Range) (Range, error) {
 // fetch is readPoints from the loop. It records any damage before it returns.
 func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, err error) {
 	var lost []point
-	file := c.file
-	err = c.store.block(t, func() (err error) {
+	err = c.readWarily(t, func(file File) (err error) {
 		batches, lost, err = readPoints(file, c.identity, points)
 		return err
 	})

@@ -1,6 +1,7 @@
 package disk_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -184,7 +185,7 @@ func TestUnreadableBlockIsDamage(t *testing.T) {
 	reads := 0
 	fs.Intercept(func(op memfs.Op, _ string) error {
 		if op == memfs.Read {
-			if reads++; reads == 1 || reads == 4 { // the whole, and then its third block
+			if reads++; reads <= 2 || reads == 5 { // the whole, twice, and then its third block
 				return syscall.EIO
 			}
 		}
@@ -192,6 +193,21 @@ func TestUnreadableBlockIsDamage(t *testing.T) {
 	})
 	r.scrub(1)
 	r.wantHeld(1, damaged, 0, 2, 3, 30)
+}
+
+func TestAnOutageOfTheWholeDiskIsNotDamage(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.writeEach(1, 0, 30)
+	r.rest()
+	fs.Intercept(func(memfs.Op, string) error { return syscall.EIO })
+	if _, err := r.read(1, 0, 1, 1); err == nil || errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("a read during the outage gave %v", err)
+	}
+	fs.Intercept(nil)
+	r.rest()
+	r.wantHeld(1, intact, 0, 30)
+	r.wantReadable(1, []disk.Range{{To: 30}})
 }
 
 func TestDeleteFailsPendingWritesInOrder(t *testing.T) {

@@ -1,0 +1,42 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A bad block gives EIO. So does every block of a disk that has dropped off its bus, or of a
+// network volume during an outage, and those come back whole. Damage is recorded for good, so
+// taking an outage for damage would strike off every batch that anyone tried to read meanwhile,
+// and on two disks that loses entries. A block therefore counts as bad only if it fails again
+// after the disk has proved, by syncing the copy's sidecar, that it works.
+
+var errUnreadable = errors.New("the disk cannot read the copy")
+
+// A waryFile hides EIO from [salvage], which would take it for damage.
+type waryFile struct{ File }
+
+func (f waryFile) ReadAt(p []byte, at int64) (int, error) {
+	n, err := f.File.ReadAt(p, at)
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %v", errUnreadable, err)
+	}
+	return n, err
+}
+
+// readWarily runs read away from the loop. It lets read see EIO only once the disk has proved that it works.
+func (c *copyFile) readWarily(t *loop.Task, read func(File) error) error {
+	file := c.file
+	err := c.store.block(t, func() error { return read(waryFile{file}) })
+	if !errors.Is(err, errUnreadable) {
+		return err
+	}
+	c.unsaved = true
+	if c.save(t); c.retrying || c.deleted {
+		return err
+	}
+	return c.store.block(t, func() error { return read(file) })
+}
