@@ -40,6 +40,7 @@ unit:
 	@tools/install.sh gcc libc6-dev chromium curl jq
 	go build -race ./...
 	@for tool in etcdctl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
+	go -C tools/diskrig mod download
 	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m ./...
 
 SEEDS ?= 2000

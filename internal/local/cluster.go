@@ -50,6 +50,10 @@ type Config struct {
 	Metadata []string
 	// Secure turns on TLS and access control. A cluster that has had them keeps them.
 	Secure bool
+	// Zones are given to the nodes in turn.
+	Zones []string
+	// DiskRig, if set, is the path of tools/diskrig. Each of the first nodes then has a [Process.Disk].
+	DiskRig string
 	// NodeArgs are added to each node's command.
 	NodeArgs []string
 	// Advertise, if set, returns the base port at which the others reach the node
@@ -96,6 +100,13 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 	}
 	c.config, c.shape = config, shape
 	c.plan(config, shape)
+	if config.DiskRig != "" {
+		for _, p := range c.nodes {
+			if p.Disk, err = MountDisk(config.DiskRig, filepath.Dir(p.Dir)); err != nil {
+				return err
+			}
+		}
+	}
 	if shape.Secure {
 		if err := c.secure(); err != nil {
 			return err
@@ -207,6 +218,9 @@ func (c *Cluster) StartGuest(name string) (*Process, error) {
 // nextNode plans a node at the first ports that none has.
 func (c *Cluster) nextNode(name string) *Process {
 	p := newProcess(name, c.dir, c.shape.Port+c.slots*nodeSpacing, portsPerNode)
+	if c.config.DiskRig != "" {
+		p.Dir = filepath.Join(p.Dir, "data") // The folder is inside the disk, so that it can be removed or replaced.
+	}
 	p.Command = []string{c.config.Binary, "node", "--name", name, "--dir", p.Dir, "--listen", p.Endpoint}
 	if p.HTTP = "http://" + loopback(p.port+1); c.shape.Secure {
 		p.HTTP = "https://" + loopback(p.port+1)
@@ -217,6 +231,10 @@ func (c *Cluster) nextNode(name string) *Process {
 
 func (c *Cluster) addNode() (p *Process, advertised string) {
 	p = c.nextNode(fmt.Sprint("n", c.slots+1))
+	if zones := c.config.Zones; len(zones) > 0 {
+		p.Zone = zones[c.slots%len(zones)]
+		p.Command = append(p.Command, "--zone", p.Zone)
+	}
 	advertised = p.Endpoint
 	if c.config.Advertise != nil {
 		advertised = loopback(c.config.Advertise(p.Name, p.port))
@@ -273,6 +291,11 @@ func (c *Cluster) Stop() {
 		_ = os.Remove(filepath.Join(c.dir, ManifestFile)) // or the next start does
 	}
 	together(c.Processes(), (*Process).Stop)
+	for _, p := range c.nodes {
+		if p.Disk != nil {
+			p.Disk.Unmount()
+		}
+	}
 	if c.ports != nil {
 		c.ports.Release()
 	}

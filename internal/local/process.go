@@ -30,6 +30,9 @@ type Process struct {
 	Command []string
 	// Certs is its folder of certificates, if the cluster is secure.
 	Certs string
+	// Zone and Disk are set if the cluster has zones, and a disk rig.
+	Zone string
+	Disk *Disk
 
 	port, ports int // it listens on [port, port+ports)
 	probe       func(context.Context) error
