@@ -1028,7 +1028,9 @@ type NodeStatus struct {
 	// Of the build that it last started with.
 	Version string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
 	// Set if it embeds a member of the cluster behind the etcd protocol.
-	EtcdMember    bool `protobuf:"varint,16,opt,name=etcd_member,json=etcdMember,proto3" json:"etcd_member,omitempty"`
+	EtcdMember bool `protobuf:"varint,16,opt,name=etcd_member,json=etcdMember,proto3" json:"etcd_member,omitempty"`
+	// The median of the last few fsyncs by which it judges its disk.
+	Fsync         *durationpb.Duration `protobuf:"bytes,9,opt,name=fsync,proto3" json:"fsync,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1126,13 @@ func (x *NodeStatus) GetEtcdMember() bool {
 		return x.EtcdMember
 	}
 	return false
+}
+
+func (x *NodeStatus) GetFsync() *durationpb.Duration {
+	if x != nil {
+		return x.Fsync
+	}
+	return nil
 }
 
 type VouchNodeRequest struct {
@@ -2068,7 +2077,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x19.switchyard.v1.NodeStatusR\x05nodes\x12-\n" +
 	"\x04logs\x18\x05 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x124\n" +
-	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\"\x88\x02\n" +
+	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\"\xb9\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2082,7 +2091,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x0fmetadata_member\x18\a \x01(\bR\x0emetadataMember\x12\x18\n" +
 	"\aversion\x18\b \x01(\tR\aversion\x12\x1f\n" +
 	"\vetcd_member\x18\x10 \x01(\bR\n" +
-	"etcdMember\"&\n" +
+	"etcdMember\x12/\n" +
+	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\"&\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x13\n" +
 	"\x11VouchNodeResponse\"6\n" +
@@ -2219,41 +2229,42 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	33, // 8: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	15, // 9: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 10: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	33, // 11: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	33, // 12: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	33, // 13: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	26, // 14: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	1,  // 15: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 16: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 17: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	8,  // 18: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	10, // 19: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	13, // 20: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	16, // 21: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	18, // 22: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	20, // 23: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	22, // 24: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	24, // 25: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	27, // 26: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	29, // 27: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	2,  // 28: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 29: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 30: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	9,  // 31: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	11, // 32: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	14, // 33: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	17, // 34: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	19, // 35: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	21, // 36: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	23, // 37: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	25, // 38: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	28, // 39: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	30, // 40: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	28, // [28:41] is the sub-list for method output_type
-	15, // [15:28] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	33, // 11: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	33, // 12: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	33, // 13: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	33, // 14: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	26, // 15: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	1,  // 16: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 17: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 18: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	8,  // 19: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	10, // 20: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	13, // 21: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	16, // 22: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	18, // 23: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	20, // 24: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	22, // 25: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	24, // 26: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	27, // 27: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	29, // 28: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	2,  // 29: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 30: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 31: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	9,  // 32: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	11, // 33: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	14, // 34: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	17, // 35: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	19, // 36: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	21, // 37: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	23, // 38: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	25, // 39: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	28, // 40: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	30, // 41: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }

@@ -11,6 +11,8 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The `etcd` protocol's members](etcd-members.md) | Inside the nodes, under the metadata store's guard, and only while a segment needs them |
 | [Vouching](vouching.md) | Other nodes tell an intact disk from an older copy |
 | [Older parts](older-parts.md) | A part of a data directory put back alone, and a rollback that restarts hide |
+| [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
+| [Zones](zones.md) | Zones rank above penalties, and an old suspicion needs other nodes' agreement |
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
 
 | Storage | |

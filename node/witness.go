@@ -22,7 +22,7 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	}
 	store.Expect(recorded.Parts[vouch.SegmentsPart])
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
-		Disk: self.Disk, Run: r.engine.Run, Found: found, Save: save,
+		Disk: self.Disk, Run: r.engine.Run, Found: found, Save: save, Timer: r.engine.TimeFsync,
 		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
 		Refuted: func(why string) {
 			r.config.Logger.Warn("this folder is an older copy, and starts again under a new identity", "why", why)

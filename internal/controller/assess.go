@@ -52,7 +52,8 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 	for _, node := range own.Failing() {
 		// Once is enough: it stays failing, and may be the only node that can take its own place.
 		if !slices.Contains(s.blamed, node) {
-			s.blamed, s.shunned[node] = append(s.blamed, node), s.Now()
+			s.blamed = append(s.blamed, node)
+			s.penalty(node).last = s.Now()
 			s.noteDropout(own.Segment, node)
 		}
 	}
@@ -116,8 +117,11 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 		}
 	}
 	slices.Sort(sound)
-	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || spare(sound...)) {
+	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.fitBeside(sound)) {
 		return fault
+	}
+	if fault == nil && s.crowded(open.Placement) {
+		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
 	}
 	if (open.Standby == "" || s.peers.Get(open.Standby).Down) && len(open.Placement.AllMembers()) == 0 && spare(s.Name) {
 		return &cause{Kind: chain.ForFailure, Reason: "the standby was lost"}
@@ -138,7 +142,7 @@ func (s *steward) assessOther() *cause {
 		s.lostSince = s.Now()
 	}
 	lost := s.peers.Get(open.Sequencer)
-	wait := damping(s.log.Chain)
+	var wait time.Duration
 	for _, name := range s.successors() {
 		p := s.peers.Get(name)
 		if name == s.Name {
@@ -159,21 +163,6 @@ func (s *steward) assessOther() *cause {
 		since = lost.Asked
 	}
 	return &cause{Kind: chain.ForTakeover, Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since}
-}
-
-// damping is how much longer a takeover waits because the log has just been taken
-// over again and again, as by two nodes that reach everything but each other.
-func damping(c *chain.Chain) time.Duration {
-	const first, most, recently = 100 * time.Millisecond, 1600 * time.Millisecond, 3 * time.Second
-	var wait time.Duration
-	for i := c.Segments.Len() - 1; i >= 2 && wait < most; i-- {
-		this, last := c.Segments.At(i).Origin, c.Segments.At(i-1).Origin
-		if this.Kind != chain.ForTakeover || last.Kind != chain.ForTakeover || this.Time.Sub(last.Time) > recently {
-			break
-		}
-		wait = max(2*wait, first)
-	}
-	return wait
 }
 
 // successors lists the nodes in the order in which they take over: the standby,

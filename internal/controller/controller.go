@@ -36,10 +36,8 @@ type Controller struct {
 
 	stewards []*steward // oldest first
 	byLog    map[*virtuallog.Log]*steward
-	// shunned is when each node last let a segment down.
-	shunned map[string]time.Time
-	// offences are those of each node that has been too slow, in the run in which it was.
-	offences map[nodeRun]offences
+	// penalties has what speaks against each node, in its present run.
+	penalties map[string]*penalty
 	// lastChoked is when a sequencer here was last choked, and lastShed when one last left for that.
 	lastChoked, lastShed time.Time
 
@@ -74,7 +72,7 @@ type steward struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
-		byLog: map[*virtuallog.Log]*steward{}, shunned: map[string]time.Time{}, offences: map[nodeRun]offences{},
+		byLog: map[*virtuallog.Log]*steward{}, penalties: map[string]*penalty{},
 	}
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
@@ -107,6 +105,7 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 }
 
 func (c *Controller) reviewAll() {
+	c.notePeers()
 	for _, s := range c.stewards {
 		s.review()
 	}

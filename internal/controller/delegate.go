@@ -2,6 +2,7 @@ package controller
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
@@ -38,7 +39,8 @@ func (s *steward) nextSequencer(cause *cause) string {
 		return s.relief()
 	}
 	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
-	leave, free := s.unwell(s.Name) != nil, s.peers.Get(s.Name).Free
+	// If that copy has dropped out, a new segment here would only have the same fault.
+	leave, free := s.unwell(s.Name) != nil || slices.Contains(own.Failing(), s.Name), s.peers.Get(s.Name).Free
 	for _, c := range s.Candidates(own.Segment.Standby) {
 		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.offencesOf(c.Node).count(s.Now()) == 0
 		if c.Fit() && !s.declined[c.Node] && (leave || roomier) {

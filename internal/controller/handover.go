@@ -26,7 +26,7 @@ func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
 	}
 	steps.lap("refresh", t.Now())
 	cause := assess()
-	if cause == nil || cause.Doubtful && sequencer.Probe(t, s.Endpoint, s.log) == nil {
+	if cause == nil || !s.confirm(t, cause) {
 		return nil
 	}
 	if next := s.nextSequencer(cause); next != s.Name {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/zones"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -26,6 +28,8 @@ const (
 	distrusted
 	onProbation
 	unwell
+	// A node whose disk is full or has failed can only make up the number of a segment's members.
+	unwritable
 	down
 )
 
@@ -33,9 +37,11 @@ func (c *Controller) fitness(name string) fitness {
 	switch p := c.peers.Get(name); {
 	case !p.Up:
 		return down
+	case p.DiskState == peers.DiskFull || p.DiskState == peers.DiskFailed:
+		return unwritable
 	case c.unwell(name) != nil:
 		return unwell
-	case p.Returned && c.Since(p.Since) < probation || c.Since(c.shunned[name]) < probation:
+	case c.Since(c.penalty(name).last) < probation:
 		return onProbation
 	case c.offencesOf(name).serving(c.Now()):
 		return distrusted
@@ -88,11 +94,37 @@ func (c *Controller) Candidates(preferred ...string) []Candidate {
 	return rank(all, preferred, c.Rand)
 }
 
-// rank orders nodes by fitness, then so as to spread over zones, and then by a
-// draw that favours free space and a light load. Always taking the emptiest
-// would send every log of the cluster to one node at once.
+// fitBeside reports whether the node that would join some others in a segment is fit to.
+func (c *Controller) fitBeside(others []string) bool {
+	candidates := c.Candidates(others...)
+	return len(candidates) > len(others) && candidates[len(others)].Fit()
+}
+
+// crowded reports whether a fit node could spread a placement, or one of its children, over the zones more evenly.
+func (c *Controller) crowded(p loglet.Placement) bool {
+	var own, spares []string
+	for _, m := range p.Members {
+		n, _ := c.logs.Store.Node(m.Node)
+		own = append(own, n.Zone)
+	}
+	if zones.Crowded(own, []string{""}) >= 0 { // This runs for every log at every review, and most have no two in a zone.
+		for _, n := range c.logs.Store.Nodes() {
+			if !slices.Contains(p.Nodes(), n.Name) && c.fitness(n.Name) <= distrusted {
+				spares = append(spares, n.Zone)
+			}
+		}
+	}
+	return zones.Crowded(own, spares) >= 0 || slices.ContainsFunc(p.Children, c.crowded)
+}
+
+// rank puts first the nodes that work. It orders them so as to spread over zones, then by
+// penalty, and then by a draw that favours free space and a light load.
+//
+// Zones come before penalties: a doubtful third replica costs the majority nothing, but with two
+// replicas in one zone the loss of that zone stops the log. And always taking the emptiest node
+// would send every log of the cluster to it at once.
 func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate {
-	draws, zones := map[string]float64{}, map[string]int{}
+	draws, taken := map[string]float64{}, map[string]int{}
 	for _, n := range nodes {
 		draws[n.Node] = random.ExpFloat64() * math.Sqrt(float64(1+n.Load)) / math.Pow(float64(1+n.Free), 2)
 	}
@@ -105,13 +137,13 @@ func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate 
 	nodes = slices.Clone(nodes)
 	for i := range nodes {
 		for j := i + 1; j < len(nodes); j++ {
-			if a, b := nodes[j], nodes[i]; cmp.Or(preference(a)-preference(b), int(a.fitness-b.fitness),
-				zones[a.Zone]-zones[b.Zone], cmp.Compare(draws[a.Node], draws[b.Node])) < 0 {
+			if a, b := nodes[j], nodes[i]; cmp.Or(preference(a)-preference(b), int(max(a.fitness, onProbation)-max(b.fitness, onProbation)),
+				taken[a.Zone]-taken[b.Zone], int(a.fitness-b.fitness), cmp.Compare(draws[a.Node], draws[b.Node])) < 0 {
 				nodes[i], nodes[j] = a, b
 			}
 		}
 		if nodes[i].Zone != "" {
-			zones[nodes[i].Zone]++
+			taken[nodes[i].Zone]++
 		}
 	}
 	return nodes

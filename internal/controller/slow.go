@@ -55,11 +55,42 @@ func (o offences) add(now time.Time) offences {
 	return offences{n, now.Add(firstTerm << (2 * (n - 1)))}
 }
 
-func (c *Controller) offencesOf(name string) offences {
-	return c.offences[nodeRun{name, c.peers.Get(name).Run}]
+// A penalty is all that a node has lately done wrong: it has dropped out of a segment, choked as
+// a sequencer, been down, or had a bad disk. It decays in two steps. For a moment the node takes
+// nothing that another could, and until its term ends it is the last choice within its zone.
+type penalty struct {
+	run  uint64
+	last time.Time
+	offences
 }
 
-func (c *Controller) convict(node nodeRun) { c.offences[node] = c.offences[node].add(c.Now()) }
+// penalty returns that of a node's present run.
+func (c *Controller) penalty(name string) *penalty {
+	if run := c.peers.Get(name).Run; c.penalties[name] == nil || c.penalties[name].run != run {
+		c.penalties[name] = &penalty{run: run}
+	}
+	return c.penalties[name]
+}
+
+func (c *Controller) offencesOf(name string) offences { return c.penalty(name).offences }
+
+func (c *Controller) convict(node nodeRun) {
+	if p := c.penalty(node.name); p.run == node.run {
+		p.offences = p.add(c.Now())
+	}
+}
+
+// notePeers turns what the pings have shown into penalties. A disk that is slow only under load
+// recovers once its logs have left, and without a penalty they would come straight back.
+func (c *Controller) notePeers() {
+	for _, p := range c.peers.All() {
+		if penalty := c.penalty(p.Name); c.peers.DiskFailedFor(p.Name) > 0 {
+			penalty.last, penalty.offences = c.Now(), penalty.add(c.Now())
+		} else if p.Up && p.Returned && p.Since.After(penalty.last) {
+			penalty.last = p.Since
+		}
+	}
+}
 
 // strain is the evidence against a sequencer, over all the segments that it has had in a row.
 type strain struct {
@@ -114,7 +145,7 @@ func (s *steward) noteHandover(open *chain.Segment) {
 		s.moves = s.moves.add(s.Now())
 		s.convict(nodeRun{last.Sequencer, last.Run})
 		for _, blameless := range s.strain.dropouts {
-			delete(s.offences, blameless.node)
+			s.penalty(blameless.node.name).offences = offences{}
 		}
 	}
 	if last == nil || open.Sequencer != last.Sequencer {

@@ -16,6 +16,8 @@ type Health struct {
 	Stalled time.Duration
 	// Err is a write or sync that failed recently, or [ErrFull].
 	Err error
+	// FailedAt is when a write or sync last failed.
+	FailedAt time.Time
 }
 
 const (
@@ -36,7 +38,7 @@ type space struct {
 func (s *Store) Health() Health {
 	h := Health{
 		Free: uint64(max(0, s.space.free) + totalSize(s.spares.kept) + totalSize(s.spares.doomed)),
-		Used: uint64(s.space.used),
+		Used: uint64(s.space.used), FailedAt: s.failedAt,
 	}
 	now := s.loop.Now()
 	for c := range s.writing {

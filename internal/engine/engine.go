@@ -24,9 +24,6 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// stalledDisk is how long a write may take before the disk counts as sick.
-const stalledDisk = time.Second
-
 // Config is what an engine is made from.
 type Config struct {
 	// Self is this node's record, and Endpoint has its name.
@@ -56,6 +53,7 @@ type Engine struct {
 	Keeper     *keeper.Keeper
 
 	config   Config
+	disk     diskJudge
 	draining bool
 	problems []func() []string
 }
@@ -146,11 +144,7 @@ func (e *Engine) report() peers.Report {
 		Run: e.Run, Disk: e.config.Self.Disk, Free: health.Free, Used: health.Used,
 		Load: e.Sequencers.Load(), Strained: e.Controller.Strained(), Draining: e.draining,
 	}
-	if health.Err != nil {
-		report.Sick = health.Err.Error()
-	} else if health.Stalled > stalledDisk {
-		report.Sick = "a write has stalled"
-	}
+	e.disk.judge(&report, e.Now(), health, e.Peers.All())
 	return report
 }
 

@@ -34,6 +34,8 @@ func (e *Engine) Problems(t *loop.Task) []string {
 	for _, p := range nodes {
 		if !p.Up {
 			say("node %s has been down for %v: start it again, or retire it", p.Name, e.Since(p.Since).Round(time.Second))
+		} else if p.DiskState == peers.DiskSlow || p.DiskState == peers.DiskFailed {
+			say("the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Sick)
 		} else if p.Sick != "" {
 			say("node %s gets no new segments: %s", p.Name, p.Sick)
 		}

@@ -15,6 +15,8 @@ const (
 	rest step = iota
 	// relocate moves it to another protocol, or gives up a move that is no longer wanted.
 	relocate
+	// spread moves one of its copies to a zone that has fewer.
+	spread
 	// fill makes its copies whole, where they are.
 	fill
 	// replace moves it to a placement that differs only in its unwanted members.
@@ -31,6 +33,8 @@ func (k *Keeper) nextStep(w *ward, s *chain.Segment) step {
 		return fill
 	case s.Moving != nil || k.destination(w.Chain, s) != chain.Destination{}:
 		return relocate
+	case anyGroup(s.Placement, k.spreadable):
+		return spread
 	}
 	return rest
 }
@@ -111,6 +115,9 @@ func (k *Keeper) target(c *chain.Chain, s *chain.Segment) (*loglet.Placement, er
 	}
 	if to := k.destination(c, s); to != (chain.Destination{}) {
 		return k.place(to, c.Layout, k.candidates())
+	}
+	if anyGroup(s.Placement, k.spreadable) {
+		return new(k.spread(s.Placement)), nil
 	}
 	return nil, nil
 }

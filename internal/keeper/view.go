@@ -22,6 +22,7 @@ type view struct {
 	// up and targets name the nodes that answer, and those of them that take new copies.
 	up, targets []string
 	retiring    bool // some node is
+	zoned       bool // some node has a zone
 	changes     int
 }
 
@@ -29,7 +30,9 @@ type view struct {
 type standing struct {
 	up   bool
 	disk uint64 // if it is up
-	sick bool
+	zone string
+	// failed is set if its disk is hung or dead, and sick for that or any lesser fault.
+	sick, failed bool
 	// target is set if it takes new copies, and leaving if its copies are to be replaced.
 	target, leaving bool
 	seed            uint64
@@ -44,11 +47,13 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 	for _, n := range k.logs.Store.Nodes() {
 		p, hash := k.peers.Get(n.Name), fnv.New64a()
 		hash.Write([]byte(n.Name))
-		s := standing{up: p.Up, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
+		s := standing{up: p.Up, zone: n.Zone, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
 		if p.Up {
-			s.disk, s.sick, s.target = p.Disk, p.Sick != "", !s.leaving && p.Sick == "" && !p.Draining
+			s.disk, s.sick, s.failed = p.Disk, p.Sick != "", p.DiskState == peers.DiskFailed
+			s.target = !s.leaving && !s.sick && !p.Draining
 			v.up = append(v.up, n.Name)
-		} else if !s.leaving {
+		}
+		if v.zoned = v.zoned || n.Zone != ""; !s.leaving && (!p.Up || s.sick) {
 			k.survey.pokeIn(k.options.RepairAfter / 16)
 		}
 		if s.target {
@@ -71,10 +76,10 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 	return nil
 }
 
-// away reports whether a node has been down for long, and not only to this one.
+// away reports whether a node has for long had a bad disk, or been down, and not only to this one.
 func (k *Keeper) away(p *peers.Peer) bool {
 	if !p.Down || k.Since(p.Since) < k.options.RepairAfter {
-		return false
+		return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter
 	}
 	votes := 0
 	for _, witness := range k.peers.All() {
@@ -90,7 +95,7 @@ func (k *Keeper) away(p *peers.Peer) bool {
 // present reports whether a member answers, from the disk that it was given.
 func (k *Keeper) present(m loglet.Member) bool {
 	s := k.view.nodes[m.Node]
-	return s.up && s.disk == m.Disk
+	return s.up && s.disk == m.Disk && !s.failed
 }
 
 // broken reports whether a copy has proved that it cannot be filled.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -19,7 +20,7 @@ const startPatience = time.Minute
 
 // lead makes at most one change to the seats, if this node's member is the leader.
 func (h *Host) lead(t *loop.Task) {
-	if h.member == nil || !h.member.Leads() {
+	if h.member == nil || !h.member.Leads() || h.diskFailed() {
 		clear(h.missing)
 		return
 	}
@@ -117,8 +118,13 @@ func (h *Host) shortfall(seats []etcd.Seat, leads bool) string {
 
 func (h *Host) place(n metastore.Node) place {
 	p := place{node: n.Name, zone: n.Zone, up: h.Peers.Get(n.Name).Up}
+	if h.Peers.Get(n.Name).DiskState == peers.DiskFailed {
+		p.up = false // It answers pings, but cannot vote.
+	}
 	if n.State != metastore.Serving {
 		p.unwanted = "it is retiring"
+	} else if h.Peers.DiskFailedFor(n.Name) > h.ReplaceAfter {
+		p.unwanted = "its disk is slow or has failed"
 	}
 	return p
 }

@@ -156,13 +156,17 @@ func (h *Host) Problems() []string {
 	if h.held != "" {
 		problems = append(problems, fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, h.held))
 	}
-	if h.member != nil {
+	if h.member != nil && !h.diskFailed() {
 		if shortfall := h.shortfall(h.member.Seats(), h.member.Leads()); shortfall != "" {
 			problems = append(problems, "of "+h.Kind.Cluster+"'s members, "+shortfall)
 		}
 	}
 	return problems
 }
+
+// diskFailed reports whether this node's disk is hung or dead. Its member then hears of no
+// election and no change of the seats, and may go on taking itself for the leader.
+func (h *Host) diskFailed() bool { return h.Peers.Get(h.Witness.Name).DiskState == peers.DiskFailed }
 
 // follow keeps the seats up to date, and leads when it is this node's turn.
 func (h *Host) follow(t *loop.Task) {

@@ -14,7 +14,7 @@ import (
 const relieveAfter = 5 * time.Second
 
 // relieve takes the lead from a node that also sequences a busy log, for the loss of
-// that node would add an election to the failover. It is the new leader that asks:
+// that node would add an election to the failover, and from one with a slow disk. It is the new leader that asks:
 // an offer to a member that does not answer would stop the store for a second.
 func (h *Host) relieve(t *loop.Task) {
 	for since := t.Now(); ; t.Sleep(t.UntilBeat(time.Second)) {
@@ -26,7 +26,7 @@ func (h *Host) relieve(t *loop.Task) {
 		case t.Since(since) > relieveAfter+time.Duration(seat)*time.Second:
 			err := t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
 			if since = t.Now(); err == nil {
-				h.Logger.Info("took the lead of " + h.Kind.Cluster + " from a busy sequencer")
+				h.Logger.Info("took the lead of " + h.Kind.Cluster + " from a busy sequencer or a slow disk")
 			}
 		}
 	}
@@ -43,5 +43,5 @@ func (h *Host) betterLeaderThan(leader string) bool {
 			busy[open.Sequencer] = true
 		}
 	}
-	return busy[leader] && !busy[self.Name]
+	return busy[leader] && !busy[self.Name] || h.Peers.DiskFailedFor(leader) > 0
 }

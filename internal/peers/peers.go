@@ -39,8 +39,11 @@ type Report struct {
 	Free, Used uint64
 	// Load is how many logs it sequences.
 	Load int
-	// Sick says why its disk should get no new segments.
-	Sick string
+	// Sick says why its disk should get no new segments, and DiskState what else follows from that.
+	Sick      string
+	DiskState DiskState
+	// FailedFor is how long its disk has been slow or failed, and Fsync the disk's recent latency.
+	FailedFor, Fsync time.Duration
 	// Strained is set if its sequencers have lately had more to send than it could.
 	Strained bool
 	// Draining is set once it has been told to stop.
@@ -51,7 +54,27 @@ type Report struct {
 	Clock int64
 }
 
-var ping = rpc.Method[rpc.Nothing, Report]{Name: "peers.ping"}
+// A DiskState is a node's verdict on its own disk.
+type DiskState uint8
+
+// The states. A disk that stays slow or failed is replaced like a machine that stays down.
+const (
+	// DiskWorking is also the state of a disk on which the odd write has failed.
+	DiskWorking DiskState = iota
+	// DiskSlow works, but far more slowly than those of other nodes.
+	DiskSlow
+	// DiskFull keeps what it has, and takes no more.
+	DiskFull
+	// DiskFailed is hung or dead, so its copies and its vote are missing.
+	DiskFailed
+)
+
+// A ping names the nodes that its sender takes to be down, so that the receiver checks on them too.
+type pingRequest struct {
+	Unreachable []string `cbor:",omitempty"`
+}
+
+var ping = rpc.Method[pingRequest, Report]{Name: "peers.ping"}
 
 // A Peer is what is known of one node. At first it is neither up nor down.
 type Peer struct {
@@ -64,6 +87,9 @@ type Peer struct {
 	Since time.Time
 	// Returned is set if it has been down before.
 	Returned bool
+	// Suspected is when it last went down, having been steadily up. Going down again just after
+	// a return is the same trouble, such as the last connection of a cut that is being reset.
+	Suspected time.Time
 
 	silent   int // ticks since the oldest unanswered ping, or 0
 	quiet    int // ticks since the last ping
@@ -90,8 +116,13 @@ type Table struct {
 func New(e *rpc.Endpoint, report func() Report) *Table {
 	t := &Table{endpoint: e, report: report}
 	t.SetNodes(nil)
-	ping.Handle(e, func(from string, _ *rpc.Nothing, reply func(*Report, error)) {
+	ping.Handle(e, func(from string, req *pingRequest, reply func(*Report, error)) {
 		reply(t.ownReport(), nil)
+		for _, name := range req.Unreachable {
+			if name != e.Name && t.Get(name).Up {
+				t.Watch(name)
+			}
+		}
 		if p := t.find(from); p != nil && !p.Up && p.quiet > 0 {
 			t.ping(p)
 		}
@@ -168,6 +199,14 @@ func (t *Table) Lost(name string, run uint64, known time.Time) bool {
 	return p.Down || p.Up && p.Run != run
 }
 
+// DiskFailedFor is how long a node that answers has had a disk that is slow, hung or dead.
+func (t *Table) DiskFailedFor(name string) time.Duration {
+	if p := t.Get(name); p.Up && (p.DiskState == DiskSlow || p.DiskState == DiskFailed) {
+		return p.FailedFor + t.endpoint.Since(p.Asked)
+	}
+	return 0
+}
+
 // Broken takes a lost connection as proof enough: that is how a killed process looks.
 func (t *Table) Broken(name string) {
 	if p := t.find(name); p != nil {
@@ -190,12 +229,17 @@ func (t *Table) find(name string) *Peer {
 func (t *Table) ownReport() *Report {
 	report := t.report()
 	report.Clock = t.endpoint.Now().UnixNano()
+	report.Unreachable = t.unreachable()
+	return &report
+}
+
+func (t *Table) unreachable() (names []string) {
 	for _, p := range t.peers {
 		if p.Down {
-			report.Unreachable = append(report.Unreachable, p.Name)
+			names = append(names, p.Name)
 		}
 	}
-	return &report
+	return names
 }
 
 // run ticks, but sleeps through the ticks in which nothing could happen.
@@ -237,7 +281,7 @@ func (t *Table) ping(p *Peer) {
 	}
 	p.silent = max(p.silent, 1)
 	t.roused.Broadcast()
-	ping.Go(t.endpoint, p.Name, &rpc.Nothing{}, pingTimeout, func(report *Report, err error) {
+	ping.Go(t.endpoint, p.Name, &pingRequest{t.unreachable()}, pingTimeout, func(report *Report, err error) {
 		if err == nil && !now.Before(p.Asked) {
 			t.heard(p, report, now)
 		}
@@ -255,7 +299,7 @@ func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 	} else if now.Sub(p.slowAt) > patienceMemory {
 		p.patience, p.slowAt = max(p.patience/2, minPatience), now
 	}
-	changed := !p.Up || p.Run != report.Run || p.Sick != report.Sick || p.Draining != report.Draining
+	changed := !p.Up || p.Run != report.Run || p.Sick != report.Sick || p.DiskState != report.DiskState || p.Draining != report.Draining
 	if !p.Up || p.Run != report.Run {
 		p.Since, p.Returned = now, p.Run != 0
 	}
@@ -267,6 +311,9 @@ func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 
 func (t *Table) markDown(p *Peer) {
 	if !p.Down {
+		if !p.Returned || p.Suspected.IsZero() || t.endpoint.Since(p.Since) > pingTimeout {
+			p.Suspected = t.endpoint.Now()
+		}
 		p.Up, p.Down, p.Since = false, true, t.endpoint.Now()
 		t.roused.Broadcast()
 		t.notify()

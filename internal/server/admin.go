@@ -165,6 +165,9 @@ func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
 	status := &api.NodeStatus{
 		Name: n.Name, Endpoint: n.Address, Zone: n.Zone, Version: n.Version, MetadataMember: n.Metadata, EtcdMember: n.EtcdMember, FreeBytes: p.Free, UsedBytes: p.Used,
 	}
+	if p.Up && p.Fsync > 0 {
+		status.Fsync = durationpb.New(p.Fsync)
+	}
 	switch {
 	case n.State == metastore.Retiring:
 		status.State = "retiring"

@@ -3,6 +3,7 @@ package sim
 import (
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/disk/memfs"
 	"github.com/switchyard-log/switchyard/internal/vouch"
@@ -23,6 +24,25 @@ func (m *machine) failDisk(failing memfs.Op) (mend func()) {
 		return syscall.EIO
 	})
 	return func() { fs.Intercept(nil) }
+}
+
+// killDisk makes every operation fail, the count's too, until the node stops or mend is called.
+func (m *machine) killDisk() (mend func()) {
+	fs, n := m.fs, m.node
+	n.diskDead, n.diskFailed = true, true
+	m.w.reach(DiskFailed)
+	fs.Intercept(func(memfs.Op, string) error { return syscall.EIO })
+	return func() {
+		n.diskDead = false
+		fs.Intercept(nil)
+	}
+}
+
+// slowDisk delays every operation, until the node stops or mend is called.
+func (m *machine) slowDisk(delay time.Duration) (mend func()) {
+	n := m.node
+	n.diskDelay += delay
+	return func() { n.diskDelay -= delay }
 }
 
 // wipe gives a machine that is down an empty disk.

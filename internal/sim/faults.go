@@ -103,6 +103,10 @@ var faults = []fault{
 	{"rivals", rivals},
 
 	{"disk-stall", func(w *world, m *machine) func() { return m.node.stalled.close(&w.clock) }},
+	{"disk-dead", func(_ *world, m *machine) func() { return m.killDisk() }},
+	{"disk-slow", func(w *world, m *machine) func() {
+		return m.slowDisk(w.between(20*time.Millisecond, 300*time.Millisecond))
+	}},
 	{"disk-error", func(w *world, m *machine) func() {
 		return m.failDisk(pick(w.dice, memfs.Write, memfs.Sync, memfs.Sync, memfs.SyncDir))
 	}},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
@@ -23,6 +24,7 @@ import (
 type machine struct {
 	w    *world
 	name string
+	zone string
 	folder
 	// A machine that is powered refuses connections while no node runs. Any other is silent.
 	powered bool
@@ -56,12 +58,17 @@ type node struct {
 	ready bool
 	// diskFailed is set if a write or a sync has, after which the node needs a restart.
 	diskFailed bool
+	// diskDead is set while everything that it asks of its disk fails.
+	diskDead bool
 	// owed counts the appends and tail checks that its gateway has not answered.
 	owed int
 }
 
 func (w *world) addMachine() *machine {
 	m := &machine{w: w, name: fmt.Sprint("n", len(w.machines)+1), folder: w.newFolder()}
+	if w.plan.Zones > 0 {
+		m.zone = fmt.Sprint("z", len(w.machines)%w.plan.Zones+1)
+	}
 	w.machines = append(w.machines, m)
 	return m
 }
@@ -103,7 +110,7 @@ func (m *machine) start() {
 	}
 	store.Expect(recorded.Parts[vouch.SegmentsPart])
 	n.engine = engine.New(engine.Config{
-		Self:     metastore.Node{Name: m.name, Address: m.name, Disk: m.disk},
+		Self:     metastore.Node{Name: m.name, Address: m.name, Zone: m.zone, Disk: m.disk},
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
@@ -134,8 +141,11 @@ func (m *machine) start() {
 
 func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
-		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Writes: store.Writes,
+		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Writes: store.Writes, Timer: n.engine.TimeFsync,
 		Save: func(counter []byte) error {
+			if n.diskDead {
+				return syscall.EIO
+			}
 			m.counter = counter
 			return nil
 		},
@@ -152,7 +162,10 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 			})
 		},
 	})
-	if err != nil {
+	if err != nil && n.diskDead {
+		m.kill() // A node cannot start on a dead disk.
+		t.Sleep(forever)
+	} else if err != nil {
 		panic(err)
 	}
 	n.witness = witness

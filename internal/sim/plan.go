@@ -13,6 +13,8 @@ import (
 // of work, because a run that has a little of everything goes deep into nothing.
 type plan struct {
 	Nodes, Logs int
+	// Zones is how many the machines are dealt to, or zero.
+	Zones int
 	// Each swap picks among these.
 	Replicas     []int
 	Protocols    []string
@@ -45,6 +47,7 @@ func drawPlan(random *rand.Rand) plan {
 	p := plan{
 		Nodes:        pick(d, 3, 3, 3, 4, 4, 5, 5, 6),
 		Logs:         pick(d, 1, 1, 1, 1, 2),
+		Zones:        pick(d, 0, 3),
 		Replicas:     []int{3},
 		Protocols:    pick(d, []string{"quorum"}, []string{"quorum", "quorum", centralName}, []string{"quorum", "striped", centralName}),
 		SegmentBytes: pick[uint64](d, 4<<10, 16<<10, 1<<30),

@@ -31,6 +31,8 @@ type process struct {
 	// jobs have been offloaded, and have not yet reached the disk.
 	jobs    []*job
 	stalled gate
+	// diskDelay is added to each of them.
+	diskDelay time.Duration
 }
 
 type job struct{ work func(context.Context) }
@@ -139,7 +141,7 @@ func (p *process) After(d time.Duration, f func()) (stop func()) {
 func (p *process) Offload(work func(context.Context), done func()) {
 	j, w := &job{work}, p.w
 	p.jobs = append(p.jobs, j)
-	w.after(w.around(w.plan.DiskLatency), func() {
+	w.after(w.around(w.plan.DiskLatency)+p.diskDelay, func() {
 		p.stalled.pass(func() {
 			if p.dead {
 				return

@@ -31,6 +31,7 @@ type story struct {
 // A setting is the cluster of a story. The zero value is three nodes.
 type setting struct {
 	nodes, replicas int
+	zones           int
 	limits          writers.Limits
 	// large is set for a story that is too slow to tell more than once.
 	large bool
@@ -43,7 +44,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 		in.limits = writers.DefaultLimits
 	}
 	p := plan{
-		Nodes: max(3, in.nodes), Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
+		Nodes: max(3, in.nodes), Zones: in.zones, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
 		Vouching: true, Scrutiny: 1,
 	}
 	for seed := range uint64(3) {

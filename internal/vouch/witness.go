@@ -36,6 +36,8 @@ type Config struct {
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
 	Save func([]byte) error
+	// Timer, if set, is called on the loop before each Save, and what it returns is called afterwards.
+	Timer func() (done func(took time.Duration, err error))
 	// Writes, if set, returns a number that changes whenever the node writes something
 	// that it must not forget. While it stands still the node counts less often.
 	Writes func() uint64
@@ -191,10 +193,20 @@ func (w *Witness) save() {
 	w.saving = true
 	record := w.ledger.Record()
 	record.Parts = w.measure()
-	var err error
+	timed := func(time.Duration, error) {}
+	if w.config.Timer != nil {
+		timed = w.config.Timer()
+	}
+	var (
+		began = w.Now()
+		took  time.Duration
+		err   error
+	)
 	w.Offload(func(context.Context) {
 		err = w.config.Save(record.Encode())
+		took = w.Since(began) // A busy loop hears of it later, which is not the disk's fault.
 	}, func() {
+		timed(took, err)
 		w.saving, w.err = false, nil
 		if err != nil {
 			w.err = fmt.Errorf("writing the disk's counter: %w", err)

@@ -172,4 +172,24 @@ var bugs = []bug{
 	{"kept-copies-are-condemned", "", []edit{
 		{"internal/chain/move.go", "return !kept.Has(m) })", "return !kept.Has(m) || len(p.Members) != len(kept.Members) || !slices.Equal(p.Members, kept.Members) })"},
 	}},
+
+	// Disks and zones.
+	{"outage-is-damage", "", []edit{
+		{"internal/disk/badblock.go", "read(waryFile{file})", "read(file)"},
+	}},
+	{"bad-disk-unnoticed", "", []edit{
+		{"internal/engine/disk.go", "	j := &e.disk\n", "j := new(diskJudge)\n"},
+	}},
+	{"bad-disk-never-repaired", "", []edit{
+		{"internal/keeper/view.go", "return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter", "return false"},
+	}},
+	{"open-segment-stays-crowded", "", []edit{
+		{"internal/controller/assess.go", "fault == nil && s.crowded(open.Placement)", "false"},
+	}},
+	{"sealed-segment-stays-crowded", "", []edit{
+		{"internal/keeper/spread.go", "k.view.zoned && k.crowded(group) >= 0", "false"},
+	}},
+	{"stale-view-takes-over", "", []edit{
+		{"internal/controller/takeover.go", "s.Since(lost.Suspected) < newSilence", "true"},
+	}},
 }

@@ -501,6 +501,7 @@ class NodeStatus(_message.Message):
     METADATA_MEMBER_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
     ETCD_MEMBER_FIELD_NUMBER: _builtins.int
+    FSYNC_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     endpoint: _builtins.str
     zone: _builtins.str
@@ -513,6 +514,10 @@ class NodeStatus(_message.Message):
     """Of the build that it last started with."""
     etcd_member: _builtins.bool
     """Set if it embeds a member of the cluster behind the etcd protocol."""
+    @_builtins.property
+    def fsync(self) -> _duration_pb2.Duration:
+        """The median of the last few fsyncs by which it judges its disk."""
+
     def __init__(
         self,
         *,
@@ -525,10 +530,11 @@ class NodeStatus(_message.Message):
         metadata_member: _builtins.bool = ...,
         version: _builtins.str = ...,
         etcd_member: _builtins.bool = ...,
+        fsync: _duration_pb2.Duration | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["fsync", b"fsync"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "fsync", b"fsync", "metadata_member", b"metadata_member", "name", b"name", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/local/localtest"
+)
+
+func metadataMembers(status *api.StatusResponse) (members []string) {
+	for _, n := range status.Nodes {
+		if n.MetadataMember {
+			members = append(members, n.Name)
+		}
+	}
+	return members
+}
+
+// The disk belongs to the node whose loss hurts most: it sequences the log and leads the metadata store.
+func TestABadDiskIsAFailedMachine(t *testing.T) {
+	t.Parallel()
+	rig := localtest.DiskRig(t)
+	for name, fault := range map[string]func(*local.Disk) error{
+		"hung": (*local.Disk).Hang,
+		"dead": (*local.Disk).Die,
+		"slow": func(d *local.Disk) error { return d.Slow(250 * time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: 4, DiskRig: rig, NodeArgs: []string{"--repair-after", "2s"}})
+			var bad string
+			await(t, "the metadata store has a leader", func() bool { bad = c.status(t).MetadataLeader; return bad != "" })
+			log := c.createLog(t, "orders", &api.Layout{Nodes: []string{bad}, SegmentBytes: 64 << 10})
+			load := startLoad(t, c.Endpoints(), "orders")
+			await(t, "the log has some segments", func() bool { return len(chain(t, log)) > 2 })
+
+			require.NoError(t, fault(c.Node(bad).Disk))
+			c.awaitProblem(t, "the disk of node "+bad)
+			load.advance()
+			await(t, "the log and its copies have left", func() bool { return openSegment(t, log).Sequencer != bad && !names(t, log, bad) })
+			var others []string
+			for _, p := range c.Nodes() {
+				if p.Name != bad {
+					others = append(others, p.Name)
+				}
+			}
+			c.awaitMembers(t, others...)
+			require.False(t, c.status(t).Healthy, "the disk is still bad")
+
+			// The cluster can again lose any one machine, even while the bad one stays.
+			second := c.Node(openSegment(t, log).Sequencer)
+			second.Kill()
+			load.advance()
+
+			require.NoError(t, c.Node(bad).Disk.Heal())
+			c.restart(t, second)
+			c.awaitHealthy(t)
+			c.requireAgreement(t, "orders", load.finish())
+		})
+	}
+}
+
+func TestDisksThatAreAllSlowAreLeftAlone(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, DiskRig: localtest.DiskRig(t), NodeArgs: []string{"--repair-after", "5s"}})
+	log := c.createLog(t, "orders", nil)
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Disk.Slow(60*time.Millisecond))
+	}
+	for i := 0; slices.ContainsFunc(c.status(t).Nodes, func(n *api.NodeStatus) bool { return n.Fsync.AsDuration() < 60*time.Millisecond }); i++ {
+		requireAppend(t, log, "entry", i)
+	}
+	c.awaitHealthy(t)
+	require.Equal(t, []string{"n1", "n2", "n3"}, metadataMembers(c.status(t)))
+}

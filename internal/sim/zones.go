@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// inZone lists the machines of a zone.
+func (w *world) inZone(zone string) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.zone != zone })
+}
+
+// crowded reports whether the loss of one zone would cost a segment, or one of its stripes, its majority.
+func (w *world) crowded(s *chain.Segment) bool {
+	return !s.Empty() && slices.ContainsFunc(stripes(s.Placement), func(p loglet.Placement) bool {
+		members := map[string]int{}
+		for _, m := range p.Members {
+			if zone := w.machine(m.Node).zone; zone != "" {
+				if members[zone]++; members[zone] > len(p.Members)/2 {
+					return true
+				}
+			}
+		}
+		return false
+	})
+}

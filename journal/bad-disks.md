@@ -1,0 +1,46 @@
+# A bad disk is a failed machine
+
+**Question:** how does a cluster notice a disk that hangs, dies or limps under a process that answers every ping?
+**Answer:** each node judges its own disk by the fsync that it makes for its count, and that verdict decides placement, metadata membership and repair.
+**Commits:** "engine, controller, keeper: a bad disk is a failed machine, and zones stay spread"; "disk: an outage of the whole disk is not damage"; "tools, local: a disk that can be made to fail under a real process".
+
+## The problem
+
+A disk counted as sick only while a segment's write had waited for a second, or for 30 s after one had failed. Once the logs had left, nothing wrote
+to it, so a hung disk was "healthy" again and kept its metadata membership. Nothing repaired a dead one. A disk that took 250 ms for each fsync was
+never noticed, and a sequencer on it handed its log over to itself again and again, since it always prefers its own node.
+
+## What is measured
+
+| Option | Why not, or why |
+|---|---|
+| The segments' own fsyncs | An idle node makes none, and a busy node's are large, so two nodes cannot be compared |
+| A probe of its own | One more fsync a second beside the appends, to learn what the count's fsync already shows |
+| **The count's fsync** | It is small, and every node makes one to four a second, on the same beat |
+
+The time is taken away from the loop, so that a busy loop is not mistaken for a slow disk. A disk is *hung* once one fsync has taken a second, and *dead* while the
+last one failed. It is *slow* if for 4 s the median of the last five is above 40 ms and ten times that of the second fastest other node. Two faster disks are what it takes
+to make a faster majority; where all disks are slow, or only one is fast, nothing is gained by moving. The floor and the factor are judgements, not measurements.
+
+The node itself decides, and the verdict travels in its pings, so all nodes act on the same one. It includes how long the fault has lasted, counted from the first bad
+fsync, so the few seconds that it takes to notice are part of `--repair-after`.
+
+A disk can be slow only because it is busy. Its logs then leave, it recovers within seconds, and its copies stay, since those move only after `--repair-after` without a
+break. Its penalty keeps the logs from coming straight back.
+
+## One penalty for each node
+
+The controller kept separate records for a node that had dropped out, had come back, or had been too slow. They are now one `penalty`, which a bad disk
+also feeds. The damping of repeated takeovers went too: see [zones](zones.md). Still separate are the evidence against a choked sequencer and the pace at which a log may move
+for it ([slow machines](slow-machines.md)), because those are about a log and its load rather than about a node.
+
+## What the tests found
+
+- **An outage was recorded as damage.** The simulator's new `disk-dead` fault failed 3 of 1,000 seeds, with acknowledged entries that no copy would serve. A read that gave EIO
+  struck the block from the copy's index for good, which is right for a bad sector and wrong for a volume that is away for a moment. Two such moments on two disks lost entries
+  whose bytes were intact. A block now counts as bad only if it fails again after the disk has synced the copy's sidecar.
+- **A hung leader goes on believing that it leads.** On real processes the others elected a new metadata leader and replaced the member, but the hung one never
+  heard, and `status` repeated its stale opinion for ever. A member on a failed disk now neither leads nor reports.
+- **One dead disk was "sick" for 30 s after it had healed**, because of the memory of failed writes. A failure from before the count's fsync recovered is now forgotten.
+- **The first rule had no 4 s.** On a busy test machine the one disk that all five nodes shared slowed down. The two nodes that counted most often noticed first, compared
+  themselves with the others' older medians, and gave their log away. Slowness must now outlast the time that an idle node takes to notice it.
