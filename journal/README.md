@@ -22,6 +22,8 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Repair](repair.md) | One kind of move, with its state in the chain and nobody in charge |
 | [Long chains](long-chains.md) | A change costs the same with 10,000 segments, and an idle node wakes on shared beats |
 | [Catch-up](catch-up.md) | Readers that are behind share each read, and the hindmost goes first |
+| [Lookups](lookups.md) | One old entry costs 23 KiB of disk reads, however it was batched |
+| [Classes](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [The archive](archive.md) | Objects that are a function of the batches alone |

@@ -1,5 +1,7 @@
 # Catch-up: readers share, and the hindmost goes first
 
+The mechanisms on this page have since been replaced by [classes](read-classes.md). Commit `7b2e298` has them. The problem, and seed 23, still stand.
+
 **The problem.** Two demands pull against each other. A reader that catches up should at most double the appends' p99. Yet `verify` with
 seed 23 and 150,000 appends/s of 1 KiB failed because readers yielded too much. Five nodes share one disk there, and write up to five copies
 of 154 MB/s. Six followers fall out of the caches at every fault, and the checker reads each range before it trims it. So slow readers mean

@@ -24,8 +24,8 @@ type Offset uint64
 // Batches are never empty, and nobody modifies one after handing it over.
 const MaxBatch = 1<<20 + 64<<10
 
-// BulkRead is the limit from which a read is taken for a reader that is catching
-// up, and should keep out of the way of appends.
+// BulkRead is the limit from which a read is so large that, whatever its class, it
+// should keep off the connections that carry appends.
 const BulkRead = 1 << 20
 
 // ErrSealed means that the segment takes no more appends.
@@ -44,7 +44,8 @@ type Store interface {
 
 	// Read returns the batches from offset r.From on: at least one, none at or
 	// beyond r.To, and no more once they reach r.Limit bytes. The caller knows that
-	// everything below r.To is committed, so any intact copy will do.
+	// everything below r.To is committed, so any intact copy will do. A store whose
+	// queue for the read is full returns [ErrOverloaded].
 	Read(t *loop.Task, p Placement, r Range) ([][]byte, error)
 
 	// Fill makes p hold every batch below length, durably and in every copy that
@@ -55,15 +56,6 @@ type Store interface {
 	// Delete frees whatever p holds or was prepared for, and succeeds only once
 	// that is certain. It may be repeated. No later append to p commits.
 	Delete(t *loop.Task, p Placement) error
-}
-
-// A Range is what one [Store.Read] asks for.
-type Range struct {
-	From, To Offset
-	Limit    int
-	// Rank is a hint of who should wait where disks are short. It is zero unless a
-	// client is catching up, and then it is the time at which the segment opened.
-	Rank int64
 }
 
 // A Source returns a segment's batches from offset from on: at least one, and

@@ -202,7 +202,7 @@ func BenchmarkRead(b *testing.B) {
 	r.write(length, 0)
 	read := func(t *loop.Task, from, to loglet.Offset) error {
 		for from < to {
-			got, err := loop.Await(t, func(done func([][]byte, error)) { r.store.Read(0, from, to, 2<<20, 0, done) })
+			got, err := loop.Await(t, func(done func([][]byte, error)) { r.store.Read(0, from, to, 2<<20, loglet.Priority{}, done) })
 			if err != nil {
 				return err
 			}
@@ -229,7 +229,7 @@ func BenchmarkRead(b *testing.B) {
 		r.check(r.live.Do(context.Background(), func(*loop.Task) error {
 			done := func(_ [][]byte, err error) { r.check(err) }
 			for range b.N {
-				r.store.Read(0, length-1, length, 1<<20, 0, done)
+				r.store.Read(0, length-1, length, 1<<20, loglet.Priority{}, done)
 			}
 			return nil
 		}))

@@ -191,7 +191,7 @@ func (c *copyFile) detach() File {
 	return file
 }
 
-// maxPoints bounds the indexes of files that are not in use: 16 MiB, for 128 GiB of batches.
+// maxPoints bounds the indexes of files that are not in use: 24 MiB, for 128 GiB of batches.
 const maxPoints = 512 << 10
 
 // closeIdle closes the least recently used files while too many are open.

@@ -30,7 +30,7 @@ func (s *Store) Delete(id uint64, done func(error)) {
 			}
 		})
 	}
-	s.turns.drop(c)
+	s.dropTurns(c)
 	c.changed.Broadcast()
 	c.flush()
 }

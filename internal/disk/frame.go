@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"iter"
 
+	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -20,6 +21,8 @@ import (
 //	| length (4) | CRC (4) | batch ...        count times, then zeros up to size         |
 //	+------------+---------+-------------------------------------------------------------+
 //
+// A frame of one large batch has a directory ahead of it (directory.go).
+//
 // The header's CRC32C covers the rest of the header. A batch's is seeded with
 // the nonce and the offset, so it holds for no other copy and no other place.
 // Every later format must keep the meaning of the first 24 bytes.
@@ -31,6 +34,8 @@ const (
 	headerSize    = 64
 	batchOverhead = 8
 	maxFrameSize  = 64 << 20
+	// maxSharedFrame bounds a frame of several batches.
+	maxSharedFrame = 16 << 10
 )
 
 var (
@@ -52,7 +57,8 @@ func (i identity) batchCRC(offset loglet.Offset, batch []byte) uint32 {
 }
 
 // encodeFrame fills frame, which is h.size bytes long.
-func (i identity) encodeFrame(frame []byte, h header, batches [][]byte) {
+func (i identity) encodeFrame(frame []byte, f plannedFrame) {
+	h, batches := f.header, f.batches
 	le.PutUint32(frame[4:], uint32(i.format))
 	le.PutUint64(frame[8:], i.nonce)
 	le.PutUint64(frame[16:], i.id)
@@ -64,6 +70,11 @@ func (i identity) encodeFrame(frame []byte, h header, batches [][]byte) {
 	le.PutUint32(frame[60:], uint32(h.size))
 	le.PutUint32(frame, crc32.Checksum(frame[4:headerSize], castagnoli))
 	rest := frame[headerSize:]
+	if f.sectionBytes > 0 {
+		size := directorySize(batches[0], f.sectionBytes)
+		i.encodeDirectory(rest[:size], h.From, batches[0], f.sectionBytes)
+		rest = rest[size:]
+	}
 	for n, batch := range batches {
 		le.PutUint32(rest, uint32(len(batch)))
 		le.PutUint32(rest[4:], i.batchCRC(h.From+loglet.Offset(n), batch))
@@ -99,6 +110,7 @@ func (i identity) decodeHeader(block []byte, position int64) (h header, ok bool,
 func (i identity) intactBatches(frame []byte, h header, want Range) iter.Seq2[loglet.Offset, []byte] {
 	return func(yield func(loglet.Offset, []byte) bool) {
 		rest := frame[headerSize:]
+		rest = rest[skipDirectory(rest):]
 		for offset := h.From; offset < min(h.To, want.To) && len(rest) > batchOverhead; offset++ {
 			end, crc := batchOverhead+int64(le.Uint32(rest)), le.Uint32(rest[4:])
 			if end == batchOverhead || end > int64(len(rest)) {
@@ -125,6 +137,21 @@ type plannedFrame struct {
 	header
 	used    int64 // before it is spread
 	batches [][]byte
+	entries positions
+	// sectionBytes is zero unless the frame has a directory.
+	sectionBytes int
+}
+
+// positions are those in the log of the entries of some batches.
+type positions struct{ first, end uint64 }
+
+// extend takes in the next batch.
+func (p *positions) extend(raw []byte, isFirst bool) {
+	if header, ok := batch.Header(raw); ok {
+		if p.end = uint64(header.End().Position); isFirst {
+			p.first = uint64(header.Start().Position)
+		}
+	}
 }
 
 func (g *group) end() int64 {
@@ -141,19 +168,26 @@ func (g *group) startFrame(first loglet.Offset) {
 }
 
 // add reports whether the batch fitted. The first always does.
-func (g *group) add(offset loglet.Offset, batch []byte, groupBytes, frameBytes int64) bool {
-	need, n := batchOverhead+int64(len(batch)), len(g.frames)
+//
+// A frame without a directory is read whole for any of its entries, so it is kept small.
+func (g *group) add(offset loglet.Offset, raw []byte, groupBytes int64, o *Options) bool {
+	need, n, sectionBytes := batchOverhead+int64(len(raw)), len(g.frames), g.sectionBytes(raw, o.SectionBytes)
+	if sectionBytes > 0 {
+		need += directorySize(raw, sectionBytes)
+	}
 	if n > 0 && g.end()-g.start+g.frameSize(headerSize+need) > groupBytes {
 		return false
 	}
-	if n == 0 || g.frames[n-1].To != offset || g.frameSize(g.frames[n-1].used+need) > frameBytes {
+	if n == 0 || g.frames[n-1].To != offset || sectionBytes+g.frames[n-1].sectionBytes > 0 ||
+		g.frameSize(g.frames[n-1].used+need) > min(o.FrameBytes, maxSharedFrame) {
 		g.startFrame(offset)
 	}
 	f := &g.frames[len(g.frames)-1]
 	f.To++
 	f.used += need
-	f.size = g.frameSize(f.used)
-	f.batches = append(f.batches, batch)
+	f.size, f.sectionBytes = g.frameSize(f.used), sectionBytes
+	f.entries.extend(raw, len(f.batches) == 0)
+	f.batches = append(f.batches, raw)
 	return true
 }
 
@@ -161,7 +195,7 @@ func (g *group) add(offset loglet.Offset, batch []byte, groupBytes, frameBytes i
 func (g *group) encode(buf []byte) {
 	for _, f := range g.frames {
 		f.commit = g.commit
-		g.encodeFrame(buf[:f.size], f.header, f.batches)
+		g.encodeFrame(buf[:f.size], f)
 		buf = buf[f.size:]
 	}
 	clear(buf)

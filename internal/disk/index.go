@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -21,6 +22,22 @@ type index struct {
 type point struct {
 	Range
 	position, size int64
+	// later has a bit for each block, after the first, at which one of the frames begins.
+	later uint64
+	// first is the position in the log of the first entry. It only guides a search.
+	first uint64
+}
+
+// maxPointSize is what the bits of [point.later] can describe. Only a point of one frame is larger.
+const maxPointSize = 64 * blockSize
+
+// frames lists where the point's frames begin.
+func (p point) frames() []int64 {
+	frames := []int64{p.position}
+	for rest := p.later; rest != 0; rest &= rest - 1 {
+		frames = append(frames, p.position+int64(bits.TrailingZeros64(rest))*blockSize)
+	}
+	return frames
 }
 
 func (p point) end() int64 { return p.position + p.size }
@@ -33,16 +50,37 @@ func (x *index) search(offset loglet.Offset) int {
 	return sort.Search(len(x.points), func(i int) bool { return x.points[i].To > offset })
 }
 
-// add makes p the place to read its batches from. It joins p to the point
-// before it if the two cover no more than maxSize bytes.
-func (x *index) add(p point, maxSize int64) {
+// has reports whether the index has a place for the batch at offset.
+func (x *index) has(offset loglet.Offset) bool {
+	i := x.search(offset)
+	return i < len(x.points) && x.points[i].From <= offset
+}
+
+// floor returns the last point that begins at or before a position in the log.
+func (x *index) floor(position uint64) (point, bool) {
+	i := sort.Search(len(x.points), func(i int) bool { return x.points[i].first > position })
+	if i == 0 {
+		return point{}, false
+	}
+	return x.points[i-1], true
+}
+
+// add makes a frame the place to read some batches from, whose entries are at those
+// positions. It joins the frame to the point before it if the two cover no more than maxSize bytes.
+func (x *index) add(p point, entries positions, maxSize int64) {
 	if p.From == p.To {
 		return
 	}
+	p.first = entries.first
 	i := x.remove(p.Range)
+	// What is left of a point that was split still has the first position of the whole.
+	for j := i; j < len(x.points) && x.points[j].first < entries.end; j++ {
+		x.points[j].first = entries.end
+	}
 	if i > 0 {
-		if before := &x.points[i-1]; p.follows(*before) && p.end()-before.position <= maxSize {
+		if before := &x.points[i-1]; p.follows(*before) && p.end()-before.position <= min(maxSize, maxPointSize) {
 			before.To, before.size = p.To, p.end()-before.position
+			before.later |= 1 << ((p.position - before.position) / blockSize)
 			return
 		}
 	}

@@ -21,7 +21,7 @@ func TestIndexAgreesWithANaiveTwin(t *testing.T) {
 			}
 			r := Range{next, next + loglet.Offset(1+random.IntN(6))}
 			if next = r.To; random.IntN(4) > 0 {
-				x.add(point{r, x.end, blockSize}, 4*blockSize)
+				x.add(point{Range: r, position: x.end, size: blockSize}, positions{}, 4*blockSize)
 				for offset := r.From; offset < r.To; offset++ {
 					twin[offset] = x.end
 				}
@@ -47,9 +47,9 @@ func TestIndexAgreesWithANaiveTwin(t *testing.T) {
 
 func TestSlowReadDoesNotLoseABatchThatWasWrittenAgain(t *testing.T) {
 	var x index
-	x.add(point{Range{0, 5}, 0, blockSize}, 4*blockSize)
+	x.add(point{Range: Range{0, 5}, position: 0, size: blockSize}, positions{}, 4*blockSize)
 	slow := x.locate(Range{4, 5}, 0)[0]
-	x.add(point{Range{4, 5}, blockSize, blockSize}, 4*blockSize)
+	x.add(point{Range: Range{4, 5}, position: blockSize, size: blockSize}, positions{}, 4*blockSize)
 	x.lose(slow)
 	if len(x.locate(Range{4, 5}, 0)) == 0 {
 		t.Error("the new batch was lost with the old one")
@@ -59,7 +59,7 @@ func TestSlowReadDoesNotLoseABatchThatWasWrittenAgain(t *testing.T) {
 func TestIndexGrowsWithBytesAndNotWithWrites(t *testing.T) {
 	var x index
 	for offset := range loglet.Offset(6400) {
-		x.add(point{Range{offset, offset + 1}, int64(offset) * blockSize, blockSize}, 64*blockSize)
+		x.add(point{Range: Range{offset, offset + 1}, position: int64(offset) * blockSize, size: blockSize}, positions{}, 64*blockSize)
 	}
 	if len(x.points) != 100 {
 		t.Errorf("6,400 frames of one block take %d points, want 100", len(x.points))

@@ -3,6 +3,7 @@ package disk
 import (
 	"slices"
 
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -10,12 +11,12 @@ import (
 // want it at about the same time.
 type piece struct {
 	pieceKey
-	rank int64 // the lowest of its readers'
+	turn turn // in the first class of its readers'
 
-	done    bool
-	changed loop.Signal
-	batches [][]byte // nil where they are damaged
-	err     error
+	started, done bool
+	changed       loop.Signal
+	batches       [][]byte // nil where they are damaged
+	err           error
 }
 
 type pieceKey struct {
@@ -31,23 +32,35 @@ type pieces struct {
 }
 
 // piece has a point of an open file read, unless that is in hand already.
-func (c *copyFile) piece(at point, rank int64) *piece {
+func (c *copyFile) piece(at point, priority loglet.Priority) *piece {
 	s, key := c.store, pieceKey{c, at}
 	p := s.pieces.byKey[key]
-	if p == nil {
-		p = &piece{pieceKey: key, rank: rank}
+	switch {
+	case p == nil:
+		p = &piece{pieceKey: key}
+		p.turn = turn{copy: c, bytes: at.size, position: at.first, start: p.start}
 		s.pieces.byKey[key] = p
-		s.turns.waiting = append(s.turns.waiting, p)
 		c.users++
+	case p.started || p.turn.Class <= priority.Class:
+		return p
+	default:
+		s.queues[p.turn.Class].remove(func(u *turn) bool { return u == &p.turn })
 	}
-	p.rank = min(p.rank, rank)
+	p.turn.Priority = priority
+	s.queues[priority.Class].add(&p.turn)
 	return p
 }
 
-func (p *piece) load(t *loop.Task) {
-	began := t.Now()
-	p.finish(p.copy.fetch(t, []point{p.point}))
-	p.copy.store.endTurn(t.Since(began))
+func (p *piece) start(err error) {
+	if p.started = true; err != nil {
+		p.finish(nil, err)
+		return
+	}
+	s := p.copy.store
+	s.loop.Go(func(t *loop.Task) {
+		p.finish(p.copy.fetch(t, []point{p.point}))
+		s.endTurn(&p.turn)
+	})
 }
 
 func (p *piece) finish(batches [][]byte, err error) {

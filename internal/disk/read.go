@@ -23,12 +23,12 @@ const (
 
 // Read returns consecutive batches from offset from on: at least one, none at
 // or beyond to, and no more once they reach limit bytes. It may return batches
-// that are not synced yet. The caller must not modify them. Where reads have to
-// wait for the disk, those of lower rank mostly go first.
+// that are not synced yet. The caller must not modify them.
 //
 // If the first batch is not to be had, the error is [ErrAbsent], or [ErrDamaged]
-// if the copy is damaged anywhere.
-func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, rank int64, done func([][]byte, error)) {
+// if the copy is damaged anywhere. It is [loglet.ErrOverloaded] if the batches are
+// not in memory, and the queue for that priority is full.
+func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, priority loglet.Priority, done func([][]byte, error)) {
 	c := s.copies[id]
 	if c == nil || c.deleted || from >= to {
 		s.onMiss(id)
@@ -45,7 +45,15 @@ func (s *Store) Read(id uint64, from, to loglet.Offset, limit int, rank int64, d
 	case !c.made:
 		done(nil, ErrAbsent)
 	default:
-		s.loop.Go(func(t *loop.Task) { done(c.read(t, Range{from, to}, limit, rank)) })
+		leave, ok := s.admit(priority, min(max(limit, maxPointSize), maxRead))
+		if !ok {
+			done(nil, loglet.ErrOverloaded)
+			return
+		}
+		s.loop.Go(func(t *loop.Task) {
+			defer leave()
+			done(c.read(t, Range{from, to}, limit, priority))
+		})
 	}
 }
 
@@ -60,7 +68,7 @@ func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
 	return batches
 }
 
-func (c *copyFile) read(t *loop.Task, want Range, limit int, rank int64) ([][]byte, error) {
+func (c *copyFile) read(t *loop.Task, want Range, limit int, priority loglet.Priority) ([][]byte, error) {
 	s := c.store
 	if err := c.acquire(t); err != nil {
 		return nil, err
@@ -69,7 +77,7 @@ func (c *copyFile) read(t *loop.Task, want Range, limit int, rank int64) ([][]by
 	var wanted []*piece
 	if points := c.index.locate(want, int64(min(limit, maxRead))); len(points) > 0 && points[0].From <= want.From {
 		for _, p := range points {
-			wanted = append(wanted, c.piece(p, rank))
+			wanted = append(wanted, c.piece(p, priority))
 		}
 		s.giveTurns()
 	}
@@ -84,11 +92,16 @@ func (c *copyFile) read(t *loop.Task, want Range, limit int, rank int64) ([][]by
 	if batches = prefix(batches, want.To-want.From, limit); len(batches) > 0 {
 		return batches, nil
 	}
-	s.onMiss(c.id)
+	return nil, c.miss()
+}
+
+// miss reports a batch that the copy lacks, and returns the error for it.
+func (c *copyFile) miss() error {
+	c.store.onMiss(c.id)
 	if c.index.damaged {
-		return nil, ErrDamaged
+		return ErrDamaged
 	}
-	return nil, ErrAbsent
+	return ErrAbsent
 }
 
 // Scrub is [Store.Inspect] after reading every batch from the disk, slowly and
@@ -125,6 +138,11 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 
 // scrubSome checks the first batches of rest, and returns what remains.
 func (c *copyFile) scrubSome(t *loop.Task, rest Range) (Range, error) {
+	u := &turn{flowKey: flowKey{Priority: loglet.Priority{Class: loglet.Repair}}, copy: c, bytes: scrubBytes}
+	if err := c.store.awaitTurn(t, u); err != nil {
+		return rest, err
+	}
+	defer c.store.endTurn(u)
 	if err := c.acquire(t); err != nil {
 		return rest, err
 	}
@@ -191,7 +209,7 @@ func readPoints(file File, i identity, points []point) (batches [][]byte, lost [
 			}
 		}
 		for _, r := range missing {
-			lost = append(lost, point{r, p.position, p.size})
+			lost = append(lost, point{Range: r, position: p.position, size: p.size})
 		}
 	}
 	return batches, lost, nil

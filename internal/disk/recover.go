@@ -35,7 +35,8 @@ type recovery struct {
 // A frame is a header that was found, and those of its batches that are intact.
 type frame struct {
 	header
-	intact []Range
+	intact  []Range
+	entries positions
 }
 
 func (f frame) whole() bool { return f.From == f.To || slices.Equal(f.intact, []Range{f.Range}) }
@@ -144,7 +145,7 @@ func (r *recovery) prove(synced int64) {
 
 func (r *recovery) keep(f frame) {
 	for _, batches := range f.intact {
-		r.index.add(point{batches, f.position, f.size}, r.frameBytes)
+		r.index.add(point{Range: batches, position: f.position, size: f.size}, f.entries, r.frameBytes)
 	}
 	r.index.commit = max(r.index.commit, f.commit)
 	r.index.end = f.end()
@@ -190,7 +191,8 @@ func (r *recovery) frameAt(position int64) (f frame, ok bool, err error) {
 		return f, false, err
 	}
 	r.gathered = append(r.gathered[:0], data...)
-	for offset := range r.intactBatches(r.gather(r.gathered), f.header, f.Range) {
+	for offset, batch := range r.intactBatches(r.gather(r.gathered), f.header, f.Range) {
+		f.entries.extend(batch, f.intact == nil)
 		f.intact = appendRange(f.intact, Range{offset, offset + 1})
 	}
 	return f, true, nil

@@ -26,6 +26,7 @@ type driver struct {
 	events  []*event // in order of time
 	stall   bool     // offloaded work is set aside
 	stalled []func()
+	quick   bool // offloaded work always takes the same few microseconds
 }
 
 type event struct {
@@ -48,6 +49,9 @@ func (d *driver) After(delay time.Duration, f func()) func() {
 
 func (d *driver) Offload(work func(context.Context), done func()) {
 	latency := func() time.Duration { return time.Duration(d.rand.Int64N(int64(time.Millisecond))) }
+	if d.quick {
+		latency = func() time.Duration { return 10 * time.Microsecond }
+	}
 	start := func() {
 		d.After(latency(), func() {
 			work(context.Background())
@@ -184,7 +188,7 @@ func (r *rig) delete(id uint64) error {
 }
 
 func (r *rig) read(id uint64, from, to loglet.Offset, limit int) ([][]byte, error) {
-	return await(r, func(done func([][]byte, error)) { r.store.Read(id, from, to, limit, 0, done) })
+	return await(r, func(done func([][]byte, error)) { r.store.Read(id, from, to, limit, loglet.Priority{}, done) })
 }
 
 func (r *rig) wantReadErr(id uint64, offset loglet.Offset, want error) {

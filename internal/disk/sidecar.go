@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 
 	"github.com/switchyard-log/switchyard/loglet"
@@ -14,31 +15,39 @@ import (
 //	+-----+---------+-------+-----+--------+---------+-------+
 //	| CRC | version | nonce | end | commit | damaged | count |
 //	+-----+---------+-------+-----+--------+---------+-------+
-//	| from (8) | to (8) | position (8) | size (8)  count times
-//	+----------+--------+--------------+---------+
+//	| varints: from, to, position, size, later, first   count times
+//	+--------------------------------------------------+
+//
+// A read of one entry of a copy that is not open pays for the whole sidecar. So each of a
+// point's numbers but later is given as the step from the one before, and places are in blocks.
 const (
-	sidecarVersion    = 1
+	sidecarVersion    = 2
 	sidecarHeaderSize = 40
-	pointSize         = 32
 )
 
 func (i identity) encodeSidecar(x index) []byte {
-	buf := aligned(roundUp(sidecarHeaderSize + pointSize*int64(len(x.points))))
-	le.PutUint32(buf[4:], sidecarVersion)
-	le.PutUint64(buf[8:], i.nonce)
-	le.PutUint64(buf[16:], uint64(x.end))
-	le.PutUint64(buf[24:], uint64(x.commit))
+	filled := make([]byte, sidecarHeaderSize, sidecarHeaderSize+16*len(x.points))
+	le.PutUint32(filled[4:], sidecarVersion)
+	le.PutUint64(filled[8:], i.nonce)
+	le.PutUint64(filled[16:], uint64(x.end))
+	le.PutUint64(filled[24:], uint64(x.commit))
 	if x.damaged {
-		buf[32] = 1
+		filled[32] = 1
 	}
-	le.PutUint32(buf[36:], uint32(len(x.points)))
-	filled := buf[:sidecarHeaderSize]
+	le.PutUint32(filled[36:], uint32(len(x.points)))
+	var last point
 	for _, p := range x.points {
-		for _, n := range [...]uint64{uint64(p.From), uint64(p.To), uint64(p.position), uint64(p.size)} {
-			filled = le.AppendUint64(filled, n)
+		for _, n := range [...]int64{
+			int64(p.From - last.To), int64(p.To - p.From), (p.position - last.end()) / blockSize, p.size / blockSize,
+			int64(p.later), int64(p.first - last.first),
+		} {
+			filled = binary.AppendVarint(filled, n)
 		}
+		last = p
 	}
-	le.PutUint32(buf, crc32.Checksum(filled[4:], castagnoli))
+	le.PutUint32(filled, crc32.Checksum(filled[4:], castagnoli))
+	buf := aligned(roundUp(int64(len(filled))))
+	copy(buf, filled)
 	return buf
 }
 
@@ -47,9 +56,9 @@ func (i identity) decodeSidecar(buf []byte) index {
 	if len(buf) < sidecarHeaderSize || le.Uint32(buf[4:]) != sidecarVersion || le.Uint64(buf[8:]) != i.nonce {
 		return index{}
 	}
-	count := int64(le.Uint32(buf[36:]))
-	size := sidecarHeaderSize + pointSize*count
-	if size > int64(len(buf)) || le.Uint32(buf) != crc32.Checksum(buf[4:size], castagnoli) {
+	count, rest := int64(le.Uint32(buf[36:])), buf[sidecarHeaderSize:]
+	var v [6]int64
+	if count*int64(len(v)) > int64(len(rest)) {
 		return index{}
 	}
 	x := index{
@@ -58,13 +67,21 @@ func (i identity) decodeSidecar(buf []byte) index {
 		commit:  loglet.Offset(le.Uint64(buf[24:])),
 		damaged: buf[32] != 0,
 	}
+	var last point
 	for n := range x.points {
-		p := buf[sidecarHeaderSize+pointSize*n:]
-		x.points[n] = point{
-			Range:    Range{loglet.Offset(le.Uint64(p)), loglet.Offset(le.Uint64(p[8:]))},
-			position: int64(le.Uint64(p[16:])),
-			size:     int64(le.Uint64(p[24:])),
+		for k := range v {
+			var size int
+			if v[k], size = binary.Varint(rest); size <= 0 {
+				return index{}
+			}
+			rest = rest[size:]
 		}
+		from := last.To + loglet.Offset(v[0])
+		last = point{Range{from, from + loglet.Offset(v[1])}, last.end() + v[2]*blockSize, v[3] * blockSize, uint64(v[4]), last.first + uint64(v[5])}
+		x.points[n] = last
+	}
+	if le.Uint32(buf) != crc32.Checksum(buf[4:len(buf)-len(rest)], castagnoli) {
+		return index{}
 	}
 	return x
 }

@@ -3,7 +3,8 @@
 // A copy is a set of batches, each at an offset. It has one file, to which
 // frames are only ever appended (frame.go), and a sidecar that caches where
 // they are (sidecar.go). After a crash, recover.go tells a write that was torn,
-// and so never acknowledged, from damage to one that was (sector.go).
+// and so never acknowledged, from damage to one that was (sector.go). Batches are read
+// by offset (read.go) and entries by position (find.go), in turns (queue.go).
 //
 // A [Store] lives on the node's loop and reaches the disk only through an [FS],
 // so the simulator runs this same code. Its methods must be called on the loop,
@@ -42,6 +43,7 @@ var (
 type Options struct {
 	GroupBytes   int64         // written between two syncs, at most
 	FrameBytes   int64         // covered by one point of the index
+	SectionBytes int64         // read to get one small entry, at most: see directory.go
 	ZeroAhead    int64         // zeroed ahead of small writes
 	CacheBytes   int64         // of batches lately written kept in memory, and half as many lately read
 	SidecarBytes int64         // written before the sidecar is brought up to date
@@ -57,6 +59,7 @@ func (o Options) withDefaults() Options {
 	return Options{
 		GroupBytes:   cmp.Or(o.GroupBytes, 8<<20),
 		FrameBytes:   cmp.Or(o.FrameBytes, 256<<10),
+		SectionBytes: cmp.Or(o.SectionBytes, 16<<10),
 		ZeroAhead:    cmp.Or(o.ZeroAhead, 64<<10),
 		CacheBytes:   cmp.Or(o.CacheBytes, 32<<20),
 		SidecarBytes: cmp.Or(o.SidecarBytes, 64<<20),
@@ -100,7 +103,7 @@ type Store struct {
 
 	cache   cache
 	pieces  pieces
-	turns   turns
+	queues  [loglet.Classes]queue
 	buffers buffers
 	space   space
 	spares  spares
@@ -114,6 +117,8 @@ type Store struct {
 	failedAt time.Time
 	closed   bool
 	onMiss   func(id uint64)
+	// stopWaking stops the timer for the next read that a guaranteed rate allows.
+	stopWaking func()
 }
 
 // Open returns the store in fs. It blocks, but only lists the folder: a copy's
@@ -147,6 +152,9 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		sidecars: gate{free: 1},
 		scrubs:   gate{free: 1},
 		deletes:  gate{free: 4},
+	}
+	for class := range s.queues {
+		s.queues[class].quota.Size = classQuota
 	}
 	for _, f := range found.copies {
 		s.copies[f.id] = &copyFile{store: s, identity: f.identity, size: f.size, made: true}

@@ -155,7 +155,7 @@ func (c *copyFile) nextGroup() *group {
 	for ; c.grouped < len(c.queue); c.grouped, c.partly = c.grouped+1, 0 {
 		w := &c.queue[c.grouped]
 		for ; c.partly < len(w.batches); c.partly++ {
-			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], min(limit, room), c.store.opts.FrameBytes) {
+			if !g.add(w.from+loglet.Offset(c.partly), w.batches[c.partly], min(limit, room), &c.store.opts) {
 				if room < limit {
 					c.store.makeLarge()
 				}
@@ -182,7 +182,7 @@ func (c *copyFile) finishGroup(g *group, err error) {
 	c.written = s.loop.Now()
 	c.edit(func(x *index) {
 		for _, f := range g.frames {
-			x.add(point{f.Range, f.position, f.size}, s.opts.FrameBytes)
+			x.add(point{Range: f.Range, position: f.position, size: f.size}, f.entries, s.opts.FrameBytes)
 		}
 		x.end, x.commit = g.end(), g.commit
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"math"
@@ -21,6 +22,8 @@ type Range struct {
 	Follow bool
 	// Client names the reader to operators.
 	Client string
+	// Evict, if set, ends the read. It is called if the client has stalled over a chunk whose memory other readers need.
+	Evict func()
 }
 
 // A Chunk is consecutive entries.
@@ -54,6 +57,9 @@ func (g *Gateway) Read(t *loop.Task, log *virtuallog.Log, r Range) iter.Seq2[Chu
 }
 
 func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Chunk) bool) error {
+	if err := admit(log, r); err != nil {
+		return err
+	}
 	from, to, err := g.resolve(t, log, r)
 	if err != nil {
 		return err
@@ -65,22 +71,49 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	if !yield(first) || from >= to {
 		return nil
 	}
-	for {
+	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Evict: r.Evict}); ; {
 		// A reader at the trim point may have its place at the end of a segment that is dropped.
-		if err := stream(t, log, &from, to, yield); !errors.Is(err, log.Chain.Trimmed(from)) || from < log.Chain.Trim {
+		if err := stream(t, log, &from, reading, yield); !errors.Is(err, log.Chain.Trimmed(from)) || from < log.Chain.Trim {
 			return err
 		}
 	}
 }
 
-// stream yields the entries up to a position, and moves from past them.
-func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, to batch.Position, yield func(Chunk) bool) error {
-	bookmark, err := log.Seek(t, *from)
-	if err != nil {
-		return err
+// admit goes by what this node knows already, so that a refusal costs not even a tail check.
+func admit(log *virtuallog.Log, r Range) error {
+	from, to := log.Chain.Trim, batch.Position(math.MaxUint64)
+	if r.From != nil {
+		from = *r.From
+	}
+	if r.To != nil {
+		to = *r.To
+	}
+	return log.Admit(from, virtuallog.Reading{To: to, Follow: r.Follow})
+}
+
+// stream yields the entries up to the reading's end, and moves from past them.
+func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallog.Reading, yield func(Chunk) bool) error {
+	var (
+		ended   bool
+		trimmed error
+	)
+	send := func(c Chunk) bool {
+		if c.Position < log.Chain.Trim {
+			ended, trimmed = true, log.Chain.Trimmed(c.Position)
+			return false
+		}
+		*from += batch.Position(c.Count)
+		ended = !yield(c) || *from == r.To
+		return !ended
+	}
+	bookmark, err := log.Seek(t, *from, r, func(entries batch.Entries, count int) bool {
+		return send(Chunk{Position: *from, Pieces: []batch.Entries{entries}, Count: count, Bytes: len(entries)})
+	})
+	if ended || err != nil {
+		return cmp.Or(trimmed, err)
 	}
 	chunk := Chunk{Position: *from}
-	for page, err := range log.Read(t, bookmark) {
+	for page, err := range log.Read(t, bookmark, *from, r) {
 		if err != nil {
 			return err
 		}
@@ -88,18 +121,15 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, to batch.Po
 			if start := b.Start().Position; chunk.Count == 0 && chunk.Position < start && start <= log.Chain.LostTo {
 				return log.Chain.Gap(chunk.Position, start)
 			}
-			chunk.add(b, to)
+			chunk.add(b, r.To)
 			next := chunk.Position + batch.Position(chunk.Count)
-			if chunk.Count == 0 || next < to && chunk.Bytes < chunkBytes && i+1 < len(page.Batches) {
+			if chunk.Count == 0 || next < r.To && chunk.Bytes < chunkBytes && i+1 < len(page.Batches) {
 				continue
 			}
-			if chunk.Position < log.Chain.Trim {
-				return log.Chain.Trimmed(chunk.Position)
+			if !send(chunk) {
+				return trimmed
 			}
-			if !yield(chunk) || next == to {
-				return nil
-			}
-			chunk, *from = Chunk{Position: next}, next
+			chunk = Chunk{Position: next}
 		}
 	}
 	return nil

@@ -72,7 +72,7 @@ func (g *Gateway) dismiss(r *Reader, err error) {
 		return
 	}
 	g.readers.Remove(r.element)
-	if d := g.doors[r.Log]; d != nil && r.behind() && api.AsError(err).Retryable() {
+	if d := g.doors[r.Log]; d != nil && r.behind() && api.AsError(err).GetCode() == api.Error_UNKNOWN {
 		d.readFailure = readFailure{r.Position, err, g.endpoint.Now()}
 	}
 }

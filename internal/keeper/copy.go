@@ -89,7 +89,7 @@ func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
 		if !w.has(s) {
 			return nil, errOvertaken
 		}
-		batches, err := k.logs.ReadSegment(t, s, loglet.Range{From: from, To: to, Limit: chunk})
+		batches, err := k.read(t, s, loglet.Range{From: from, To: to, Limit: chunk}, w.Chain.ID)
 		if err != nil {
 			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, err)
 		}
@@ -101,6 +101,17 @@ func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
 		t.Sleep(max(restAfter(bytes, took, k.options.Rate), k.spend(bytes)))
 		resumed, chunk = t.Now(), chunkAfter(took, k.options.Rate)
 		return raw(batches), nil
+	}
+}
+
+// read reads a segment of the log with that ID, if it is known, in the class of repair. It waits
+// out refusals, since its callers take any error for a sign that the batches are lost.
+func (k *Keeper) read(t *loop.Task, s *chain.Segment, r loglet.Range, log uint64) ([]batch.Batch, error) {
+	r.Priority = loglet.Priority{Class: loglet.Repair, Log: log}
+	for ; ; t.Sleep(maxRest) {
+		if batches, err := k.logs.ReadSegment(t, s, r); !errors.Is(err, loglet.ErrOverloaded) {
+			return batches, err
+		}
 	}
 }
 
@@ -150,6 +161,6 @@ func (k *Keeper) serveConfirm(t *loop.Task, _ string, s *chain.Segment) (*rpc.No
 	if s.End == nil || s.Empty() {
 		return nil, errors.New("the segment has no last batch")
 	}
-	_, err := k.logs.ReadSegment(t, s, loglet.Range{From: s.End.Offset - 1, To: s.End.Offset, Limit: 1})
+	_, err := k.read(t, s, loglet.Range{From: s.End.Offset - 1, To: s.End.Offset, Limit: 1}, 0)
 	return &rpc.Nothing{}, err
 }

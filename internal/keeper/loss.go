@@ -102,7 +102,7 @@ func (k *Keeper) salvage(t *loop.Task, s *chain.Segment) batch.Edge {
 		limit = *s.Restored
 	}
 	for failures := 0; read.Offset < limit.Offset && failures < salvageAttempts; {
-		batches, err := k.logs.ReadSegment(t, s, loglet.Range{From: read.Offset, To: limit.Offset, Limit: chunkBytes})
+		batches, err := k.read(t, s, loglet.Range{From: read.Offset, To: limit.Offset, Limit: chunkBytes}, 0)
 		if err != nil {
 			failures++
 			t.Sleep(salvagePause)

@@ -38,6 +38,16 @@ func Memory(pids []int) (now, ever uint64) {
 	return now, ever
 }
 
+// BytesRead returns how much the processes have read from their disks, together.
+func BytesRead(pids []int) (bytes uint64) {
+	eachProc(pids, func(p procfs.Proc) {
+		if io, err := p.IO(); err == nil {
+			bytes += io.ReadBytes
+		}
+	})
+	return bytes
+}
+
 func eachProc(pids []int, f func(procfs.Proc)) {
 	for _, pid := range pids {
 		if p, err := procfs.NewProc(pid); err == nil {

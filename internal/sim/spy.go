@@ -59,6 +59,20 @@ func (s spy) CheckOpen(t *loop.Task, p loglet.Placement) error {
 	return err
 }
 
+// Find checks that an answer has entries. A reader that got none would search by whole
+// batches instead, and so hide a broken index at great cost.
+func (s spy) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Excerpt, error) {
+	finder, ok := s.Loglet.(loglet.Finder)
+	if !ok {
+		return loglet.Excerpt{}, errors.ErrUnsupported
+	}
+	e, err := finder.Find(t, p, q)
+	if err == nil && len(e.Entries) == 0 && !slices.ContainsFunc(s.p.w.machines, func(m *machine) bool { return m.lossy }) {
+		s.p.w.violate("%s was told that no batch has position %d, which is committed", s.p.name, q.From)
+	}
+	return e, err
+}
+
 func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	w, d := s.p.w, s.p.w.audit.dossiers[p.ID]
 	tail, err := s.Loglet.Seal(t, p)

@@ -27,23 +27,23 @@ type cacheKey struct {
 	offset  loglet.Offset
 }
 
-// load returns batches from offset from on and below to. If it must read them,
-// and share is set, other readers wait for that read and find them here.
-func (c *cache) load(t *loop.Task, segment uint64, from, to loglet.Offset, share bool,
+// load returns the first batches of a range. If it must read them, and share is set, other
+// readers wait for that read and find them here. A critical read waits for no other.
+func (c *cache) load(t *loop.Task, segment uint64, r loglet.Range, share bool,
 	read func() ([]batch.Batch, error),
 ) ([]batch.Batch, error) {
-	key := cacheKey{segment, from}
-	for c.loading[key] != nil {
+	key := cacheKey{segment, r.From}
+	for c.loading[key] != nil && r.Class != loglet.Critical {
 		c.loading[key].Wait(t)
 	}
 	var batches []batch.Batch
-	for at := key; at.offset < to && c.batches[at] != nil; at.offset++ {
-		batches = append(batches, c.batches[at])
+	for at := key; at.offset < r.To && c.batches[at] != nil && r.Limit > 0; at.offset++ {
+		batches, r.Limit = append(batches, c.batches[at]), r.Limit-len(c.batches[at])
 	}
 	if len(batches) > 0 {
 		return batches, nil
 	}
-	if !share {
+	if !share || c.loading[key] != nil {
 		return read()
 	}
 
@@ -58,7 +58,7 @@ func (c *cache) load(t *loop.Task, segment uint64, from, to loglet.Offset, share
 	}()
 	batches, err := read()
 	for i, b := range batches {
-		c.add(cacheKey{segment, from + loglet.Offset(i)}, b)
+		c.add(cacheKey{segment, r.From + loglet.Offset(i)}, b)
 	}
 	return batches, err
 }

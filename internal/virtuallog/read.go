@@ -1,8 +1,10 @@
 package virtuallog
 
 import (
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -15,14 +17,13 @@ import (
 )
 
 const (
-	// One read asks for about spanBytes, and a reader that is behind keeps up to
-	// readerDepth of them out, while the node has fewer than nodeDepth. If it cannot
-	// otherwise gain on the log it has more, while the node has fewer than gainDepth.
+	// One read asks for about spanBytes. A reader that is behind has one more out for each
+	// page that it has taken, up to maxSpans, so a client that leaves early has cost little.
 	spanBytes   = 1 << 20
 	spanBatches = 4096
-	readerDepth = 8
-	gainDepth   = 32
-	nodeDepth   = 48
+	maxSpans    = 16
+	// A follower that is more than followerBytes behind is a reader of history like any other.
+	followerBytes = 256 << 20
 )
 
 // A Bookmark is a place between two batches of a log.
@@ -40,131 +41,216 @@ type Page struct {
 // Forever is a segment that no log reaches.
 const Forever = ^uint64(0)
 
+// A Reading says what a client wants of a log, besides where to begin.
+type Reading struct {
+	// To is the position before which it ends.
+	To batch.Position
+	// Follow is set if it waits at the tail.
+	Follow bool
+	// Evict, if set, ends the read of a client that has stalled with memory that others need.
+	Evict func()
+}
+
 // A span is a part of one segment that is being read.
 type span struct {
 	from    Bookmark
 	to      loglet.Offset
-	limit   int  // in bytes
-	urgent  bool // it does not wait its turn with the readers of history
+	limit   int    // in bytes
+	entries uint64 // about how many it has
+	class   loglet.Class
+	hold    *hold
 	batches *loop.Future[[]batch.Batch]
-	took    *time.Duration
 }
 
-// Read yields the committed batches from a bookmark on, waiting for them as need be.
-// It ends after any error. Where disks are short, it takes its turn with the other readers of history.
-func (l *Log) Read(t *loop.Task, from Bookmark) iter.Seq2[Page, error] {
-	return l.read(t, from, Forever, false)
+// A scan is one reader's way through the log.
+type scan struct {
+	*Log
+	Reading
+	critical bool
+	until    uint64 // the segment at whose beginning it ends
+
+	at    batch.Position // of the next entry that it is due
+	out   []*span        // in order, from the reader's place to next
+	next  Bookmark
+	ahead int // how many spans it may have out beyond the first
+}
+
+// Read yields to a client the committed batches from a bookmark on, waiting for them as need be.
+// The client is due the entry at position at. Nothing is read ahead that is likely to
+// lie beyond the reading's end, but it is for the caller to stop there. Read ends after any error.
+func (l *Log) Read(t *loop.Task, from Bookmark, at batch.Position, r Reading) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		(&scan{Log: l, Reading: r, until: Forever, at: at, next: from}).run(t, yield)
+	}
 }
 
 // ReadUrgently is [Log.Read] for a sequencer, which appends may be waiting for, so it goes
-// before those readers. It ends at the beginning of segment until.
+// before all clients. It ends at the beginning of segment until.
 func (l *Log) ReadUrgently(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
-	return l.read(t, from, until, true)
+	return func(yield func(Page, error) bool) {
+		(&scan{Log: l, Reading: Reading{To: math.MaxUint64}, critical: true, until: until, next: from}).run(t, yield)
+	}
 }
 
-func (l *Log) read(t *loop.Task, from Bookmark, until uint64, urgent bool) iter.Seq2[Page, error] {
-	return func(yield func(Page, error) bool) {
-		var (
-			out   []span // in order, from the reader's place to next
-			next  = from
-			pace  pace
-			extra int
-		)
-		account := func() {
-			l.logs.ahead += max(len(out)-1, 0) - extra
-			extra = max(len(out)-1, 0)
+func (s *scan) run(t *loop.Task, yield func(Page, error) bool) {
+	defer s.forget(0)
+	for {
+		if err := s.fill(t); err != nil {
+			yield(Page{}, err)
+			return
 		}
-		defer func() {
-			l.logs.ahead -= extra
-			for _, s := range out {
-				s.batches.Cancel()
-			}
-		}()
-		for {
-			for len(out) == 0 || len(out) <= pace.ahead && l.logs.hasRoom(len(out), urgent) {
-				s, err := l.plan(&next, until)
-				if err != nil {
-					yield(Page{}, err)
-					return
-				}
-				if s.to == 0 {
-					break
-				}
-				s.urgent = urgent
-				out = append(out, l.start(t, s))
-				account()
-			}
-			if len(out) == 0 {
-				if next.Segment >= until {
-					return
-				}
-				if err := l.awaitMore(t); err != nil {
-					yield(Page{}, err)
-					return
-				}
-				pace.reset()
-				continue
-			}
-
-			batches, err := out[0].batches.Wait(t)
-			out[0].from.Offset += loglet.Offset(len(batches))
-			page := Page{batches, out[0].from}
-			pace.observe(page, *out[0].took, l.growth())
-			if err == nil && page.Next.Offset < out[0].to {
-				out[0] = l.start(t, out[0])
-			} else {
-				out = slices.Delete(out, 0, 1)
-			}
-			account()
-			if !yield(page, err) || err != nil {
+		if len(s.out) == 0 {
+			if s.next.Segment >= s.until {
 				return
 			}
+			if err := s.awaitMore(t); err != nil {
+				yield(Page{}, err)
+				return
+			}
+			continue
 		}
-	}
-}
-
-// hasRoom reports whether a reader with so many reads out may start another. One that has
-// stalled keeps what it has, and so must not be able to keep a sequencer waiting.
-func (ls *Logs) hasRoom(out int, urgent bool) bool {
-	if out >= readerDepth {
-		return ls.ahead < gainDepth
-	}
-	return urgent || ls.ahead < nodeDepth
-}
-
-// plan returns the next span that is known to be committed, which may be empty,
-// and moves the bookmark past it.
-func (l *Log) plan(next *Bookmark, until uint64) (span, error) {
-	for ; next.Segment < until; *next = (Bookmark{Segment: next.Segment + 1}) {
-		if next.Segment > l.Chain.Open().Number {
-			break
-		}
-		s, err := l.segment(next.Segment)
+		first := s.out[0]
+		batches, err := first.batches.Wait(t)
 		if err != nil {
-			return span{}, err
+			yield(Page{}, err)
+			return
 		}
-		end := l.end(s)
-		if next.Offset < end.Offset {
-			average := int(min(end.Bytes/uint64(end.Offset), loglet.MaxBatch)) + 1
-			n := min(int(min(end.Offset-next.Offset, spanBatches)), spanBytes/average+1)
-			from := *next
-			next.Offset += loglet.Offset(n)
-			return span{from: from, to: next.Offset, limit: 2 * n * average}, nil
+		first.from.Offset += loglet.Offset(len(batches))
+		s.at, s.ahead = max(s.at, batches[len(batches)-1].End().Position), min(s.ahead+1, maxSpans-1)
+		if !s.hand(t, Page{batches, first.from}, yield) {
+			return
 		}
-		if s.End == nil {
+		if first.from.Offset < first.to {
+			first.entries = 0
+			s.start(t, first)
+		} else {
+			first.hold.release()
+			s.out = slices.Delete(s.out, 0, 1)
+		}
+	}
+}
+
+// hand yields a page of the first span. If the client stalls over it, the other spans are given up.
+func (s *scan) hand(t *loop.Task, page Page, yield func(Page, error) bool) (more bool) {
+	if len(s.out) > 1 && !s.critical {
+		defer t.After(stallLimit, func() {
+			s.next, s.ahead = Bookmark{page.Next.Segment, s.out[0].to}, 0
+			s.forget(1)
+		})()
+	}
+	s.out[0].hold.send(func() { more = yield(page, nil) })
+	return more
+}
+
+// forget gives up all but the first few spans.
+func (s *scan) forget(keep int) {
+	for _, sp := range s.out[keep:] {
+		sp.batches.Cancel()
+		sp.hold.release()
+	}
+	s.out = slices.Delete(s.out, keep, len(s.out))
+}
+
+// fill starts as many spans as the reader may have out. It waits for memory only if it has none.
+func (s *scan) fill(t *loop.Task) error {
+	for len(s.out) <= s.ahead {
+		at, held := s.at, 0
+		for _, sp := range s.out {
+			if at += batch.Position(sp.entries); sp.hold != nil {
+				held += sp.hold.bytes
+			}
+		}
+		if at >= s.To && len(s.out) > 0 {
+			return nil
+		}
+		sp, err := s.plan(at)
+		if sp == nil {
+			return err
+		}
+		if !s.critical {
+			// Readers at the tail share their batches. Any other may get a whole batch, however large, for itself.
+			shared := s.recent(sp)
+			pool, bytes := &s.logs.pools[poolFor(sp.class, shared)], spanBytes
+			if shared {
+				bytes = min(sp.limit/2, spanBytes)
+			}
+			if len(s.out) == 0 {
+				sp.hold = pool.take(t, s.Chain.ID, bytes, s.Evict)
+			} else if sp.hold = pool.takeAhead(s.Chain.ID, bytes, held, s.Evict); sp.hold == nil {
+				return nil
+			}
+		}
+		s.out, s.next = append(s.out, sp), Bookmark{sp.from.Segment, sp.to}
+		s.start(t, sp)
+	}
+	return nil
+}
+
+// plan returns the next span that is known to be committed, if there is one. It begins at about that position.
+func (s *scan) plan(at batch.Position) (*span, error) {
+	for ; s.next.Segment < s.until && s.next.Segment <= s.Chain.Open().Number; s.next = (Bookmark{Segment: s.next.Segment + 1}) {
+		segment, err := s.segment(s.next.Segment)
+		if err != nil {
+			return nil, err
+		}
+		if end := s.end(segment); s.next.Offset < end.Offset {
+			usual := s.shape(segment)
+			n := min(uint64(end.Offset-s.next.Offset), spanBatches, spanBytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
+			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries}
+			if !s.critical {
+				sp.class = s.class(segment, at, s.Reading)
+			}
+			return sp, nil
+		}
+		if segment.End == nil {
 			break
 		}
 	}
-	return span{}, nil
+	return nil, nil
 }
 
-func (l *Log) start(t *loop.Task, s span) span {
-	s.took = new(time.Duration)
-	s.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
-		defer func(began time.Time) { *s.took = t.Since(began) }(t.Now())
-		return l.fetch(t, s)
+func (s *scan) start(t *loop.Task, sp *span) {
+	sp.batches = loop.Spawn(t, func(t *loop.Task) ([]batch.Batch, error) {
+		batches, err := s.fetch(t, sp)
+		if err == nil {
+			sp.hold.resize(int(batches[len(batches)-1].End().Bytes - batches[0].Start().Bytes))
+		}
+		return batches, err
 	})
-	return s
+}
+
+// A shape is the size of a segment's average batch. Neither number is zero.
+type shape struct{ bytes, entries uint64 }
+
+func (l *Log) shape(s *chain.Segment) shape {
+	end := l.end(s)
+	batches := max(uint64(end.Offset), 1)
+	return shape{min(end.Bytes/batches, loglet.MaxBatch) + 1, max(uint64(end.Position-s.Start)/batches, 1)}
+}
+
+// class returns that of a client's read at a position of a segment.
+func (l *Log) class(s *chain.Segment, p batch.Position, r Reading) loglet.Class {
+	if usual := l.shape(s); r.Follow && uint64(max(l.mark.Position, p)-p)/usual.entries <= followerBytes/usual.bytes {
+		return loglet.Follow
+	}
+	return loglet.History
+}
+
+func poolFor(class loglet.Class, atTail bool) poolKind {
+	switch {
+	case class != loglet.Follow:
+		return historyPool
+	case atTail:
+		return tailPool
+	}
+	return followPool
+}
+
+// recent reports whether a span is so near the tail that all followers want it, and that the
+// replicas have it in memory. A reader far behind would only flush such batches out of the cache.
+func (l *Log) recent(sp *span) bool {
+	s := l.Chain.Segment(sp.from.Segment)
+	return s != nil && s.Number+1 >= l.Chain.Open().Number && sp.to+recentBatches >= l.end(s).Offset
 }
 
 func (l *Log) segment(number uint64) (*chain.Segment, error) {
@@ -187,29 +273,29 @@ func (l *Log) end(s *chain.Segment) batch.Edge {
 }
 
 // fetch reads committed batches from wherever the chain says that they are now.
-func (l *Log) fetch(t *loop.Task, want span) ([]batch.Batch, error) {
+func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
 	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 200 * time.Millisecond}
 	for began := t.Now(); ; backoff.Wait(t) {
 		s, err := l.segment(want.from.Segment)
 		if err != nil {
 			return nil, err
 		}
-		// Followers of the tail all want the same batches; a reader far behind would only flush them out.
-		recent := s.Number+1 >= l.Chain.Open().Number && want.to+recentBatches >= l.end(s).Offset
-		r := loglet.Range{From: want.from.Offset, To: want.to, Limit: want.limit}
-		if !recent && !want.urgent {
-			r.Rank = s.Origin.Time.UnixMilli()
+		r := loglet.Range{From: want.from.Offset, To: want.to, Limit: want.limit, Priority: loglet.Priority{Class: want.class, Log: l.Chain.ID}}
+		recent := l.recent(want)
+		if recent {
+			r.Class = min(r.Class, loglet.Follow) // Followers will be waiting for this read.
 		}
-		batches, err := l.logs.cache.load(t, s.ID, r.From, r.To, recent, func() ([]batch.Batch, error) {
-			return l.logs.ReadSegment(t, s, r)
-		})
-		if err == nil {
+		batches, err := l.logs.cache.load(t, s.ID, r, recent, func() ([]batch.Batch, error) { return l.logs.ReadSegment(t, s, r) })
+		switch refused := errors.Is(err, loglet.ErrOverloaded); {
+		case err == nil:
 			return batches, nil
-		}
-		if t.Since(began) > readPatience {
+		case t.Since(began) > readPatience && refused:
+			return nil, overloaded(l)
+		case t.Since(began) > readPatience:
 			return nil, api.Errorf(api.Error_UNKNOWN, "cannot read segment %d of log %q: %v", s.Number, l.Name(), err)
+		case !refused:
+			l.doubtChain()
 		}
-		l.doubtChain()
 	}
 }
 
@@ -237,46 +323,4 @@ func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, r loglet.Range) ([]b
 		}
 	}
 	return batches, nil
-}
-
-// Seek returns the bookmark before the batch that holds a position, waiting until
-// the log reaches it. Loglets know only offsets, so it searches, by turns
-// guessing from the entries' spread and halving.
-func (l *Log) Seek(t *loop.Task, p batch.Position) (Bookmark, error) {
-	for p > l.mark.Position {
-		if err := l.awaitMore(t); err != nil {
-			return Bookmark{}, err
-		}
-	}
-	if p < l.Chain.Trim {
-		return Bookmark{}, l.Chain.Trimmed(p)
-	}
-	s := l.Chain.Holding(p)
-	if p < s.Start {
-		return Bookmark{}, l.Chain.Gap(p, s.Start)
-	}
-	low, high := s.Beginning(), l.end(s)
-	if p == high.Position {
-		return Bookmark{s.Number, high.Offset}, nil
-	}
-	for guess := true; low.Position < p && low.Offset+1 < high.Offset; guess = !guess {
-		fraction := 0.5
-		if guess {
-			fraction = float64(p-low.Position) / float64(high.Position-low.Position)
-		}
-		probe := min(low.Offset+loglet.Offset(fraction*float64(high.Offset-low.Offset)), high.Offset-1)
-		batches, err := l.fetch(t, span{from: Bookmark{s.Number, probe}, to: probe + 1, limit: 1, urgent: true})
-		if err != nil {
-			return Bookmark{}, err
-		}
-		switch b := batches[0]; {
-		case p < b.Start().Position:
-			high = b.Start()
-		case p >= b.End().Position:
-			low = b.End()
-		default:
-			return Bookmark{s.Number, probe}, nil
-		}
-	}
-	return Bookmark{s.Number, low.Offset}, nil
 }

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"math"
 	"math/bits"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
@@ -26,13 +29,19 @@ type shelf struct {
 	loglet.Loglet
 	batches map[uint64][][]byte
 	reads   int
-	rank    int64 // of the last
+	class   loglet.Class // of the last
+	// bytes is how much has been read.
+	bytes int
 }
 
 func (s *shelf) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
-	s.reads, s.rank = s.reads+1, r.Rank
+	s.reads, s.class = s.reads+1, r.Class
 	t.Sleep(time.Duration(t.Rand.Int64N(int64(time.Millisecond))))
-	return s.batches[p.ID][r.From:min(r.To, r.From+3)], nil
+	batches := s.batches[p.ID][r.From:min(r.To, r.From+3)]
+	for _, b := range batches {
+		s.bytes += len(b)
+	}
+	return batches, nil
 }
 
 func (s *shelf) Seal(_ *loop.Task, p loglet.Placement) (loglet.Offset, error) {
@@ -44,6 +53,8 @@ type stage struct {
 	*loop.Task
 	*virtuallog.Log
 	t         *testing.T
+	logs      *virtuallog.Logs
+	store     *metastore.Store
 	shelf     shelf
 	end, mark batch.Edge // what is written, and what is published
 	published loop.Signal
@@ -63,7 +74,7 @@ func story(t *testing.T, body func(*stage)) {
 		if _, err := store.Create(task, "log", chain.Create(chain.Wish{}, s.newSegment())); err != nil {
 			t.Fatal(err)
 		}
-		s.Log = logs.Get("log")
+		s.Log, s.logs, s.store = logs.Get("log"), logs, store
 		body(s)
 	})
 }
@@ -101,6 +112,20 @@ func (s *stage) roll() {
 	s.change(func(c *chain.Chain) *chain.Change { return c.Extend(open, end, c.Layout, s.newSegment()) })
 }
 
+var (
+	following = virtuallog.Reading{To: math.MaxUint64, Follow: true}
+	scanning  = virtuallog.Reading{To: math.MaxUint64}
+)
+
+// seek returns the first position after those that Seek delivered, and its bookmark.
+func (s *stage) seek(t *loop.Task, p batch.Position) (batch.Position, virtuallog.Bookmark, error) {
+	at, err := s.Seek(t, p, scanning, func(_ batch.Entries, count int) bool {
+		p += batch.Position(count)
+		return true
+	})
+	return p, at, err
+}
+
 // A reader is a task that follows the log from its beginning.
 type reader struct {
 	counts []int
@@ -110,7 +135,7 @@ type reader struct {
 func (s *stage) follow(pace time.Duration) *reader {
 	r := new(reader)
 	s.Go(func(t *loop.Task) {
-		for page, err := range s.Read(t, virtuallog.Bookmark{}) {
+		for page, err := range s.Read(t, virtuallog.Bookmark{}, 0, following) {
 			r.err = err
 			for _, b := range page.Batches {
 				r.counts = append(r.counts, int(b.End().Position-b.Start().Position))
@@ -121,24 +146,25 @@ func (s *stage) follow(pace time.Duration) *reader {
 	return r
 }
 
-func TestASequencerDoesNotQueueBehindReadersOfHistory(t *testing.T) {
+func TestEachReaderHasItsClass(t *testing.T) {
 	story(t, func(s *stage) {
 		for range 4 {
 			s.commit(1)
-			s.Sleep(time.Second)
 			s.roll()
 		}
-		rank := func(pages iter.Seq2[virtuallog.Page, error]) int64 {
+		class := func(pages iter.Seq2[virtuallog.Page, error]) loglet.Class {
 			for range pages {
 				break
 			}
-			return s.shelf.rank
+			return s.shelf.class
 		}
-		first, second := rank(s.Read(s.Task, virtuallog.Bookmark{})), rank(s.Read(s.Task, virtuallog.Bookmark{Segment: 1}))
-		urgent := rank(s.ReadUrgently(s.Task, virtuallog.Bookmark{}, 1))
-		if !(urgent == 0 && first != 0 && first < second) {
-			t.Errorf("an urgent read has rank %d, and readers of the first two segments %d and %d", urgent, first, second)
-		}
+		require.Equal(t, loglet.Critical, class(s.ReadUrgently(s.Task, virtuallog.Bookmark{}, 1)))
+		require.Equal(t, loglet.Follow, class(s.Read(s.Task, virtuallog.Bookmark{}, 0, following)))
+		require.Equal(t, loglet.History, class(s.Read(s.Task, virtuallog.Bookmark{}, 0, scanning)))
+
+		s.mark.Offset, s.mark.Position = 1, 1<<30
+		s.roll()
+		require.Equal(t, loglet.History, class(s.Read(s.Task, virtuallog.Bookmark{}, 0, following)), "it is far behind")
 	})
 }
 
@@ -158,9 +184,15 @@ func TestSeekFindsEveryPositionInFewReads(t *testing.T) {
 			s.commit(counts...)
 			for p := range s.mark.Position {
 				s.shelf.reads = 0
-				at, err := s.Seek(s.Task, p)
+				next, at, err := s.seek(s.Task, p)
 				if err != nil || s.shelf.reads > 2*bits.Len(uint(len(counts)))+1 {
 					t.Fatalf("%s: position %d took %d reads: %v", name, p, s.shelf.reads, err)
+				}
+				if next > p { // The batch before the bookmark has been delivered from p on.
+					if b := batch.Batch(s.shelf.batches[s.Chain.Segment(at.Segment).ID][at.Offset-1]); p < b.Start().Position || next != b.End().Position {
+						t.Fatalf("%s: positions %d to %d came from before %+v, which holds %d to %d", name, p, next, at, b.Start().Position, b.End().Position)
+					}
+					continue
 				}
 				// Batches with no entries may come first.
 				batches := s.shelf.batches[s.Chain.Segment(at.Segment).ID][at.Offset:]
@@ -179,7 +211,10 @@ func TestSeekWaitsBeyondTheTailAndFailsBelowTheTrimPoint(t *testing.T) {
 	story(t, func(s *stage) {
 		s.commit(5)
 		s.write(5)
-		seek := loop.Spawn(s.Task, func(t *loop.Task) (virtuallog.Bookmark, error) { return s.Seek(t, 7) })
+		seek := loop.Spawn(s.Task, func(t *loop.Task) (virtuallog.Bookmark, error) {
+			_, at, err := s.seek(t, 7)
+			return at, err
+		})
 		if seek.DoneWithin(s.Task, time.Minute) {
 			t.Fatal("Seek found a position that is not committed")
 		}
@@ -189,7 +224,7 @@ func TestSeekWaitsBeyondTheTailAndFailsBelowTheTrimPoint(t *testing.T) {
 			t.Errorf("Seek returned %+v, %v", at, err)
 		}
 		s.change(func(c *chain.Chain) *chain.Change { return c.TrimBefore(3) })
-		if _, err := s.Seek(s.Task, 2); !errors.Is(err, s.Chain.Trimmed(2)) || api.AsError(err).Value != 3 {
+		if _, _, err := s.seek(s.Task, 2); !errors.Is(err, s.Chain.Trimmed(2)) || api.AsError(err).Value != 3 {
 			t.Errorf("below the trim point, Seek returned %v", err)
 		}
 	})

@@ -54,13 +54,16 @@ type Logs struct {
 	marks    MarkSource
 	logs     map[string]*Log
 	cache    cache
-	ahead    int // reads that are out beyond each reader's first
+	pools    [poolKinds]pool
 	onChange []func(*Log)
 }
 
 // New follows the chains of store.
 func New(l *loop.Loop, store *metastore.Store, protocols Protocols, marks MarkSource) *Logs {
 	logs := &Logs{Loop: l, Store: store, Protocols: protocols, marks: marks, logs: map[string]*Log{}}
+	for kind, size := range poolBytes {
+		logs.pools[kind].loop, logs.pools[kind].quota.Size = l, size
+	}
 	store.OnChain(logs.changed)
 	return logs
 }

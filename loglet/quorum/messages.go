@@ -1,7 +1,7 @@
 package quorum
 
 import (
-	"time"
+	"errors"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/rpc"
@@ -21,6 +21,8 @@ var (
 	fillMethod     = rpc.Method[writeRequest, rpc.Nothing]{Name: "quorum.fill", Lane: rpc.Bulk}
 	readMethod     = rpc.Method[readRequest, readReply]{Name: "quorum.read", Lane: rpc.Stream}
 	bulkReadMethod = rpc.Method[readRequest, readReply]{Name: "quorum.bulkread", Lane: rpc.Bulk}
+
+	findMethod = rpc.Method[findRequest, readReply]{Name: "quorum.find", Lane: rpc.Bulk}
 )
 
 type memberRequest struct {
@@ -50,16 +52,30 @@ func (r *openReply) failure(err error) error {
 }
 
 type readRequest struct {
-	Copy     uint64
-	From, To loglet.Offset
-	Limit    int
-	Rank     int64 `cbor:",omitempty"`
+	Copy uint64
+	loglet.Range
 }
 
+type findRequest struct {
+	Copy uint64
+	loglet.Query
+}
+
+// A readReply has batches, or for a findRequest the entries of an excerpt.
 type readReply struct {
-	// Took is how long the replica's disk took.
-	Took time.Duration
+	Overloaded bool `cbor:",omitempty"`
+	// Next and Sum are those of the excerpt.
+	Next loglet.Offset `cbor:",omitempty"`
+	Sum  uint32        `cbor:",omitempty"`
 	rpc.Payload
+}
+
+// replyWith answers a read. A refusal goes in the reply, since the caller acts on it.
+func replyWith(reply func(*readReply, error), r *readReply, err error) {
+	if errors.Is(err, loglet.ErrOverloaded) {
+		r, err = &readReply{Overloaded: true}, nil
+	}
+	reply(r, err)
 }
 
 type heldReply struct {

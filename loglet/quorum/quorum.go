@@ -30,10 +30,9 @@ const (
 type Loglet struct {
 	endpoint *rpc.Endpoint
 	peers    *peers.Table
-	// usualRead is how long another node has lately taken to answer a read, by lane.
-	usualRead [rpc.Lanes]time.Duration
-	// usualDisk is how long reads of history have lately waited for a disk, here or there.
-	usualDisk time.Duration
+	// usualRead is how long a read has lately taken, by class and lane, and usualFind the same for a lookup.
+	usualRead [loglet.Classes][rpc.Lanes]time.Duration
+	usualFind time.Duration
 }
 
 // New returns the loglet of a node.

@@ -23,33 +23,65 @@ const (
 	hedgePerByte = 50 * time.Nanosecond
 )
 
-const (
-	// All readers ask the same member first for a stretch of this many batches.
-	stretch = 8
-	// Disks that take this long over history have more readers than they can serve.
-	slowDisk = 20 * time.Millisecond
-)
+// All readers of history ask the same member first for a stretch of this many batches.
+const stretch = 8
 
 // Read implements [loglet.Store].
 func (q *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	method := readMethod
-	if r.Limit >= loglet.BulkRead {
+	if r.Limit >= loglet.BulkRead || r.Class >= loglet.History {
 		method = bulkReadMethod
 	}
-	return q.readAny(t, method, p.Members, readRequest{From: r.From, To: r.To, Limit: r.Limit, Rank: r.Rank})
+	return q.readAny(t, method, p.Members, r)
 }
 
 // readAny returns the first answer of any member.
-func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member, want readRequest) ([][]byte, error) {
+func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member, r loglet.Range) ([][]byte, error) {
+	members = q.byPreference(members, r.Class == loglet.History, r.From)
+	reply, err := q.askInTurn(t, members, r.Limit, &q.usualRead[r.Class][method.Lane], func(m loglet.Member, done func(*readReply, error)) {
+		method.Go(q.endpoint, m.Node, &readRequest{m.Copy, r}, callTimeout, func(reply *readReply, err error) {
+			if err == nil && !reply.Overloaded && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > r.To-r.From) {
+				err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), r.From, r.To)
+			}
+			done(reply, err)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Blobs, nil
+}
+
+// Find implements [loglet.Finder].
+func (q *Loglet) Find(t *loop.Task, p loglet.Placement, query loglet.Query) (loglet.Excerpt, error) {
+	reply, err := q.askInTurn(t, q.byPreference(p.Members, false, 0), 0, &q.usualFind, func(m loglet.Member, done func(*readReply, error)) {
+		findMethod.Go(q.endpoint, m.Node, &findRequest{m.Copy, query}, callTimeout, done)
+	})
+	if err != nil {
+		return loglet.Excerpt{}, err
+	}
+	e := loglet.Excerpt{Next: reply.Next, Sum: reply.Sum}
+	if len(reply.Blobs) > 0 {
+		e.Entries = reply.Blobs[0]
+	}
+	return e, nil
+}
+
+// askInTurn asks one member after another for about so many bytes, until one answers. It
+// goes on to the next when one fails, refuses, or takes far longer than is usual.
+func (q *Loglet) askInTurn(t *loop.Task, members []loglet.Member, bytes int, usual *time.Duration,
+	ask func(loglet.Member, func(*readReply, error)),
+) (*readReply, error) {
 	if len(members) == 0 {
 		return nil, errors.New("the segment has no members")
 	}
-	members = q.byPreference(members, want)
-	stopHedge := func() {}
-	defer func() { stopHedge() }()
-	return loop.Await(t, func(done func([][]byte, error)) {
+	asked, stopHedge := 0, func() {}
+	defer func() {
+		asked = len(members) // A reader that has left causes no more work.
+		stopHedge()
+	}()
+	return loop.Await(t, func(done func(*readReply, error)) {
 		var (
-			asked    int
 			failures []error
 			askNext  func()
 		)
@@ -57,30 +89,21 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 			if asked == len(members) {
 				return
 			}
-			m := members[asked]
+			m, began := members[asked], t.Now()
 			asked++
 			stopHedge()
-			began, usual := t.Now(), &q.usualRead[method.Lane]
-			patience := min(minHedge+time.Duration(want.Limit)*hedgePerByte+hedgeFactor**usual, maxHedge)
-			if q.crowded(want) {
-				patience = maxHedge
-			}
-			stopHedge = t.After(patience, askNext)
-			request := want
-			request.Copy = m.Copy
-			method.Go(q.endpoint, m.Node, &request, callTimeout, func(reply *readReply, err error) {
-				if err == nil && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > want.To-want.From) {
-					err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), want.From, want.To)
-				}
-				if err == nil && m.Node != q.endpoint.Name {
-					*usual += (min(t.Since(began), maxHedge) - *usual) / 8
-				}
-				if err == nil && want.Rank != 0 {
-					q.usualDisk += (min(reply.Took, maxHedge) - q.usualDisk) / 64
+			stopHedge = t.After(min(minHedge+time.Duration(bytes)*hedgePerByte+hedgeFactor**usual, maxHedge), askNext)
+			ask(m, func(reply *readReply, err error) {
+				if err == nil && reply.Overloaded {
+					err = fmt.Errorf("%s: %w", m.Node, loglet.ErrOverloaded)
 				}
 				if err == nil {
+					// An answer from this node's own memory says nothing about links or queues.
+					if took := t.Since(began); m.Node != q.endpoint.Name || took > *usual {
+						*usual += (min(took, maxHedge) - *usual) / 8
+					}
 					asked = len(members)
-					done(reply.Blobs, nil)
+					done(reply, nil)
 				} else if failures = append(failures, err); len(failures) == len(members) {
 					done(nil, errors.Join(failures...))
 				} else {
@@ -92,35 +115,36 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 	})
 }
 
-// crowded reports whether a read is likely to queue at whichever disk it goes to.
-func (q *Loglet) crowded(want readRequest) bool { return want.Rank != 0 && q.usualDisk > slowDisk }
-
 // byPreference puts this node first, and last the sequencers, whose links are the
 // fullest, and those that seem down. Equals are shuffled, so that a reader with
 // several reads out draws on several machines.
 //
-// Where disks are crowded they count for more than links. All that are up are then
-// equal, and every reader shuffles them alike, so that readers at one place share a read.
-func (q *Loglet) byPreference(members []loglet.Member, want readRequest) []loglet.Member {
+// A scan of history is short of disks rather than links. So it passes over only the
+// busiest sequencer, and all gateways shuffle the rest alike, so that readers at one
+// offset share a read of the disk. The shuffle changes each second, or a retry would
+// never find another copy.
+func (q *Loglet) byPreference(members []loglet.Member, scan bool, from loglet.Offset) []loglet.Member {
 	members = slices.Clone(members)
+	if len(members) == 0 {
+		return nil
+	}
 	lots := q.endpoint.Rand
-	if q.crowded(want) {
-		lots = rand.New(rand.NewPCG(members[0].Copy, uint64(want.From/stretch)))
+	if scan {
+		lots = rand.New(rand.NewPCG(members[0].Copy+uint64(q.endpoint.Now().Unix()), uint64(from/stretch)))
 	}
 	lots.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	class := func(m loglet.Member) int {
+	busiest := slices.MaxFunc(members, func(a, b loglet.Member) int { return q.peers.Get(a.Node).Load - q.peers.Get(b.Node).Load })
+	place := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
 		case peer.Down || peer.Sick != "":
 			return 3
-		case q.crowded(want) && !peer.Strained:
-			return 1
-		case m.Node == q.endpoint.Name:
+		case m.Node == q.endpoint.Name && !scan:
 			return 0
-		case peer.Load > 0:
+		case peer.Strained || peer.Load > 0 && (!scan || m == busiest):
 			return 2
 		}
 		return 1
 	}
-	slices.SortStableFunc(members, func(a, b loglet.Member) int { return class(a) - class(b) })
+	slices.SortStableFunc(members, func(a, b loglet.Member) int { return place(a) - place(b) })
 	return members
 }

@@ -1,72 +1,107 @@
 package quorum
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/rpc/rpctest"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
 
-func TestReadersOfCrowdedDisksAskTheSameMember(t *testing.T) {
+// A library is three members that answer every read with their names, unless they refuse it, and a fourth node.
+type library struct {
+	*loop.Task
+	placement loglet.Placement
+	nodes     map[string]*Loglet
+	refusing  map[string]bool
+}
+
+var memberNames = []string{"a", "b", "c"}
+
+func newLibrary(task *loop.Task, load map[string]int) *library {
+	l, network := &library{Task: task, nodes: map[string]*Loglet{}, refusing: map[string]bool{}}, rpctest.New(task.Loop)
+	for _, name := range append(memberNames, "d") {
+		e := network.Join(name)
+		table := peers.New(e, func() peers.Report { return peers.Report{Load: load[name]} })
+		table.SetNodes(append(memberNames, "d"))
+		answer := func(_ string, _ *readRequest, reply func(*readReply, error)) {
+			reply(&readReply{Overloaded: l.refusing[name], Payload: rpc.Payload{Blobs: [][]byte{[]byte(name)}}}, nil)
+		}
+		readMethod.Handle(e, answer)
+		bulkReadMethod.Handle(e, answer)
+		if l.nodes[name] = New(e, table); name != "d" {
+			l.placement.Members = append(l.placement.Members, loglet.Member{Node: name, Copy: task.NewID()})
+		}
+	}
+	task.Sleep(time.Second)
+	return l
+}
+
+// ask returns the member that served a node's read.
+func (l *library) ask(node string, class loglet.Class, offset loglet.Offset) (string, error) {
+	batches, err := l.nodes[node].Read(l.Task, l.placement, loglet.Range{From: offset, To: offset + 1, Limit: 1, Priority: loglet.Priority{Class: class}})
+	if err != nil {
+		return "", err
+	}
+	return string(batches[0]), nil
+}
+
+// sources returns the members that serve some reads of a node's, each so far on from the last and so much later.
+func (l *library) sources(t *testing.T, node string, class loglet.Class, step loglet.Offset, pause time.Duration) []string {
+	used := map[string]bool{}
+	for n := range loglet.Offset(50) {
+		member, err := l.ask(node, class, n*step)
+		require.NoError(t, err)
+		used[member] = true
+		l.Sleep(pause)
+	}
+	return slices.Sorted(maps.Keys(used))
+}
+
+func TestScansOfHistoryAskTheSameMemberAndOtherReadsTheNearest(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		var (
-			network, names = rpctest.New(task.Loop), []string{"a", "b", "c"}
-			placement      loglet.Placement
-			rank           = int64(1)
-			readers        []*Loglet
-			diskTakes      time.Duration
-		)
-		for _, name := range names {
-			e := network.Join(name)
-			table := peers.New(e, func() peers.Report { return peers.Report{} })
-			table.SetNodes(names)
-			readMethod.Handle(e, func(_ string, _ *readRequest, reply func(*readReply, error)) {
-				answer := &readReply{Took: diskTakes}
-				answer.Blobs = [][]byte{[]byte(name)}
-				reply(answer, nil)
-			})
-			placement.Members = append(placement.Members, loglet.Member{Node: name, Copy: task.NewID()})
-			readers = append(readers, New(e, table))
-		}
-		task.Sleep(time.Second)
-		asked := func(offset loglet.Offset) (members []string) {
-			for _, q := range readers {
-				batches, err := q.Read(task, placement, loglet.Range{From: offset, To: offset + 1, Limit: 1, Rank: rank})
-				require.NoError(t, err)
-				members = append(members, string(batches[0]))
-			}
-			return members
-		}
-		require.Equal(t, names, asked(0))
-
-		outsider, sources := network.Join("d"), map[string]bool{}
-		q := New(outsider, peers.New(outsider, func() peers.Report { return peers.Report{} }))
-		for range 50 {
-			batches, err := q.Read(task, placement, loglet.Range{To: 1, Limit: 1, Rank: rank})
-			require.NoError(t, err)
-			sources[string(batches[0])] = true
-		}
-		require.Len(t, sources, 3, "a retry must be able to find another copy")
-
-		diskTakes = 100 * time.Millisecond
-		for range 100 {
-			asked(0)
-		}
-		used := map[string]bool{}
+		l := newLibrary(task, nil)
 		for offset := range loglet.Offset(40 * stretch) {
-			members := asked(offset)
-			require.Equal(t, []string{members[0], members[0], members[0]}, members)
-			used[members[0]] = true
+			l.Sleep(l.UntilBeat(time.Second))
+			first, _ := l.ask("d", loglet.History, offset)
+			for _, node := range memberNames {
+				member, err := l.ask(node, loglet.History, offset)
+				require.NoError(t, err)
+				require.Equal(t, first, member)
+			}
 		}
-		require.Len(t, used, 3)
+		require.Equal(t, memberNames, l.sources(t, "a", loglet.History, stretch, 0))
+		require.Equal(t, memberNames, l.sources(t, "d", loglet.History, 0, time.Second), "a retry must be able to find another copy")
+		require.Equal(t, memberNames, l.sources(t, "d", loglet.Follow, 0, 0), "a retry must be able to find another copy")
+		for _, node := range memberNames {
+			require.Equal(t, []string{node}, l.sources(t, node, loglet.Follow, stretch, 0), "the tail is in memory, and is best read at home")
+		}
+	})
+}
 
-		rank = 0
-		require.Equal(t, names, asked(0), "the tail is in memory, and is best read at home")
+func TestScansOfHistorySpareOnlyTheBusiestSequencer(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := newLibrary(task, map[string]int{"a": 2, "b": 1})
+		require.Equal(t, []string{"b", "c"}, l.sources(t, "d", loglet.History, stretch, 0))
+		require.Equal(t, []string{"c"}, l.sources(t, "d", loglet.Follow, stretch, 0))
+	})
+}
+
+func TestAReadIsRefusedOnlyIfEveryMemberRefusesIt(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := newLibrary(task, nil)
+		l.refusing["a"], l.refusing["b"] = true, true
+		require.Equal(t, []string{"c"}, l.sources(t, "a", loglet.History, stretch, 0))
+		l.refusing["c"] = true
+		_, err := l.ask("d", loglet.History, 0)
+		require.ErrorIs(t, err, loglet.ErrOverloaded)
 	})
 }

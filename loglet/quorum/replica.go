@@ -57,6 +57,7 @@ func (r *Replica) Serve(e *rpc.Endpoint) {
 	fillMethod.Handle(e, r.repair)
 	readMethod.Handle(e, r.read)
 	bulkReadMethod.Handle(e, r.read)
+	findMethod.Handle(e, r.find)
 	heldMethod.Handle(e, r.held)
 	deleteMethod.Handle(e, r.delete)
 }
@@ -153,9 +154,14 @@ func (r *Replica) repair(_ string, req *writeRequest, reply func(*rpc.Nothing, e
 }
 
 func (r *Replica) read(_ string, req *readRequest, reply func(*readReply, error)) {
-	began := r.endpoint.Now()
-	r.Store.Read(req.Copy, req.From, req.To, req.Limit, req.Rank, func(batches [][]byte, err error) {
-		reply(&readReply{r.endpoint.Since(began), rpc.Payload{Blobs: batches}}, err)
+	r.Store.Read(req.Copy, req.From, req.To, req.Limit, req.Priority, func(batches [][]byte, err error) {
+		replyWith(reply, &readReply{Payload: rpc.Payload{Blobs: batches}}, err)
+	})
+}
+
+func (r *Replica) find(_ string, req *findRequest, reply func(*readReply, error)) {
+	r.Store.Find(req.Copy, req.Query, func(e loglet.Excerpt, err error) {
+		replyWith(reply, &readReply{Next: e.Next, Sum: e.Sum, Payload: rpc.Payload{Blobs: [][]byte{e.Entries}}}, err)
 	})
 }
 

@@ -95,7 +95,7 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 	for i := range reads {
 		s := all[(int(r.From)+i)%len(all)]
 		reads[i] = loop.Spawn(t, func(t *loop.Task) ([][]byte, error) {
-			return l.child.Read(t, s.Placement, loglet.Range{From: s.below(r.From), To: s.below(r.To), Limit: share, Rank: r.Rank})
+			return l.child.Read(t, s.Placement, loglet.Range{From: s.below(r.From), To: s.below(r.To), Limit: share, Priority: r.Priority})
 		})
 		defer reads[i].Cancel()
 	}

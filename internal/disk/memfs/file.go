@@ -126,6 +126,7 @@ func (f *file) ReadAt(buf []byte, at int64) (n int, err error) {
 			copied := copy(buf[n:], im.page(at / pageSize)[at%pageSize:min(pageSize, at%pageSize+im.size-at)])
 			n, at = n+copied, at+int64(copied)
 		}
+		f.fs.bytesRead += int64(n)
 		return injected
 	})
 	if err == nil && n < len(buf) {

@@ -21,6 +21,7 @@ func SmallOptions() disk.Options {
 	return disk.Options{
 		GroupBytes:   32 << 10,
 		FrameBytes:   8 << 10,
+		SectionBytes: 1 << 10,
 		ZeroAhead:    16 << 10,
 		CacheBytes:   4 << 10,
 		SidecarBytes: 64 << 10,
@@ -60,6 +61,7 @@ type FS struct {
 	unsynced  []change // turn durable into names
 	capacity  int64
 	handles   int
+	bytesRead int64
 	intercept func(Op, string) error
 }
 
@@ -95,6 +97,13 @@ func (m *FS) SetCapacity(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.capacity = bytes
+}
+
+// BytesRead is how much has been read from the files, not counting any folder that this one was cloned from.
+func (m *FS) BytesRead() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.bytesRead
 }
 
 // Handles is the number of files that are open.

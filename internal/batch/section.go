@@ -1,0 +1,110 @@
+package batch
+
+import (
+	"errors"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// HeaderSize is how much of a batch [Header] needs.
+const HeaderSize = headerSize
+
+// Header returns the header with which raw begins, if it looks like one. Nothing
+// has been checked, so the caller must vouch for the bytes or take them as a hint.
+func Header(raw []byte) (header Batch, ok bool) {
+	if len(raw) < headerSize || raw[4] != version || Kind(raw[5]) < CheckpointPart || Kind(raw[5]) > Records {
+		return nil, false
+	}
+	return Batch(raw[:headerSize]), true
+}
+
+// A Section is a run of a batch's bytes that can be parsed without the rest. It
+// begins and ends with an entry, and may have the heads of records in between.
+type Section struct {
+	// First is the position of its first entry.
+	First Position
+	// From and To are places in the batch.
+	From, To int
+	// Rest is how many bytes of its record's entries lie at From and after.
+	Rest int
+}
+
+// Whole returns the section that is all of a batch's records.
+func Whole(b Batch) Section {
+	if b.Kind() != Records {
+		return Section{}
+	}
+	return Section{First: b.Start().Position, From: len(b) - len(b.Body()), To: len(b)}
+}
+
+// Sections divides a batch's entries into sections. Only one with a single entry is
+// larger than size, and any two neighbours together are.
+func Sections(b Batch, size int) []Section {
+	var sections []Section
+	whole := Whole(b)
+	whole.walk(b[whole.From:whole.To], func(entry Section) bool {
+		if n := len(sections); n > 0 && entry.To-sections[n-1].From <= size {
+			sections[n-1].To = entry.To
+		} else {
+			sections = append(sections, entry)
+		}
+		return true
+	})
+	return sections
+}
+
+// walk visits each entry as a section of its own, given the bytes of s. It stops at anything malformed.
+func (s Section) walk(data []byte, visit func(entry Section) bool) {
+	var r Record
+	for len(data) > 0 {
+		if s.Rest == 0 {
+			size, rest, err := r.ParseHead(data)
+			if err != nil {
+				return
+			}
+			s.From, s.Rest, data = s.From+len(data)-len(rest), size, rest
+			continue
+		}
+		_, n := protowire.ConsumeBytes(data[1:])
+		if s.To = s.From + 1 + n; n < 0 || 1+n > s.Rest || !visit(s) {
+			return
+		}
+		s.First, s.From, s.Rest, data = s.First+1, s.To, s.Rest-1-n, data[1+n:]
+	}
+}
+
+// AppendEntries appends those of the section's entries that a query asks for, given the section's bytes.
+func (s Section) AppendEntries(entries, data []byte, q loglet.Query) []byte {
+	s.walk(data, func(entry Section) bool {
+		if entry.First >= Position(q.From) {
+			entries = append(entries, data[entry.From-s.From:entry.To-s.From]...)
+		}
+		return entry.First+1 < Position(q.To)
+	})
+	return entries
+}
+
+// Excerpt answers a query with entries of the batch that has that header. The answer's Next is left to the store.
+func Excerpt(header Batch, entries []byte, q loglet.Query) loglet.Excerpt {
+	return loglet.Excerpt{Entries: entries, Sum: excerptSum(header.Segment(), header.Start().Offset, q.From, entries)}
+}
+
+// excerptSum stands in for the batch's checksum, which only the whole batch can be
+// checked against. Like that one, it ties the bytes to where they belong.
+func excerptSum(segment uint64, offset loglet.Offset, first uint64, entries []byte) uint32 {
+	place := le.AppendUint64(le.AppendUint64(le.AppendUint64(make([]byte, 0, 24), segment), uint64(offset)), first)
+	return crc32.Update(crc32.Checksum(place, castagnoli), castagnoli, entries)
+}
+
+// CheckExcerpt returns the entries of an excerpt and their number, if it is intact and answers that query of that segment.
+func CheckExcerpt(e loglet.Excerpt, segment uint64, q loglet.Query) (entries Entries, count int, err error) {
+	entries, count, _ = LeadingEntries(e.Entries)
+	if count == 0 || len(entries) != len(e.Entries) || uint64(count) > q.To-q.From || e.Next > q.Length ||
+		e.Sum != excerptSum(segment, e.Next-1, q.From, entries) {
+		return nil, 0, errors.New("an excerpt of a batch fails its checksum")
+	}
+	return entries, count, nil
+}

@@ -1,0 +1,189 @@
+package virtuallog
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/quota"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// What a client is to be sent takes memory from when it is asked of a loglet until the
+// client's connection has it. That memory comes from a pool, of which each log has a share.
+// Each kind of read has a pool of its own, so that no kind waits for another. A sequencer's
+// replay needs none: there are few of those, and they never stall.
+type poolKind int
+
+const (
+	tailPool    poolKind = iota // followers at the tail
+	followPool                  // followers that have fallen a little behind
+	historyPool                 // other scans
+	lookupPool                  // the first entries of any read, which for a short one are all
+	poolKinds
+)
+
+var poolBytes = [poolKinds]int{tailPool: 48 << 20, followPool: 48 << 20, historyPool: 96 << 20, lookupPool: 64 << 20}
+
+const (
+	// A client has stalled once it has taken nothing for stallLimit. It then loses what was read
+	// ahead for it. If others are waiting for the memory that it still holds, it is evicted.
+	stallLimit = 500 * time.Millisecond
+	// A log's new reads are refused while maxWaiting of its reads wait for a pool, or one has
+	// waited so long that the stalled have all been evicted in vain.
+	maxWaiting = 1024
+	maxWait    = 2 * stallLimit
+)
+
+type pool struct {
+	loop  *loop.Loop
+	quota quota.Quota
+	// lines has an entry for each log with reads that wait, in the order in which they get a turn.
+	lines []*line
+	// sending is the holds that wait for their clients, oldest first.
+	sending  list.List
+	evicting *loop.Task
+}
+
+// A line is one log's reads that wait for a pool, oldest first. It is never empty.
+type line struct {
+	log   uint64
+	holds list.List
+}
+
+// A hold is one read's memory. A nil hold takes none.
+type hold struct {
+	pool  *pool
+	log   uint64
+	bytes int
+	evict func()
+
+	since   time.Time     // when it began to wait, for the pool or for its client
+	waiting *list.Element // in its log's line
+	granted func(error)
+}
+
+func overloaded(l *Log) error {
+	return api.Errorf(api.Error_REFUSED, "this node has more reads of log %q than it can serve; try again", l.Name())
+}
+
+func (p *pool) line(log uint64) *line {
+	if i := slices.IndexFunc(p.lines, func(l *line) bool { return l.log == log }); i >= 0 {
+		return p.lines[i]
+	}
+	return nil
+}
+
+// full reports whether a log's new reads must be refused.
+func (p *pool) full(log uint64) bool {
+	l := p.line(log)
+	return l != nil && (l.holds.Len() >= maxWaiting || p.loop.Since(l.holds.Front().Value.(*hold).since) > maxWait)
+}
+
+// take waits until the log may hold so many more bytes. The caller must release the hold.
+func (p *pool) take(t *loop.Task, log uint64, bytes int, evict func()) *hold {
+	h, l := &hold{pool: p, log: log, bytes: bytes, evict: evict}, p.line(log)
+	if l == nil && p.quota.Take(log, bytes) {
+		return h
+	}
+	if l == nil {
+		l = &line{log: log}
+		p.lines = append(p.lines, l)
+	}
+	h.since, h.waiting = t.Now(), l.holds.PushBack(h)
+	if !p.evicting.Running() {
+		p.evicting = t.Go(p.evictStalled)
+	}
+	unclaimed := h // if the task is cancelled as it waits
+	defer func() { unclaimed.release() }()
+	_ = t.Wait(func(granted func(error)) { h.granted = granted })
+	unclaimed = nil
+	return h
+}
+
+// takeAhead is take for a reader that holds some bytes already, and would rather do without
+// than wait. Readers share their log's room by the rule by which logs share the pool.
+func (p *pool) takeAhead(log uint64, bytes, held int, evict func()) *hold {
+	if p.line(log) != nil || held >= p.quota.Room(log) || !p.quota.Take(log, bytes) {
+		return nil
+	}
+	return &hold{pool: p, log: log, bytes: bytes, evict: evict}
+}
+
+// grant lets in the first read of one log after another, for as long as any fits.
+func (p *pool) grant() {
+	for passed := 0; passed < len(p.lines); passed++ {
+		l := p.lines[0]
+		p.lines = append(p.lines[1:], l)
+		if h := l.holds.Front().Value.(*hold); p.quota.Take(l.log, h.bytes) {
+			h.leaveLine()
+			h.granted(nil)
+			passed = -1
+		}
+	}
+}
+
+// evictStalled runs while reads wait. A stalled client is evicted only for the sake of its
+// own log or of one that holds less, so that one log's greed costs the others nothing.
+func (p *pool) evictStalled(t *loop.Task) {
+	for t.Sleep(stallLimit / 8); len(p.lines) > 0; t.Sleep(stallLimit / 8) {
+		least := p.quota.Size
+		for _, l := range p.lines {
+			least = min(least, p.quota.Of(l.log))
+		}
+		var stalled []*hold
+		for e := p.sending.Front(); e != nil && t.Since(e.Value.(*hold).since) >= stallLimit; e = e.Next() {
+			if h := e.Value.(*hold); p.quota.Of(h.log) >= least {
+				stalled = append(stalled, h)
+			}
+		}
+		for _, h := range stalled {
+			h.evict()
+		}
+	}
+}
+
+func (h *hold) leaveLine() {
+	p := h.pool
+	l := p.line(h.log)
+	if l.holds.Remove(h.waiting); l.holds.Len() == 0 {
+		p.lines = slices.DeleteFunc(p.lines, func(other *line) bool { return other == l })
+	}
+	h.waiting = nil
+}
+
+// resize corrects the estimate for which a hold was taken.
+func (h *hold) resize(bytes int) {
+	if h != nil {
+		h.pool.quota.Add(h.log, bytes-h.bytes)
+		h.bytes = bytes
+		h.pool.grant()
+	}
+}
+
+// release may be repeated.
+func (h *hold) release() {
+	if h != nil && h.waiting != nil {
+		h.leaveLine()
+		h.bytes = 0
+	}
+	h.resize(0)
+}
+
+// send calls f, which returns once the client has taken what is held.
+func (h *hold) send(f func()) {
+	if h != nil && h.evict != nil {
+		h.since = h.pool.loop.Now()
+		defer h.pool.sending.Remove(h.pool.sending.PushBack(h))
+	}
+	f()
+}
+
+// HeldForReaders is how many bytes this node holds for the reads of clients.
+func (ls *Logs) HeldForReaders() (bytes int) {
+	for i := range ls.pools {
+		bytes += ls.pools[i].quota.Held()
+	}
+	return bytes
+}
