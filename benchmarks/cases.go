@@ -44,6 +44,7 @@ var cases = []benchmark{
 	{"logs", "1,000 logs: idle, and then losing a node", manyLogs},
 	{"catch-up", "a reader replays 8 GB, and a dead node is repaired, beside peak", catchUp},
 	{"replays", "twelve readers replay another log at once, beside peak", replays},
+	{"lookups", "10,000 reads a second of single old entries, and then far too many, beside peak and 12 readers", lookups},
 	{"holdings", "memory and restart as the logs grow to 17 GB", holdings},
 	{"segments", "swaps, idle CPU, memory and restart with a chain of 10,000 segments", manySegments},
 }

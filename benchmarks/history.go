@@ -12,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
 	"github.com/switchyard-log/switchyard/internal/heap"
+	"github.com/switchyard-log/switchyard/internal/local"
 )
 
 // fill writes about that many gigabytes to a log of its own, and checks them.
@@ -110,6 +111,42 @@ func replays(r *rig) error {
 		return errors.Join(
 			replayAll("apart", func(i uint64) (uint64, uint64) { return i * tail / readers, (i + 1) * tail / readers }),
 			replayAll("together", func(uint64) (uint64, uint64) { return 0, tail / 4 }))
+	})
+	return err
+}
+
+// lookups runs a second load, of lookups and a trickle of appends, beside the first.
+func lookups(r *rig) error {
+	if _, err := r.fill("old", scaled(8)); err != nil {
+		return err
+	}
+	config := peak()
+	config.Readers = 12
+	_, err := r.load(config, func(load *bench.Load) error {
+		beside := func(name string, rate float64) error {
+			from, cost, read := time.Now(), r.meter(), local.BytesRead(local.PIDs(r.cluster.Nodes()))
+			r.mark(name)
+			result, err := bench.Run(r.ctx, bench.Config{
+				Endpoints: r.cluster.Endpoints(), Options: r.clientOptions(), Log: "old", Rate: 1, LookupRate: rate, Duration: scaled(20 * time.Second),
+			})
+			if err != nil {
+				return err
+			}
+			cores, _ := cost()
+			figures := load.Window(from, time.Now())
+			r.add(name+"_append_p99", figures.Wait.P99)
+			r.add(name+"_lag_p99", figures.ReaderLag.P99)
+			r.add(name+"_cores", cores)
+			if rate > 0 {
+				read = local.BytesRead(local.PIDs(r.cluster.Nodes())) - read
+				r.add(name+"_per_second", result.LookupsPerSecond)
+				r.add(name+"_failed", float64(result.LookupsFailed))
+				r.add(name+"_p99", result.LookupLatency.P99)
+				r.add(name+"_kib_each", float64(read>>10)/(result.LookupsPerSecond*result.Seconds))
+			}
+			return judge(result)
+		}
+		return errors.Join(beside("calm", 0), beside("lookups", 10_000), beside("flood", 100_000), beside("after", 0))
 	})
 	return err
 }

@@ -32,6 +32,7 @@ type Load struct {
 	logs        []*loadedLog
 	writers     []*writer
 	tailClients []*client.Client
+	lookups     lookups
 
 	found          violations
 	unacknowledged atomic.Uint64
@@ -125,6 +126,9 @@ func (l *Load) run(ctx context.Context) error {
 		defer context.AfterFunc(l.stopped, stopChecking)()
 		group.Go(func() error { return l.checkTails(checking) })
 	}
+	if l.config.LookupRate > 0 {
+		group.Go(func() error { return l.lookUp(ctx, sending) })
+	}
 	turns := make(chan struct{}, max(l.config.Readers, 16))
 	for _, log := range l.logs {
 		for _, r := range log.readers {
@@ -168,6 +172,7 @@ func (l *Load) report() {
 func (l *Load) summarize() *Result {
 	r := l.meter.result()
 	r.Unacknowledged, r.Failure = l.unacknowledged.Load(), l.failure
+	r.LookupsFailed = l.lookups.failed.Load()
 	r.Violations, r.Examples = l.found.count, l.found.examples
 	for _, log := range l.logs {
 		r.Checked += log.readers[0].checked

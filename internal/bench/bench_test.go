@@ -44,6 +44,24 @@ func TestAgainstACluster(t *testing.T) {
 		require.Positive(t, results[0].ReaderLag.Max)
 	})
 
+	t.Run("lookups check what an earlier load wrote", func(t *testing.T) {
+		config := bench.Config{Endpoints: endpoints, Log: "looked-up", Rate: 1000, LookupRate: 200, Duration: 300 * time.Millisecond}
+		_, err := bench.Run(t.Context(), config)
+		require.ErrorContains(t, err, "fill it first")
+		_, err = c.Log(config.Log).Append(t.Context(), make([]byte, 100))
+		require.NoError(t, err)
+		r, err := bench.Run(t.Context(), config)
+		require.NoError(t, err)
+		require.EqualValues(t, 60, r.Violations+r.LookupsFailed, "no bench wrote the one entry that there was")
+
+		_, err = c.Log(config.Log).Trim(t.Context(), 1)
+		require.NoError(t, err)
+		r, err = bench.Run(t.Context(), config)
+		require.NoError(t, err)
+		require.Empty(t, r.Examples)
+		require.Positive(t, r.LookupsPerSecond)
+	})
+
 	t.Run("trimming stays behind the check", func(t *testing.T) {
 		load, err := bench.Start(t.Context(), bench.Config{
 			Endpoints: endpoints, Log: "trimmed", Logs: 2, Rate: 1000, Retain: 100 * time.Millisecond,

@@ -51,6 +51,10 @@ type Config struct {
 	Behind time.Duration
 	// TailRate is tail checks a second.
 	TailRate float64
+	// LookupRate is reads a second of one entry each, drawn at random from what the log had
+	// when the load began, or from LookupLog if that is set.
+	LookupRate float64
+	LookupLog  string
 	// Retain, if set, trims what every reader checked at least this long ago.
 	// Other loads on the same log must then keep within this of the tail, or have a Cursor.
 	Retain time.Duration
@@ -75,8 +79,10 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("name the log to load")
 	case c.Size < headerBytes || c.Size > api.MaxBatchBytes:
 		return c, fmt.Errorf("the size must be from %d to %d bytes", headerBytes, api.MaxBatchBytes)
-	case min(c.Rate, c.TailRate, c.Skew) < 0 || min(c.Logs, c.Readers) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
+	case min(c.Rate, c.TailRate, c.LookupRate, c.Skew) < 0 || min(c.Logs, c.Readers) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
 		return c, errors.New("rates, counts and durations cannot be negative")
+	case c.LookupRate > 0 && c.LookupLog == "" && c.Retain > 0:
+		return c, errors.New("trimming would remove what is to be looked up: name another log for the lookups")
 	case c.Clients < c.Logs:
 		return c, fmt.Errorf("%d logs need at least as many clients", c.Logs)
 	case c.Rate == 0 && (c.Burst != 0 || c.Skew != 0):

@@ -77,6 +77,11 @@ func (l *Load) connect(ctx context.Context) error {
 			log.readers = append(log.readers, r)
 		}
 	}
+	if c.LookupRate > 0 {
+		if err := l.connectLookups(ctx); err != nil {
+			return err
+		}
+	}
 	if c.TailRate > 0 {
 		l.tailClients, err = l.dialReady(ctx, tailClients)
 	}

@@ -72,6 +72,10 @@ type Result struct {
 
 	TailChecksPerSecond float64   `json:"tail_checks_per_second"`
 	TailWait            Quantiles `json:"tail_wait_ms"`
+	// Lookups are reads of one old entry. One has failed if it was not answered within a second of when it was due.
+	LookupsPerSecond float64   `json:"lookups_per_second"`
+	LookupLatency    Quantiles `json:"lookup_latency_ms"`
+	LookupsFailed    uint64    `json:"lookups_failed"`
 	// SendDelay is how late this process was in sending. It is part of the wait,
 	// so when it is large the load measures its own machine.
 	SendDelay Quantiles `json:"send_delay_ms"`

@@ -17,9 +17,9 @@ type meter struct {
 	warmup time.Duration
 
 	// Writers drop samples here, and the collector does the rest.
-	trays                         [16]tray
-	refused, refusedWarm          atomic.Uint64
-	wait, lag, tailWait, lateness *series
+	trays                                        [16]tray
+	refused, refusedWarm                         atomic.Uint64
+	wait, lag, tailWait, lookupLatency, lateness *series
 
 	// The collector's own.
 	samples    []sample
@@ -76,7 +76,7 @@ type slot struct {
 func newMeter(start time.Time, warmup, end time.Duration) *meter {
 	m := &meter{
 		start: start, warmup: warmup, end: end,
-		wait: newSeries(), lag: newSeries(), tailWait: newSeries(), lateness: newSeries(),
+		wait: newSeries(), lag: newSeries(), tailWait: newSeries(), lookupLatency: newSeries(), lateness: newSeries(),
 	}
 	m.grew = sync.NewCond(&m.mu)
 	return m
@@ -208,12 +208,14 @@ func (m *meter) result() *Result {
 	defer m.mu.Unlock()
 	m.measured.refused = m.refusedWarm.Load()
 	r := &Result{
-		Figures:   m.measured.figures(m.warmup, max(m.end, m.warmup), &m.wait.whole, &m.lag.whole),
-		TailWait:  m.tailWait.whole.quantiles(),
-		SendDelay: m.lateness.whole.quantiles(),
-		Started:   m.start,
+		Figures:       m.measured.figures(m.warmup, max(m.end, m.warmup), &m.wait.whole, &m.lag.whole),
+		LookupLatency: m.lookupLatency.whole.quantiles(),
+		TailWait:      m.tailWait.whole.quantiles(),
+		SendDelay:     m.lateness.whole.quantiles(),
+		Started:       m.start,
 	}
 	if r.Seconds > 0 {
+		r.LookupsPerSecond = float64(m.lookupLatency.whole.TotalCount()) / r.Seconds
 		r.TailChecksPerSecond = float64(m.tailWait.whole.TotalCount()) / r.Seconds
 	}
 	for i := range m.slots {

@@ -32,7 +32,8 @@ still runs. The exit code is non-zero if the check found a violation or could no
 finish.`,
 		Example: `  switchyard bench --rate 150000 --duration 1m --readers 12 --retain 10s
   switchyard bench --rate 0 --clients 4 --json
-  switchyard bench --rate 40000 --clients 15000 --skew 1 --mixed`,
+  switchyard bench --rate 40000 --clients 15000 --skew 1 --mixed
+  switchyard bench --log new --rate 150000 --lookup-log bench --lookup-rate 10000`,
 		Args: takes(),
 	}
 	config := bench.Config{Layout: addLayoutFlags(cmd, "protocol")}
@@ -56,6 +57,8 @@ finish.`,
 	f.IntVar(&config.Readers, "readers", 0, "how many readers follow each log")
 	f.DurationVar(&config.Behind, "behind", 0, "have the readers replay what is at least this old, instead of following")
 	f.Float64Var(&config.TailRate, "tail-rate", 0, "tail checks a second")
+	f.Float64Var(&config.LookupRate, "lookup-rate", 0, "reads a second of one entry each, drawn at random from what an earlier bench wrote")
+	f.StringVar(&config.LookupLog, "lookup-log", "", "the `name` of the log to look entries up in (default the one under load)")
 	f.DurationVar(&config.Retain, "retain", 0, "trim what was checked this long ago, and all before it; 0 keeps everything")
 	f.StringVar(&config.Cursor, "cursor", "", "keep a cursor of this `name` during the run, so that nobody trims what is yet to be checked")
 	f.BoolVar(&onlyGRPC, "grpc", false, "speak only gRPC, as clients in other languages do")
@@ -132,6 +135,9 @@ func printBench(w io.Writer, config bench.Config, r *bench.Result) {
 	}
 	if config.TailRate > 0 {
 		fmt.Fprintf(w, "tail checks\t%.0f/s  %s\n", r.TailChecksPerSecond, r.TailWait)
+	}
+	if config.LookupRate > 0 {
+		fmt.Fprintf(w, "lookups\t%.0f/s, %d failed  %s\n", r.LookupsPerSecond, r.LookupsFailed, r.LookupLatency)
 	}
 	row(w, "refused", r.Refused)
 	row(w, "unacknowledged", r.Unacknowledged)
