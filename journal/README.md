@@ -58,6 +58,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | Checking | |
 |---|---|
 | [The model](model.md) | The handover in Promela, small enough for `make test` |
+| [Modelling the prepared successor](successor-model.md) | The rules hold with five additions, and one successor needs fewer of them than two |
 | [The simulator](simulator.md) | Whole clusters and their faults from one seed |
 | [`verify`](verify.md) | The promises, checked from outside on real processes |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |

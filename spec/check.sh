@@ -2,33 +2,39 @@
 # Checks the models with Spin.
 #
 #   check.sh                           every line of checks.txt
+#   check.sh --long                    every line of long.txt, which needs 9 GB for each job
 #   check.sh VERDICT MODEL SWITCH...   one line; with TRACE=1, print its counterexample
 #
-# JOBS is how many checks run at once. Each takes up to 1.9 GB.
+# JOBS is how many checks run at once. Each takes up to MEGABYTES of memory, 1900 by default.
 set -euo pipefail
 spec=$(cd "$(dirname "$0")" && pwd)
 
 have_spin() { command -v spin >/dev/null && command -v gcc >/dev/null; }
 
 check() {
-	local want=$1 model=$2 got optimize=-O0
+	local want=$1 model=$2 got optimize=-O0 megabytes=${MEGABYTES:-1900}
 	shift 2
 	local switches=("${@/#/-D}")
-	[ "$want" != holds ] || optimize=-O2
+	local search=-DSAFETY flags=(-n)
+	case $want in
+	holds) optimize=-O2 ;;
+	terminates) optimize=-O2 search=-DNP flags=(-n -l) ;; # No step is marked as progress, so any cycle is an error.
+	esac
 
 	work=$(mktemp -d)
 	trap 'rm -rf "$work"' EXIT
 	cp "$spec"/*.pml "$work"
 	cd "$work"
 	spin "${switches[@]}" -a "$model.pml"
-	gcc "$optimize" -w -DSAFETY -DNOREDUCE -DMEMLIM=1900 -o pan pan.c
-	./pan -n -w24 >report || true
+	gcc "$optimize" -w "$search" -DNOREDUCE -DMEMLIM="$megabytes" -o pan pan.c
+	./pan "${flags[@]}" -w$((megabytes > 4000 ? 27 : 24)) >report || true
 
 	# A search that ran out of depth or memory also reports no errors.
 	if grep -q 'pan:1: assertion violated' report; then
 		got=$(awk '/^pan:1:/ { print $4 }' report)
 	elif grep -q 'errors: 0' report && ! grep -Eq 'not completed|too small' report; then
 		got=holds
+		[ "$search" != -DNP ] || got=terminates
 	else
 		got="no verdict"
 	fi
@@ -41,8 +47,8 @@ check() {
 		echo "FAIL  $model $*: want $want, got $got"
 		return 1
 	fi
-	[ "$got" = holds ] || got="breaks $got"
-	printf 'ok    %-21s %8d states %3ds  %s %s\n' "$got" "$(awk '/states, stored/ { print $1 }' report)" "$SECONDS" "$model" "$*"
+	[[ $got = holds || $got = terminates ]] || got="breaks $got"
+	printf 'ok    %-21s %8d states %3ds  %s %s\n' "$got" "$(awk '/states, stored/ { printf "%d", $1 }' report)" "$SECONDS" "$model" "$*"
 }
 
 have_spin || "$spec/../tools/install.sh" spin gcc libc6-dev
@@ -55,8 +61,10 @@ if ! have_spin; then
 	exit 0
 fi
 
-if [ $# -gt 0 ]; then
-	check "$@"
-else
-	grep '^[a-z]' "$spec/checks.txt" | xargs -L 1 -P "${JOBS:-2}" "$spec/check.sh"
-fi
+check_all() { grep '^[a-z]' "$spec/$1" | xargs -L 1 -P "${JOBS:-2}" "$spec/check.sh"; }
+
+case ${1:-} in
+"") check_all checks.txt ;;
+--long) MEGABYTES=${MEGABYTES:-9000} check_all long.txt ;;
+*) check "$@" ;;
+esac

@@ -12,6 +12,9 @@ bool tail_covers = true;    /* 3: a tail check covers what was acknowledged befo
 bool reads_finish = true;   /* 3: whatever lies below a tail can be read */
 bool no_silent_drop = true; /* 4: an acknowledged append is where its answer says */
 bool writer_order = true;   /* 4: one writer's appends keep their order */
+bool resumes = true;        /* 6: from every state, the log can go on to serve */
+bool seal_agrees = true;    /* the seal after a planned swap returns the boundary */
+bool unreached = true;      /* not a promise: it falls to show that a model reaches a GOAL */
 
 /* Promise 5 is that all of these hold while nodes restart and disks go back. */
 
