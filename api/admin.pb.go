@@ -750,7 +750,9 @@ type Segment struct {
 	// The URL of its archive.
 	Location string `protobuf:"bytes,13,opt,name=location,proto3" json:"location,omitempty"`
 	// Whether it is being copied elsewhere.
-	Moving        bool `protobuf:"varint,14,opt,name=moving,proto3" json:"moving,omitempty"`
+	Moving bool `protobuf:"varint,14,opt,name=moving,proto3" json:"moving,omitempty"`
+	// The URL of its archive's mirror.
+	Mirror        string `protobuf:"bytes,20,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +883,13 @@ func (x *Segment) GetMoving() bool {
 		return x.Moving
 	}
 	return false
+}
+
+func (x *Segment) GetMirror() string {
+	if x != nil {
+		return x.Mirror
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -1401,6 +1410,8 @@ type MoveSegmentsRequest struct {
 	Protocol string `protobuf:"bytes,2,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// For the archive protocol, an s3:// or file:// URL that every node can reach.
 	Location string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	// Optionally a second such URL, for another copy. Each repairs the other.
+	Mirror string `protobuf:"bytes,5,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// Only segments that lie wholly before this position move. By default, the tail.
 	Before *uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
 	// Migrating a log that has one replica needs this. See Error.UNCONFIRMED.
@@ -1456,6 +1467,13 @@ func (x *MoveSegmentsRequest) GetProtocol() string {
 func (x *MoveSegmentsRequest) GetLocation() string {
 	if x != nil {
 		return x.Location
+	}
+	return ""
+}
+
+func (x *MoveSegmentsRequest) GetMirror() string {
+	if x != nil {
+		return x.Mirror
 	}
 	return ""
 }
@@ -1681,8 +1699,10 @@ type Policy struct {
 	CursorBytes uint64               `protobuf:"varint,3,opt,name=cursor_bytes,json=cursorBytes,proto3" json:"cursor_bytes,omitempty"`
 	CursorAge   *durationpb.Duration `protobuf:"bytes,4,opt,name=cursor_age,json=cursorAge,proto3" json:"cursor_age,omitempty"`
 	// Segments move to this URL, if it is set, once they have been sealed this long.
-	ArchiveTo     string               `protobuf:"bytes,5,opt,name=archive_to,json=archiveTo,proto3" json:"archive_to,omitempty"`
-	ArchiveAfter  *durationpb.Duration `protobuf:"bytes,6,opt,name=archive_after,json=archiveAfter,proto3" json:"archive_after,omitempty"`
+	ArchiveTo    string               `protobuf:"bytes,5,opt,name=archive_to,json=archiveTo,proto3" json:"archive_to,omitempty"`
+	ArchiveAfter *durationpb.Duration `protobuf:"bytes,6,opt,name=archive_after,json=archiveAfter,proto3" json:"archive_after,omitempty"`
+	// A second URL, for another copy of what is archived. Each repairs the other.
+	ArchiveMirror string `protobuf:"bytes,7,opt,name=archive_mirror,json=archiveMirror,proto3" json:"archive_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1777,13 @@ func (x *Policy) GetArchiveAfter() *durationpb.Duration {
 		return x.ArchiveAfter
 	}
 	return nil
+}
+
+func (x *Policy) GetArchiveMirror() string {
+	if x != nil {
+		return x.ArchiveMirror
+	}
+	return ""
 }
 
 type SetPolicyRequest struct {
@@ -2051,7 +2078,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa8\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x03\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x15\n" +
@@ -2067,7 +2094,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05pause\x18\v \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12)\n" +
 	"\x10under_replicated\x18\f \x01(\bR\x0funderReplicated\x12\x1a\n" +
 	"\blocation\x18\r \x01(\tR\blocation\x12\x16\n" +
-	"\x06moving\x18\x0e \x01(\bR\x06movingB\x06\n" +
+	"\x06moving\x18\x0e \x01(\bR\x06moving\x12\x16\n" +
+	"\x06mirror\x18\x14 \x01(\tR\x06mirrorB\x06\n" +
 	"\x04_end\"\x0f\n" +
 	"\rStatusRequest\"\xc1\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
@@ -2104,11 +2132,12 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x11RetireNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
-	"\x12RetireNodeResponse\"\xa5\x01\n" +
+	"\x12RetireNodeResponse\"\xbd\x01\n" +
 	"\x13MoveSegmentsRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1a\n" +
 	"\bprotocol\x18\x02 \x01(\tR\bprotocol\x12\x1a\n" +
-	"\blocation\x18\x03 \x01(\tR\blocation\x12\x1b\n" +
+	"\blocation\x18\x03 \x01(\tR\blocation\x12\x16\n" +
+	"\x06mirror\x18\x05 \x01(\tR\x06mirror\x12\x1b\n" +
 	"\x06before\x18\x04 \x01(\x04H\x00R\x06before\x88\x01\x01\x12\x1c\n" +
 	"\tconfirmed\x18\n" +
 	" \x01(\bR\tconfirmedB\t\n" +
@@ -2124,7 +2153,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\rsegments_left\x18\x02 \x01(\x04R\fsegmentsLeft\x12\x1d\n" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x14\n" +
-	"\x05stuck\x18\x04 \x03(\tR\x05stuck\"\xa1\x02\n" +
+	"\x05stuck\x18\x04 \x03(\tR\x05stuck\"\xc8\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\fretain_bytes\x18\x01 \x01(\x04R\vretainBytes\x128\n" +
 	"\n" +
@@ -2134,7 +2163,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"cursor_age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tcursorAge\x12\x1d\n" +
 	"\n" +
 	"archive_to\x18\x05 \x01(\tR\tarchiveTo\x12>\n" +
-	"\rarchive_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\farchiveAfter\"\x88\x01\n" +
+	"\rarchive_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\farchiveAfter\x12%\n" +
+	"\x0earchive_mirror\x18\a \x01(\tR\rarchiveMirror\"\x88\x01\n" +
 	"\x10SetPolicyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x12\x15\n" +

@@ -47,7 +47,13 @@ func (l *Log) Migrate(ctx context.Context, protocol string, options ...ChangeOpt
 // file:// URL, and returns where they end. Like [Log.Migrate] it does not wait, and
 // it takes the place of any earlier migration or archiving.
 func (l *Log) Archive(ctx context.Context, before uint64, location string) (uint64, error) {
-	return l.move(ctx, &api.MoveSegmentsRequest{Log: l.name, Protocol: api.ArchiveProtocol, Location: location, Before: &before})
+	return l.ArchiveMirrored(ctx, before, location, "")
+}
+
+// ArchiveMirrored is [Log.Archive] with a second copy at another URL. A read takes either
+// copy, and damage to one is repaired from the other.
+func (l *Log) ArchiveMirrored(ctx context.Context, before uint64, location, mirror string) (uint64, error) {
+	return l.move(ctx, &api.MoveSegmentsRequest{Log: l.name, Protocol: api.ArchiveProtocol, Location: location, Mirror: mirror, Before: &before})
 }
 
 // CancelMove stops a migration or an archiving. What has moved stays where it is.

@@ -92,6 +92,9 @@ func TestAccess(t *testing.T) {
 		must(admin.SetPolicy(root, policy))(t)
 		policy.Policy.RetainBytes = 1 << 30
 		must(admin.SetPolicy(owner, policy))(t)
+		policy.Policy.ArchiveMirror = url + "-mirror"
+		_, err = admin.SetPolicy(owner, policy)
+		requireError(t, api.Error_FORBIDDEN, err)
 		_, err = admin.MoveSegments(owner, &api.MoveSegmentsRequest{Log: "archived", Protocol: api.ArchiveProtocol, Location: url + "/.."})
 		requireError(t, api.Error_FORBIDDEN, err)
 		_, err = admin.GetProgress(owner, &api.GetProgressRequest{Of: &api.GetProgressRequest_Node{Node: "n1"}})

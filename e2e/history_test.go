@@ -104,6 +104,27 @@ func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 	})
 }
 
+func TestALostArchiveIsReportedOrRefilledFromItsMirror(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: []string{"--scrub-archive-every", "1s"}})
+	dir, mirror := t.TempDir(), blobtest.Folder(t)
+	location := (&url.URL{Scheme: "file", Path: dir}).String()
+	mirrored, alone := c.createLog(t, "mirrored", on()), c.createLog(t, "alone", on())
+	want := grow(t, mirrored, nil, on())
+	grow(t, alone, nil, on())
+	c.command(t).finishes("archive", "mirrored", "--to", location, "--mirror", mirror)
+	c.command(t).finishes("archive", "alone", "--to", location)
+	require.Equal(t, mirror, chain(t, mirrored)[0].Mirror)
+
+	require.NoError(t, os.Rename(dir, filepath.Join(t.TempDir(), "gone")))
+	c.requireAgreement(t, "mirrored", want)
+	c.awaitProblem(t, "has the only copy")
+	require.False(t, c.status(t).Healthy)
+	c.command(t).ok("log", "accept-loss", "alone", "--from", "0", "--to", "4", "--yes")
+	await(t, "the archive is refilled", func() bool { return len(objects(t, location)) == len(objects(t, mirror)) })
+	c.awaitHealthy(t)
+}
+
 func TestAnArchiveThatCannotBeWrittenSaysSoAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)

@@ -27,6 +27,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [The archive](archive.md) | Objects that are a function of the batches alone |
+| [Scrubbing an archive](archive-scrub.md) | A fill checks what is there, and a mirror is the same objects at a second URL |
 | [Stripes](striped.md) | A loglet made of loglets, whose tail is the first gap |
 
 | Speed | |

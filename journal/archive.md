@@ -22,5 +22,4 @@ before it switches, which doubles its cost. Another node must also read the last
 catch it, and would stay for ever. Instead the mover lets its write finish, looks at the chain, and condemns the placement
 again. A mover that dies in just that moment leaks one part.
 
-**Not done.** Archived segments are not scrubbed, and do not come back to disks. Damage there is found on read and never
-served, but there is nothing to repair it from.
+**Not done.** Archived segments do not come back to disks. [Scrubbing and mirrors](archive-scrub.md) came later.

@@ -17,6 +17,8 @@ type Placement struct {
 	Location string `json:"location,omitempty"`
 	// Generation is the etcd protocol's own: which founding of its cluster has the batches.
 	Generation uint64 `json:"generation,omitempty"`
+	// Mirror is a second location with the same data, if the protocol takes one.
+	Mirror string `json:"mirror,omitempty"`
 	// Busy hints that the segment is likely to fill up.
 	Busy bool `json:"busy,omitempty"`
 }
@@ -54,8 +56,8 @@ type Request struct {
 	Replicas int
 	// Stripes is how many children a composed protocol should have.
 	Stripes int
-	// Location is the operator's choice, where the protocol takes one.
-	Location string
+	// Location and Mirror are the operator's choice, where the protocol takes them.
+	Location, Mirror string
 	// Candidates are the nodes to choose from, best first, without their Copy.
 	// Those that are down come last and have no Run. Any beyond the first Replicas
 	// are in good health, so a protocol may spread over them all.
@@ -103,4 +105,14 @@ func (p Placement) Has(m Member) bool {
 // On returns p with only its members on one node.
 func (p Placement) On(node string) Placement {
 	return p.Filter(func(m Member) bool { return m.Node == node })
+}
+
+// Sites returns p as it would be with each of its locations alone.
+func (p Placement) Sites() []Placement {
+	if p.Mirror == "" {
+		return []Placement{p}
+	}
+	first, second := p, p
+	first.Mirror, second.Location, second.Mirror = "", p.Mirror, ""
+	return []Placement{first, second}
 }

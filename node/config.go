@@ -67,6 +67,8 @@ type Config struct {
 	// ScrubEvery how often it reads all that it holds. Zero means the default.
 	RepairAfter, ScrubEvery time.Duration
 	RepairRate              uint64
+	// ScrubArchiveEvery is how often each archived segment is read. Zero means ScrubEvery.
+	ScrubArchiveEvery time.Duration
 
 	// ClockError is added to the node's wall clock. It is for fault tests.
 	ClockError time.Duration

@@ -76,11 +76,14 @@ func (s *Segment) Nodes() []string {
 type Destination struct {
 	Protocol string `json:"protocol"`
 	Location string `json:"location,omitempty"`
+	// Mirror is a second location, for another copy.
+	Mirror string `json:"mirror,omitempty"`
 }
 
-// Holds reports whether p is at the destination.
+// Holds reports whether p is at the destination. A destination without a mirror does not take
+// away one that p has, so that a forgotten flag costs no copy.
 func (d Destination) Holds(p loglet.Placement) bool {
-	return p.Protocol == d.Protocol && (d.Location == "" || p.Location == d.Location)
+	return p.Protocol == d.Protocol && (d.Location == "" || p.Location == d.Location) && (d.Mirror == "" || p.Mirror == d.Mirror)
 }
 
 // A Goal sends the segments whose numbers are below some number to a destination.

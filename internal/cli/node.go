@@ -71,6 +71,7 @@ by another node. Every founder must be up for the first start.`,
 	flags.Var((*byteSize)(&config.RepairRate), "repair-rate", "the most that this node copies in a second, to repair, retire or archive")
 	flags.DurationVar(&config.RepairAfter, "repair-after", keeper.Defaults.RepairAfter, "how long a node may be away before its segments are copied again, and its etcd members are replaced")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", keeper.Defaults.ScrubEvery, "how often to read and check all that this node holds")
+	flags.DurationVar(&config.ScrubArchiveEvery, "scrub-archive-every", 0, "how often to read and check each archived segment (default --scrub-every)")
 	flags.DurationVar(&config.ClockError, "clock-error", 0, "for fault tests: add this to the node's wall clock")
 	must(flags.MarkHidden("clock-error"))
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")

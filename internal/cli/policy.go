@@ -54,7 +54,13 @@ and changes nothing without --yes.`,
 	age("cursor-age", "no cursor holds entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.CursorAge })
 	age("archive-after", "archive segments once they have been sealed this long", func(p *api.Policy) **durationpb.Duration { return &p.ArchiveAfter })
 	archive := cmd.Flags().String("archive-to", "", "the s3:// or file:// `URL` to archive to; empty for none")
-	given("archive-to", func(p *api.Policy) { p.ArchiveTo = *archive })
+	given("archive-to", func(p *api.Policy) {
+		if p.ArchiveTo = *archive; *archive == "" {
+			p.ArchiveMirror = ""
+		}
+	})
+	mirror := cmd.Flags().String("archive-mirror", "", "a second `URL`, for another copy of what is archived from now on; empty for none")
+	given("archive-mirror", func(p *api.Policy) { p.ArchiveMirror = *mirror })
 
 	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits")
 	flags := addLogFlags(cmd)
@@ -95,6 +101,9 @@ func printPolicy(w io.Writer, p *api.Policy) {
 	archive := "never"
 	if p.ArchiveTo != "" {
 		archive = fmt.Sprintf("to %s, after %s", p.ArchiveTo, p.ArchiveAfter.AsDuration())
+	}
+	if p.ArchiveMirror != "" {
+		archive += ", mirrored in " + p.ArchiveMirror
 	}
 	row(w, "retain:", limit(p.RetainBytes, p.RetainAge.AsDuration()))
 	row(w, "cursors may hold:", limit(p.CursorBytes, p.CursorAge.AsDuration()))

@@ -41,7 +41,7 @@ func (k *Keeper) empty(t *loop.Task, bin metastore.Bin) error {
 	for some := range slices.Chunk(garbage, deletesAtOnce) {
 		var deleted []metastore.Garbage
 		err := loop.Each(t, some, func(t *loop.Task, _ int, g metastore.Garbage) error {
-			place := chain.Destination{Protocol: g.Placement.Protocol, Location: g.Placement.Location}
+			place := chain.Destination{Protocol: g.Placement.Protocol, Location: g.Placement.Location, Mirror: g.Placement.Mirror}
 			if failing[place] {
 				return nil
 			}

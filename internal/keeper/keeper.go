@@ -32,6 +32,8 @@ type Options struct {
 	Rate uint64
 	// ScrubEvery is how often each of this node's copies is read and checked.
 	ScrubEvery time.Duration
+	// ScrubArchiveEvery is the same for archived segments. By default it is ScrubEvery.
+	ScrubArchiveEvery time.Duration
 }
 
 // Defaults are the options that suit production.
@@ -98,6 +100,8 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 			RepairAfter: cmp.Or(o.RepairAfter, Defaults.RepairAfter),
 			Rate:        cmp.Or(o.Rate, Defaults.Rate),
 			ScrubEvery:  cmp.Or(o.ScrubEvery, Defaults.ScrubEvery),
+
+			ScrubArchiveEvery: cmp.Or(o.ScrubArchiveEvery, o.ScrubEvery, Defaults.ScrubEvery),
 		},
 		wards: map[*virtuallog.Log]*ward{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
 	}
@@ -116,6 +120,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
 	e.Go(k.scrub)
 	e.Go(k.settleExtents)
+	e.Go(k.scrubArchives)
 	return k
 }
 

@@ -97,8 +97,10 @@ func (k *Keeper) carry(t *loop.Task, w *ward, s *chain.Segment, step step) (*cha
 		return nil, err
 	}
 	if target.ID != s.Placement.ID {
-		if err := k.verify(t, w, s, target); err != nil {
-			return nil, fmt.Errorf("reading the new copy back: %w", err)
+		for _, site := range target.Sites() {
+			if err := k.verify(t, w, s, site); err != nil {
+				return nil, fmt.Errorf("reading the new copy back: %w", err)
+			}
 		}
 	}
 	if step == fill && !whole {

@@ -35,6 +35,8 @@ func (k *Keeper) nextStep(w *ward, s *chain.Segment) step {
 		return relocate
 	case anyGroup(s.Placement, k.spreadable):
 		return spread
+	case k.damagedInArchive(s): // It comes after relocate, which is the way out of a location that is gone for good.
+		return fill
 	}
 	return rest
 }
@@ -161,7 +163,8 @@ func (k *Keeper) place(to chain.Destination, layout chain.Layout, candidates []l
 		return nil, err
 	}
 	request := loglet.Request{
-		Replicas: layout.Replicas, Stripes: layout.Stripes, Location: to.Location, Candidates: candidates, Zones: map[string]string{},
+		Replicas: layout.Replicas, Stripes: layout.Stripes, Location: to.Location, Mirror: to.Mirror,
+		Candidates: candidates, Zones: map[string]string{},
 	}
 	for _, n := range k.logs.Store.Nodes() {
 		request.Zones[n.Name] = n.Zone

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -279,9 +280,10 @@ func TestDamageIsMendedThoughTheSegmentWaitsForAnAbsentNode(t *testing.T) {
 	}
 }
 
-func TestAMoveWhoseTargetIsDamagedIsPlacedAnew(t *testing.T) {
-	for _, object := range []string{"index", "000000"} {
-		t.Run(object, func(t *testing.T) {
+func TestAMoveWhoseTargetIsDamagedIsWrittenAgainOrPlacedAnew(t *testing.T) {
+	for _, name := range []string{"index", "000000", "index, for good", "000000, for good"} {
+		object, forGood := strings.CutSuffix(name, ", for good")
+		t.Run(name, func(t *testing.T) {
 			story(t, slow, nodes(3), func(r *rig) {
 				r.create(chain.Layout{}, "n1")
 				r.grow(1, 200)
@@ -295,9 +297,14 @@ func TestAMoveWhoseTargetIsDamagedIsPlacedAnew(t *testing.T) {
 				}
 				r.await("the copy is written", func() bool { return len(objects("index")) > 0 })
 				spoiled := r.sealed()[0].Moving.ID
-				require.NoError(t, os.WriteFile(objects(object)[0], []byte("rot"), 0o600))
+				path := objects(object)[0]
+				require.NoError(t, os.WriteFile(path, []byte("rot"), 0o600))
+				if forGood { // No file can take the place of a folder.
+					require.NoError(t, os.Remove(path))
+					require.NoError(t, os.Mkdir(path, 0o700))
+				}
 				r.await("it has moved", func() bool { return r.sealed()[0].Placement.Protocol == "archive" })
-				require.NotEqual(t, spoiled, r.sealed()[0].Placement.ID)
+				require.Equal(t, forGood, r.sealed()[0].Placement.ID != spoiled)
 				r.requireReadable()
 			})
 		})

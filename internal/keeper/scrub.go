@@ -50,20 +50,25 @@ func (k *Keeper) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
 	return found
 }
 
-// scrub reads each of this node's copies once in every period, at a time that its
-// ID picks. So it needs no memory, and restarts do not keep it from getting round.
+// scrub reads each of this node's copies once in every period.
 func (k *Keeper) scrub(t *loop.Task) {
 	k.takeStock(t)
-	period := k.options.ScrubEvery
-	for done := t.Now(); ; {
-		t.Sleep(min(period/minSlots, maxSlot))
-		from, length := time.Duration(done.UnixNano())%period, t.Since(done)
-		done = t.Now()
-		due := func(copy uint64) bool { return (time.Duration(copy%uint64(period))-from+period)%period < length }
+	inSlots(t, k.options.ScrubEvery, func(due func(id uint64) bool) {
 		for _, h := range k.holdings(t, due) {
 			_, _ = loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Scrub(h.copy, done) }) // The audit sees what it found.
 			k.suspect(h.copy)
 		}
+	})
+}
+
+// inSlots calls visit for ever, such that each ID is due once in every period, at a time that
+// the ID picks. So a scrub needs no memory, and restarts do not keep it from getting round.
+func inSlots(t *loop.Task, period time.Duration, visit func(due func(id uint64) bool)) {
+	for done := t.Now(); ; {
+		t.Sleep(min(period/minSlots, maxSlot))
+		from, length := time.Duration(done.UnixNano())%period, t.Since(done)
+		done = t.Now()
+		visit(func(id uint64) bool { return (time.Duration(id%uint64(period))-from+period)%period < length })
 	}
 }
 
@@ -149,6 +154,9 @@ func (k *Keeper) auditSuspects(t *loop.Task) error {
 
 var errLacking = errors.New("the copy lacks a batch")
 
+// lacking is a source with which a Fill succeeds only if it has nothing to write.
+func lacking(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) { return nil, errLacking }
+
 // auditCopy says in the chain if a copy is not whole. Mending it is then like
 // filling the holes of a fresh segment, and until then everyone can see the risk.
 func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
@@ -172,7 +180,7 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 		return err
 	}
 	// Only the protocol knows what each copy should hold, and it asks for what is missing.
-	err = store.Fill(t, own, s.End.Offset, func(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) { return nil, errLacking })
+	err = store.Fill(t, own, s.End.Offset, lacking)
 	if err == nil {
 		return nil
 	}

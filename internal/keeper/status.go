@@ -63,7 +63,7 @@ func (k *Keeper) UnderReplicated(s *chain.Segment) bool {
 	if h, ok := k.holders(s.Placement); ok {
 		return !s.Empty() && !h.Whole
 	}
-	return !s.Empty() && anyMember(s.Placement, func(m loglet.Member) bool {
+	return k.damagedInArchive(s) || !s.Empty() && anyMember(s.Placement, func(m loglet.Member) bool {
 		switch {
 		case !k.present(m):
 			return true
@@ -84,11 +84,14 @@ func (k *Keeper) Repair(t *loop.Task) Progress {
 	var (
 		p       Progress
 		missing []stretch
+		damaged []stretch // in an archive
 		short   int
 	)
 	for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return k.UnderReplicated(s) }) {
 		p.add(s)
 		switch n := len(missing) - 1; {
+		case k.damagedInArchive(s):
+			damaged = append(damaged, stretch{c, s, s})
 		case !k.missing(s):
 			if anyGroup(s.Placement, func(g []loglet.Member) bool { return slices.ContainsFunc(g, k.unwanted) && !k.improvable(g) }) {
 				short++
@@ -104,6 +107,9 @@ func (k *Keeper) Repair(t *loop.Task) Progress {
 	}
 	if more := len(missing) - maxProblems; more > 0 {
 		p.Stuck = append(p.Stuck, fmt.Sprintf("%d more ranges of positions are out of reach", more))
+	}
+	if len(damaged) > 0 {
+		p.Stuck = append(p.Stuck, describeDamage(damaged[0].c, damaged[0].first, len(damaged)))
 	}
 	if short > 0 {
 		p.Stuck = append(p.Stuck, fmt.Sprintf("%d segments cannot be repaired, as only %d nodes take copies: add a node", short, len(k.view.targets)))

@@ -55,12 +55,12 @@ func ownCursor(ctx context.Context, log, cursor string) error {
 
 // mayArchive keeps a log's admin from choosing a URL, which the nodes would write to
 // with their own rights. It may use the one that the log's policy has already.
-func (s *Server) mayArchive(ctx context.Context, t *loop.Task, name, location string) error {
-	if location == "" || access.From(ctx).May(access.Cluster, "") {
+func (s *Server) mayArchive(ctx context.Context, t *loop.Task, name, location, mirror string) error {
+	if location == "" && mirror == "" || access.From(ctx).May(access.Cluster, "") {
 		return nil
 	}
 	log, err := s.Engine.Logs.Latest(t, name)
-	if err == nil && log.Chain.Policy.Archive.Location != location {
+	if err == nil && (log.Chain.Policy.Archive.Location != location || log.Chain.Policy.Archive.Mirror != mirror) {
 		err = api.Errorf(api.Error_FORBIDDEN, "to choose an archive's URL takes an access token that grants cluster")
 	}
 	return err

@@ -25,13 +25,13 @@ func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*a
 // MoveSegments implements [api.AdminServer].
 func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest) (*api.MoveSegmentsResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
-		if err := s.mayArchive(ctx, t, req.Log, req.Location); err != nil {
+		if err := s.mayArchive(ctx, t, req.Log, req.Location, req.Mirror); err != nil {
 			return nil, err
 		}
 		if err := s.warnOfMigration(t, req.Log, req.Protocol); err != nil && !req.Confirmed {
 			return nil, err
 		}
-		to := chain.Destination{Protocol: req.Protocol, Location: req.Location}
+		to := chain.Destination{Protocol: req.Protocol, Location: req.Location, Mirror: req.Mirror}
 		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), caller(ctx))
 		return &api.MoveSegmentsResponse{Before: uint64(before)}, err
 	})
@@ -59,12 +59,12 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		Retain:  chain.Limit{Bytes: p.GetRetainBytes(), Age: p.GetRetainAge().AsDuration()},
 		Cursors: chain.Limit{Bytes: p.GetCursorBytes(), Age: p.GetCursorAge().AsDuration()},
 	}
-	if p.GetArchiveTo() != "" {
-		policy.Archive = chain.Destination{Protocol: api.ArchiveProtocol, Location: p.ArchiveTo}
+	if p.GetArchiveTo() != "" || p.GetArchiveMirror() != "" {
+		policy.Archive = chain.Destination{Protocol: api.ArchiveProtocol, Location: p.ArchiveTo, Mirror: p.ArchiveMirror}
 		policy.ArchiveAfter = p.ArchiveAfter.AsDuration()
 	}
 	return call(ctx, s, func(t *loop.Task) (*api.SetPolicyResponse, error) {
-		if err := s.mayArchive(ctx, t, req.Log, p.GetArchiveTo()); err != nil {
+		if err := s.mayArchive(ctx, t, req.Log, p.GetArchiveTo(), p.GetArchiveMirror()); err != nil {
 			return nil, err
 		}
 		if err := policy.Check(); err != nil {
@@ -83,7 +83,7 @@ func describePolicy(p chain.Policy) *api.Policy {
 	return &api.Policy{
 		RetainBytes: p.Retain.Bytes, RetainAge: durationpb.New(p.Retain.Age),
 		CursorBytes: p.Cursors.Bytes, CursorAge: durationpb.New(p.Cursors.Age),
-		ArchiveTo: p.Archive.Location, ArchiveAfter: durationpb.New(p.ArchiveAfter),
+		ArchiveTo: p.Archive.Location, ArchiveMirror: p.Archive.Mirror, ArchiveAfter: durationpb.New(p.ArchiveAfter),
 	}
 }
 

@@ -95,6 +95,14 @@ func (c centralLoglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([
 }
 
 func (c centralLoglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
+	if c.segment(p).sealed && length > 0 && loglet.Offset(len(c.segment(p).batches)) >= length {
+		return c.do(t, "central.scrub", p, func(s *centralSegment) error {
+			if loglet.Offset(len(s.batches)) < length {
+				return errors.New("the segment has been deleted")
+			}
+			return nil
+		})
+	}
 	var all [][]byte
 	for loglet.Offset(len(all)) < length {
 		batches, err := source(t, loglet.Offset(len(all)), length)

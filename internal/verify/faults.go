@@ -107,6 +107,7 @@ var faultKinds = []faultKind{
 	{name: "wrong-clock", weight: 2, survivable: true, inject: (*nemesis).wrongClock},
 	{name: "migrate", weight: 2, inject: (*nemesis).migrate},
 	{name: "archive", weight: 2, inject: (*nemesis).archive},
+	{name: "damage-archive", weight: 1, inject: (*nemesis).damageArchive},
 	{name: "retire", weight: 2, inject: (*nemesis).retire},
 	{name: "wipe", weight: 2, survivable: true, inject: (*nemesis).wipe},
 	{name: "roll-back", weight: 2, survivable: true, inject: (*nemesis).rollBack},

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -21,11 +19,6 @@ import (
 func (n *nemesis) migrate(rng *rand.Rand) (string, func()) {
 	t, protocol := n.workload.anyTarget(rng), oneOf(rng, n.Protocols)
 	return t.name + " to " + protocol, n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: protocol})
-}
-
-func (n *nemesis) archive(rng *rand.Rand) (string, func()) {
-	t, location := n.workload.anyTarget(rng), url.URL{Scheme: "file", Path: filepath.Join(n.cluster.Dir(), "archive")}
-	return t.name, n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: api.ArchiveProtocol, Location: location.String()})
 }
 
 // move asks for a move now and then, and sometimes cancels it half way.

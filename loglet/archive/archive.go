@@ -7,15 +7,17 @@
 //	ID[:2]/ID.index       where the blocks are; written last
 //
 // The objects are a function of the batches alone, so two nodes that fill the same
-// placement write the same bytes, and it does not matter whose land.
+// placement write the same bytes, and it does not matter whose land. A placement with
+// a mirror has the same objects there too. A read takes them from either location.
 package archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -38,27 +40,41 @@ const (
 type Store struct {
 	loop    *loop.Loop
 	blobs   map[string]blob.Store // by location
-	indexes map[uint64]index      // by placement
-	cached  []uint64              // oldest first
+	indexes map[indexKey]index
+	cached  []indexKey // oldest first
+	// failed is the location at which a read last failed. Its mirror is asked first,
+	// so that a location which is down does not cost every read a timeout.
+	failed string
+}
+
+type indexKey struct {
+	location  string
+	placement uint64
 }
 
 var _ loglet.Store = (*Store)(nil)
 
 // New returns the store of a node.
 func New(l *loop.Loop) *Store {
-	return &Store{loop: l, blobs: map[string]blob.Store{}, indexes: map[uint64]index{}}
+	return &Store{loop: l, blobs: map[string]blob.Store{}, indexes: map[indexKey]index{}}
 }
 
 func prefix(p loglet.Placement) string          { return fmt.Sprintf("%02x/%016x.", p.ID>>56, p.ID) }
 func indexName(p loglet.Placement) string       { return prefix(p) + "index" }
 func partName(p loglet.Placement, n int) string { return fmt.Sprintf("%s%06d", prefix(p), n) }
 
-// Place implements [loglet.Store]. The storage decides how many copies there are.
+// Place implements [loglet.Store]. The storage decides how many copies each location keeps.
 func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
-	if err := blob.Check(r.Location); err != nil {
-		return loglet.Placement{}, api.Errorf(api.Error_INVALID, "%v", err)
+	p := loglet.Placement{ID: s.loop.NewID(), Location: r.Location, Mirror: r.Mirror}
+	for _, site := range p.Sites() {
+		if err := blob.Check(site.Location); err != nil {
+			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "%v", err)
+		}
 	}
-	return loglet.Placement{ID: s.loop.NewID(), Location: r.Location}, nil
+	if strings.TrimRight(p.Mirror, "/") == strings.TrimRight(p.Location, "/") {
+		return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive cannot be its own mirror")
+	}
+	return p, nil
 }
 
 func (s *Store) open(t *loop.Task, p loglet.Placement) (blob.Store, error) {
@@ -74,19 +90,41 @@ func (s *Store) open(t *loop.Task, p loglet.Placement) (blob.Store, error) {
 
 // Read implements [loglet.Store].
 func (s *Store) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
-	blobs, err := s.open(t, p)
+	sites := p.Sites()
+	if p.Location == s.failed {
+		slices.Reverse(sites)
+	}
+	var errs []error
+	for _, site := range sites {
+		batches, err := s.readSite(t, site, r)
+		if err == nil {
+			return batches, nil
+		}
+		s.failed, errs = site.Location, append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (s *Store) readSite(t *loop.Task, site loglet.Placement, r loglet.Range) ([][]byte, error) {
+	blobs, err := s.open(t, site)
 	if err != nil {
 		return nil, err
 	}
-	x := s.indexes[p.ID]
+	key := indexKey{site.Location, site.ID}
+	x := s.indexes[key]
 	if x == nil {
-		if x, err = fetchIndex(t, blobs, p); err != nil {
+		if x, err = fetchIndex(t, blobs, site); err != nil {
 			return nil, err
 		}
-		s.cache(p.ID, x)
+		s.cache(key, x)
 	}
+	return readBlocks(t, blobs, site, x, r)
+}
+
+// readBlocks is Read at one location, whose index is x.
+func readBlocks(t *loop.Task, blobs blob.Store, p loglet.Placement, x index, r loglet.Range) ([][]byte, error) {
 	blocks := x.covering(r.From, r.To, min(r.Limit, maxRead))
-	if len(blocks) == 0 {
+	if len(blocks) == 0 || r.From >= r.To {
 		return nil, fmt.Errorf("%s in %s has no batch %d", indexName(p), p.Location, r.From)
 	}
 	batches, err := loop.Block(t, readTimeout, func(ctx context.Context) ([][]byte, error) {
@@ -113,11 +151,11 @@ func (s *Store) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte
 	return batches[:n], nil
 }
 
-func (s *Store) cache(id uint64, x index) {
-	if s.indexes[id] != nil {
+func (s *Store) cache(key indexKey, x index) {
+	if s.indexes[key] != nil {
 		return
 	}
-	if s.indexes[id], s.cached = x, append(s.cached, id); len(s.cached) > cachedIndexes {
+	if s.indexes[key], s.cached = x, append(s.cached, key); len(s.cached) > cachedIndexes {
 		delete(s.indexes, s.cached[0])
 		s.cached = s.cached[1:]
 	}
@@ -136,46 +174,23 @@ func fetchIndex(t *loop.Task, blobs blob.Store, p loglet.Placement) (index, erro
 		}
 		x, err := decodeIndex(data)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", loglet.ErrSpoiled, err)
+			return nil, fmt.Errorf("%s in %s: %w", indexName(p), p.Location, err)
 		}
 		return x, nil
 	})
 }
 
-// Fill implements [loglet.Store]. One that was interrupted starts again.
-func (s *Store) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
-	blobs, err := s.open(t, p)
-	if err != nil {
-		return err
+// Delete implements [loglet.Store].
+func (s *Store) Delete(t *loop.Task, p loglet.Placement) error {
+	var errs []error
+	for _, site := range p.Sites() {
+		errs = append(errs, s.deleteSite(t, site))
 	}
-	if _, err := fetchIndex(t, blobs, p); !errors.Is(err, blob.ErrNotFound) {
-		return err
-	}
-	put := func(name string, pieces [][]byte) error {
-		return t.Block(writeTimeout, func(ctx context.Context) error {
-			return blobs.Put(ctx, name, bytes.NewReader(bytes.Join(pieces, nil)))
-		})
-	}
-	var l layout
-	for l.next < length {
-		batches, err := source(t, l.next, length)
-		if err != nil {
-			return err
-		}
-		for _, b := range batches {
-			if n, part := l.add(b, l.next+1 == length); part != nil {
-				if err := put(partName(p, n), part); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return put(indexName(p), [][]byte{l.index.encode()})
+	return errors.Join(errs...)
 }
 
-// Delete implements [loglet.Store]. It goes backwards through the listing, so
-// that the index never outlives a part.
-func (s *Store) Delete(t *loop.Task, p loglet.Placement) error {
+// deleteSite goes backwards through the listing, so that the index never outlives a part.
+func (s *Store) deleteSite(t *loop.Task, p loglet.Placement) error {
 	blobs, err := s.open(t, p)
 	if err != nil {
 		return err

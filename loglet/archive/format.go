@@ -27,6 +27,9 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// errFormat is not damage, so nothing is written over the objects.
+var errFormat = errors.New("an archive has an unknown format")
+
 // An entry describes one block.
 type entry struct {
 	From, To             loglet.Offset
@@ -48,7 +51,7 @@ func decodeIndex(b []byte) (index, error) {
 		return nil, errors.New("an archive's index fails its checksum")
 	}
 	if v := le.Uint32(b[4:]); v != version {
-		return nil, fmt.Errorf("an archive has format %d, and this version knows %d", v, version)
+		return nil, fmt.Errorf("%w: it is %d, and this version knows %d", errFormat, v, version)
 	}
 	x := make([]entry, len(b[8:])/binary.Size(entry{}))
 	_, err := binary.Decode(b[8:], le, x)
@@ -66,12 +69,16 @@ func (x index) covering(from, to loglet.Offset, limit int) []entry {
 	return x[:n]
 }
 
-// decodeBlocks splits the bytes of consecutive blocks into batches.
+// decodeBlocks splits the bytes of consecutive blocks into batches. It stops before a
+// damaged block, and fails only if that is the first: a mirror may be damaged in another.
 func decodeBlocks(blocks []entry, data []byte) ([][]byte, error) {
 	var batches [][]byte
 	for _, e := range blocks {
 		block := data[:e.Size]
 		if data = data[e.Size:]; crc32.Checksum(block, castagnoli) != e.Sum {
+			if len(batches) > 0 {
+				break
+			}
 			return nil, fmt.Errorf("batches %d to %d fail their checksum", e.From, e.To)
 		}
 		for len(block) > 0 {

@@ -374,6 +374,7 @@ class Segment(_message.Message):
     UNDER_REPLICATED_FIELD_NUMBER: _builtins.int
     LOCATION_FIELD_NUMBER: _builtins.int
     MOVING_FIELD_NUMBER: _builtins.int
+    MIRROR_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     start: _builtins.int
     end: _builtins.int
@@ -388,6 +389,8 @@ class Segment(_message.Message):
     """The URL of its archive."""
     moving: _builtins.bool
     """Whether it is being copied elsewhere."""
+    mirror: _builtins.str
+    """The URL of its archive's mirror."""
     @_builtins.property
     def nodes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -417,10 +420,11 @@ class Segment(_message.Message):
         under_replicated: _builtins.bool = ...,
         location: _builtins.str = ...,
         moving: _builtins.bool = ...,
+        mirror: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "opened", b"opened", "pause", b"pause"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "by", b"by", "bytes", b"bytes", "end", b"end", "location", b"location", "moving", b"moving", "nodes", b"nodes", "number", b"number", "opened", b"opened", "pause", b"pause", "protocol", b"protocol", "reason", b"reason", "sequencer", b"sequencer", "start", b"start", "under_replicated", b"under_replicated"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "by", b"by", "bytes", b"bytes", "end", b"end", "location", b"location", "mirror", b"mirror", "moving", b"moving", "nodes", b"nodes", "number", b"number", "opened", b"opened", "pause", b"pause", "protocol", b"protocol", "reason", b"reason", "sequencer", b"sequencer", "start", b"start", "under_replicated", b"under_replicated"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
@@ -658,6 +662,7 @@ class MoveSegmentsRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     PROTOCOL_FIELD_NUMBER: _builtins.int
     LOCATION_FIELD_NUMBER: _builtins.int
+    MIRROR_FIELD_NUMBER: _builtins.int
     BEFORE_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
     log: _builtins.str
@@ -667,6 +672,8 @@ class MoveSegmentsRequest(_message.Message):
     """
     location: _builtins.str
     """For the archive protocol, an s3:// or file:// URL that every node can reach."""
+    mirror: _builtins.str
+    """Optionally a second such URL, for another copy. Each repairs the other."""
     before: _builtins.int
     """Only segments that lie wholly before this position move. By default, the tail."""
     confirmed: _builtins.bool
@@ -677,12 +684,13 @@ class MoveSegmentsRequest(_message.Message):
         log: _builtins.str = ...,
         protocol: _builtins.str = ...,
         location: _builtins.str = ...,
+        mirror: _builtins.str = ...,
         before: _builtins.int | None = ...,
         confirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "before", b"before"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "before", b"before", "confirmed", b"confirmed", "location", b"location", "log", b"log", "protocol", b"protocol"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_before", b"_before", "before", b"before", "confirmed", b"confirmed", "location", b"location", "log", b"log", "mirror", b"mirror", "protocol", b"protocol"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__before: _TypeAlias = _typing.Literal["before"]  # noqa: Y015
     _WhichOneofArgType__before: _TypeAlias = _typing.Literal["_before", b"_before"]  # noqa: Y015
@@ -779,12 +787,15 @@ class Policy(_message.Message):
     CURSOR_AGE_FIELD_NUMBER: _builtins.int
     ARCHIVE_TO_FIELD_NUMBER: _builtins.int
     ARCHIVE_AFTER_FIELD_NUMBER: _builtins.int
+    ARCHIVE_MIRROR_FIELD_NUMBER: _builtins.int
     retain_bytes: _builtins.int
     """Entries are trimmed once this many bytes follow them, or once they are this old."""
     cursor_bytes: _builtins.int
     """Cursors do not hold back the trimming of entries beyond these limits."""
     archive_to: _builtins.str
     """Segments move to this URL, if it is set, once they have been sealed this long."""
+    archive_mirror: _builtins.str
+    """A second URL, for another copy of what is archived. Each repairs the other."""
     @_builtins.property
     def retain_age(self) -> _duration_pb2.Duration: ...
     @_builtins.property
@@ -800,10 +811,11 @@ class Policy(_message.Message):
         cursor_age: _duration_pb2.Duration | None = ...,
         archive_to: _builtins.str = ...,
         archive_after: _duration_pb2.Duration | None = ...,
+        archive_mirror: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "cursor_age", b"cursor_age", "retain_age", b"retain_age"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "archive_to", b"archive_to", "cursor_age", b"cursor_age", "cursor_bytes", b"cursor_bytes", "retain_age", b"retain_age", "retain_bytes", b"retain_bytes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "archive_mirror", b"archive_mirror", "archive_to", b"archive_to", "cursor_age", b"cursor_age", "cursor_bytes", b"cursor_bytes", "retain_age", b"retain_age", "retain_bytes", b"retain_bytes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Fill implements [loglet.Store]. It reads and checks all that each location has already, and
+// writes the whole segment to one that lacks anything. So one call makes a new copy, finishes an
+// interrupted one, and repairs a damaged one. With a source that only fails, it is a scrub.
+//
+// Writing over a damaged copy is safe even while that copy is read or is the source, because each
+// object is replaced atomically, and by the bytes that it should have had.
+func (s *Store) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
+	var errs []error
+	for _, site := range p.Sites() {
+		errs = append(errs, s.fillSite(t, site, length, source))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offset, source loglet.Source) error {
+	blobs, err := s.open(t, site)
+	if err != nil {
+		return err
+	}
+	flaw := check(t, blobs, site, length)
+	if flaw == nil || errors.Is(flaw, errFormat) {
+		return flaw
+	}
+	if err = write(t, blobs, site, length, source); err != nil && !errors.Is(flaw, blob.ErrNotFound) {
+		return fmt.Errorf("%w: %w: %w", loglet.ErrSpoiled, flaw, err)
+	}
+	return err
+}
+
+// check reads every block below length, against an index that is fetched for the purpose.
+func check(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.Offset) error {
+	x, err := fetchIndex(t, blobs, site)
+	for at := loglet.Offset(0); err == nil && at < length; {
+		var batches [][]byte
+		batches, err = readBlocks(t, blobs, site, x, loglet.Range{From: at, To: length, Limit: maxRead})
+		at += loglet.Offset(len(batches))
+	}
+	return err
+}
+
+// write puts every part, and then the index.
+func write(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.Offset, source loglet.Source) error {
+	put := func(name string, pieces [][]byte) error {
+		return t.Block(writeTimeout, func(ctx context.Context) error {
+			return blobs.Put(ctx, name, bytes.NewReader(bytes.Join(pieces, nil)))
+		})
+	}
+	var l layout
+	for l.next < length {
+		batches, err := source(t, l.next, length)
+		if err != nil {
+			return err
+		}
+		for _, b := range batches {
+			if n, part := l.add(b, l.next+1 == length); part != nil {
+				if err := put(partName(site, n), part); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return put(indexName(site), [][]byte{l.index.encode()})
+}
