@@ -106,7 +106,7 @@ func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 
 func TestALostArchiveIsReportedOrRefilledFromItsMirror(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 3, NoEtcdLoglet: true, NodeArgs: []string{"--scrub-archive-every", "1s"}})
+	c := start(t, local.Config{Nodes: 3, NodeArgs: []string{"--scrub-archive-every", "1s"}})
 	dir, mirror := t.TempDir(), blobtest.Folder(t)
 	location := (&url.URL{Scheme: "file", Path: dir}).String()
 	mirrored, alone := c.createLog(t, "mirrored", on()), c.createLog(t, "alone", on())

@@ -46,6 +46,7 @@ type Store interface {
 	// beyond r.To, and no more once they reach r.Limit bytes. The caller knows that
 	// everything below r.To is committed, so any intact copy will do. A store whose
 	// queue for the read is full returns [ErrOverloaded].
+	// If the range is empty or starts beyond what p holds, however far, Read fails.
 	Read(t *loop.Task, p Placement, r Range) ([][]byte, error)
 
 	// Fill makes p hold every batch below length, durably and in every copy that

@@ -77,6 +77,9 @@ func (b bucket) sealAndList(t *loop.Task, p loglet.Placement) ([]blob.Object, er
 
 // Read returns one batch, which is all that it must.
 func (b bucket) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	if r.From >= r.To {
+		return nil, errors.New("the range is empty")
+	}
 	batch, err := b.get(t, batchOf(p, r.From))
 	return [][]byte{batch}, err
 }

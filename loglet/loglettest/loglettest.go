@@ -84,6 +84,7 @@ func (h Harness) storeChecks() []check {
 	checks := []check{
 		{"Place", checkPlace},
 		{"ReadLimits", checkReadLimits},
+		{"ReadAbsurdRanges", checkReadAbsurdRanges},
 		{"FillLargestBatches", checkFillLargest},
 		{"FillRepeated", checkFillRepeated},
 		{"FillInterrupted", checkFillInterrupted},

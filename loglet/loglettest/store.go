@@ -1,7 +1,9 @@
 package loglettest
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -45,6 +47,37 @@ func checkReadLimits(c *trial) {
 		for _, to := range []loglet.Offset{from + 1, min(from+10, length), length} {
 			for _, limit := range []int{1, 100, 101, 5000, 1 << 30} {
 				c.read(c.away, p, data, from, to, limit)
+			}
+		}
+	}
+}
+
+// Offsets come from chains and from other nodes, and a salvage asks for all that there is.
+// So a range may be empty, or lie near where an offset or an int overflows.
+func checkReadAbsurdRanges(c *trial) {
+	const length = 10
+	data := small()
+	p := c.filled(data, length)
+	offsets := []loglet.Offset{0, 3, length, math.MaxInt64 - 1, math.MaxInt64, 1 << 63, 1<<63 + 1, math.MaxUint64 - 1, math.MaxUint64}
+	for _, from := range offsets {
+		for _, to := range offsets {
+			for _, limit := range []int{0, 1 << 20, math.MaxInt} {
+				var batches [][]byte
+				err := c.try(c.away, "Read", func(t *loop.Task) (err error) {
+					batches, err = c.away.Store.Read(t, p, loglet.Range{From: from, To: to, Limit: limit})
+					return err
+				})
+				if err != nil {
+					continue
+				}
+				if len(batches) == 0 || from >= to || from >= length || loglet.Offset(len(batches)) > min(to, length)-from {
+					c.fatalf("Read of [%d, %d) returned %d batches, of a segment that has %d", from, to, len(batches), length)
+				}
+				for i, batch := range batches {
+					if offset := from + loglet.Offset(i); !bytes.Equal(batch, data(offset)) {
+						c.fatalf("Read returned the wrong batch at offset %d", offset)
+					}
+				}
 			}
 		}
 	}

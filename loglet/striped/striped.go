@@ -47,7 +47,12 @@ func stripes(p loglet.Placement) []stripe {
 }
 
 // below is how many of the segment's first n batches the stripe holds.
-func (s stripe) below(n loglet.Offset) loglet.Offset { return (n + s.width - 1 - s.index) / s.width }
+func (s stripe) below(n loglet.Offset) loglet.Offset {
+	if n <= s.index {
+		return 0
+	}
+	return (n-s.index-1)/s.width + 1
+}
 
 // outer is the segment's offset for one of the stripe's.
 func (s stripe) outer(inner loglet.Offset) loglet.Offset { return inner*s.width + s.index }
@@ -87,20 +92,24 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 	if len(all) == 0 {
 		return nil, errors.New("the placement has no stripes")
 	}
-	reads := make([]*loop.Future[[][]byte], min(len(all), int(r.To-r.From)))
+	if r.From >= r.To {
+		return nil, errors.New("the range is empty")
+	}
+	width, wanted := loglet.Offset(len(all)), r.To-r.From
+	reads := make([]*loop.Future[[][]byte], min(width, wanted))
 	share := (r.Limit-1)/len(reads) + 1
 	if r.Limit >= loglet.BulkRead {
 		share = max(share, loglet.BulkRead)
 	}
 	for i := range reads {
-		s := all[(int(r.From)+i)%len(all)]
+		s := all[(r.From+loglet.Offset(i))%width]
 		reads[i] = loop.Spawn(t, func(t *loop.Task) ([][]byte, error) {
 			return l.child.Read(t, s.Placement, loglet.Range{From: s.below(r.From), To: s.below(r.To), Limit: share, Priority: r.Priority})
 		})
 		defer reads[i].Cancel()
 	}
 	var batches [][]byte
-	for i, size := 0, 0; i == 0 || size < r.Limit && i < int(r.To-r.From); i++ {
+	for i, size := 0, 0; i == 0 || size < r.Limit && loglet.Offset(i) < wanted; i++ {
 		answer, err := reads[i%len(all)].Wait(t)
 		if err != nil && i == 0 {
 			return nil, err
