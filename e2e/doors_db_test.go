@@ -56,8 +56,8 @@ func testDatabaseDoor(t *testing.T, c *secureCluster, strangers map[string]acces
 	}
 	assert.Equal(t, "OK\n", etcdctl(writer, "put", "k", "v"))
 	assert.Equal(t, "k\nv\n", etcdctl(reader, "get", "k"))
-	assert.Contains(t, etcdctl(reader, "put", "k", "w"), "grants read:config and append:config")
-	assert.Contains(t, etcdctl(writer, "compact", "1"), "grants admin:config")
+	assert.Contains(t, etcdctl(reader, "put", "k", "w"), "grants db-write:config")
+	assert.Contains(t, etcdctl(writer, "compact", "1"), "grants db-admin:config")
 
 	watch := must(pb.NewWatchClient(conn).Watch(reader.on(bounded(t))))(t)
 	require.NoError(t, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}))

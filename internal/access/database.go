@@ -9,28 +9,28 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 )
 
-// DatabaseRules are those of etcd's API on a log. A write needs read as well,
-// since its conditions and its answer give away what was there.
+// DatabaseRules are those of etcd's API on a log. Whoever may write may read,
+// since a write's conditions and its answer give away what was there.
 var DatabaseRules = map[string]Need{
-	"/etcdserverpb.KV/Range":       Read,
-	"/etcdserverpb.KV/RangeStream": Read,
-	"/etcdserverpb.KV/Put":         ReadAndAppend,
-	"/etcdserverpb.KV/DeleteRange": ReadAndAppend,
-	"/etcdserverpb.KV/Txn":         ReadAndAppend,
-	"/etcdserverpb.KV/Compact":     Admin,
+	"/etcdserverpb.KV/Range":       DBRead,
+	"/etcdserverpb.KV/RangeStream": DBRead,
+	"/etcdserverpb.KV/Put":         DBWrite,
+	"/etcdserverpb.KV/DeleteRange": DBWrite,
+	"/etcdserverpb.KV/Txn":         DBWrite,
+	"/etcdserverpb.KV/Compact":     DBAdmin,
 
-	"/etcdserverpb.Watch/Watch": Read,
+	"/etcdserverpb.Watch/Watch": DBRead,
 
-	"/etcdserverpb.Lease/LeaseTimeToLive": Read,
-	"/etcdserverpb.Lease/LeaseLeases":     Read,
-	"/etcdserverpb.Lease/LeaseGrant":      ReadAndAppend,
-	"/etcdserverpb.Lease/LeaseRevoke":     ReadAndAppend,
-	"/etcdserverpb.Lease/LeaseKeepAlive":  ReadAndAppend,
+	"/etcdserverpb.Lease/LeaseTimeToLive": DBRead,
+	"/etcdserverpb.Lease/LeaseLeases":     DBRead,
+	"/etcdserverpb.Lease/LeaseGrant":      DBWrite,
+	"/etcdserverpb.Lease/LeaseRevoke":     DBWrite,
+	"/etcdserverpb.Lease/LeaseKeepAlive":  DBWrite,
 
-	"/etcdserverpb.Maintenance/Status": Read,
-	"/etcdserverpb.Maintenance/Alarm":  Read,
-	"/etcdserverpb.Maintenance/Hash":   Read,
-	"/etcdserverpb.Maintenance/HashKV": Read,
+	"/etcdserverpb.Maintenance/Status": DBRead,
+	"/etcdserverpb.Maintenance/Alarm":  DBRead,
+	"/etcdserverpb.Maintenance/Hash":   DBRead,
+	"/etcdserverpb.Maintenance/HashKV": DBRead,
 
 	"/grpc.health.v1.Health/Check": Known,
 	"/grpc.health.v1.Health/Watch": Known,

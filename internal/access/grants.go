@@ -27,15 +27,19 @@ const (
 	Look
 	Read
 	Append
-	ReadAndAppend
 	Admin
+	// These are about the database that is built on the log. Their own grants give
+	// nothing on the log itself, where one bad entry would stop every replica.
+	DBRead
+	DBWrite
+	DBAdmin
 )
 
 // Grants are what a token allows, spelt as in the API.
 type Grants []string
 
 var (
-	grantPattern     = regexp.MustCompile(`^(cluster|metrics|(read|append|admin):(\*|[A-Za-z0-9._-]{1,128}\*?))$`)
+	grantPattern     = regexp.MustCompile(`^(cluster|metrics|(read|append|admin|db-read|db-write|db-admin):(\*|[A-Za-z0-9._-]{1,128}\*?))$`)
 	principalPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 )
 
@@ -51,7 +55,7 @@ func Check(principal string, grants Grants) error {
 	}
 	for _, grant := range grants {
 		if !grantPattern.MatchString(grant) {
-			return api.Errorf(api.Error_INVALID, "%.200q is not a grant: use read:LOGS, append:LOGS, admin:LOGS, metrics or cluster, where LOGS is a name or PREFIX*", grant)
+			return api.Errorf(api.Error_INVALID, "%.200q is not a grant: use read:LOGS, append:LOGS, admin:LOGS, db-read:LOGS, db-write:LOGS, db-admin:LOGS, metrics or cluster, where LOGS is a name or PREFIX*", grant)
 		}
 	}
 	return nil
@@ -76,17 +80,21 @@ func (g Grants) Meet(need Need, log string) bool {
 		return g.has("read", log) || g.has("admin", log)
 	case Append:
 		return g.has("append", log) || g.has("admin", log)
-	case ReadAndAppend:
-		return g.Meet(Read, log) && g.Meet(Append, log)
 	case Admin:
 		return g.has("admin", log)
+	case DBRead:
+		return g.has("db-read", log) || g.Meet(DBWrite, log) || g.Meet(Read, log)
+	case DBWrite:
+		return g.has("db-write", log) || g.Meet(DBAdmin, log) || g.Meet(Read, log) && g.Meet(Append, log)
+	case DBAdmin:
+		return g.has("db-admin", log) || g.Meet(Admin, log)
 	}
 	return false
 }
 
 // On returns as much of the grants as bears on one log.
 func (g Grants) On(log string) (narrowed Grants) {
-	for _, right := range []string{"read", "append", "admin"} {
+	for _, right := range []string{"read", "append", "admin", "db-read", "db-write", "db-admin"} {
 		if g.has(right, log) || slices.Contains(g, "cluster") {
 			narrowed = append(narrowed, right+":"+log)
 		}

@@ -37,6 +37,8 @@ func newAccessCreateCommand() *cobra.Command {
   read:LOGS     read, and keep cursors that are named after the principal
   append:LOGS   append
   admin:LOGS    both, and create, delete, trim and swap
+  db-read:LOGS, db-write:LOGS, db-admin:LOGS
+                use the config database on a log, but not the log itself
   metrics       see the metrics and the whole status
   cluster       everything, including nodes and access tokens
 

@@ -99,7 +99,7 @@ func (s *Server) MirrorAccessTokens(ctx context.Context, req *api.MirrorAccessTo
 		tokens := s.Engine.Store.AccessTokens()
 		response := &api.MirrorAccessTokensResponse{Cluster: s.Cluster, Revision: latestRevision(tokens)}
 		for _, token := range tokens {
-			if int64(token.Revision) > req.After && access.Grants(token.Grants).Meet(access.Look, req.Log) {
+			if int64(token.Revision) > req.After && len(access.Grants(token.Grants).On(req.Log)) > 0 {
 				token.Grants = access.Grants(token.Grants).On(req.Log)
 				response.AccessTokens = append(response.AccessTokens, describeAccessTokens(token)...)
 			}
