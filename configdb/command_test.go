@@ -27,7 +27,7 @@ func TestCommandWithAFolderOfItsOwn(t *testing.T) {
 		return []string{binary, "db", "--log", log.Name(), "--dir", dir, "--endpoints", strings.Join(cluster.Endpoints(), ",")}
 	}
 	db := local.Database("db", t.TempDir(), localtest.Ports(t))
-	db.Command = append(command(db.Dir), "--listen", db.Endpoint, "--snapshot-every", "1KB")
+	db.Command = append(command(db.Dir), "--listen", db.Endpoint, "--snapshot-every", "1KB", "--single-replica")
 	start := func() {
 		require.NoError(t, db.Start())
 		require.NoError(t, db.WaitReady(ctx))

@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,7 +20,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
@@ -33,6 +33,7 @@ import (
 const (
 	DefaultHistoryBytes     = 256 << 20
 	DefaultProgressInterval = 5 * time.Second
+	DefaultLogTimeout       = 3 * time.Second
 )
 
 // Config configures one replica of the database.
@@ -44,6 +45,9 @@ type Config struct {
 	HistoryBytes int64
 	// ProgressInterval is how often a quiet watch hears of progress, if it asks to.
 	ProgressInterval time.Duration
+	// LogTimeout is how long the replica may fail to reach the log's tail before it
+	// counts as cut off, which to etcd's clients is having no leader.
+	LogTimeout time.Duration
 }
 
 // A DB is one running replica of the database.
@@ -52,6 +56,7 @@ type DB struct {
 	store               *mvcc.Store
 	replica             *replica.Replica[result]
 	clusterID, memberID uint64
+	contact             atomic.Pointer[contact]
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -62,19 +67,22 @@ type DB struct {
 func Start(ctx context.Context, config Config) (*DB, error) {
 	config.HistoryBytes = cmp.Or(config.HistoryBytes, DefaultHistoryBytes)
 	config.ProgressInterval = cmp.Or(config.ProgressInterval, DefaultProgressInterval)
+	config.LogTimeout = cmp.Or(config.LogTimeout, DefaultLogTimeout)
 	db := &DB{config: config, store: mvcc.New(), clusterID: xxhash.Sum64String(config.Replica.Log.Name()), memberID: rand.Uint64() | 1}
+	db.contact.Store(newContact(true))
 
 	var background context.Context
 	background, db.stop = context.WithCancel(context.Background())
 	db.running.Go(func() { db.prune(background) }) // A long replay needs it too.
 	var err error
-	if db.replica, err = replica.Start(ctx, &machine{Store: db.store}, config.Replica); err != nil {
+	if db.replica, err = replica.Start(ctx, &machine{store: db.store}, config.Replica); err != nil {
 		db.stop()
 		db.running.Wait()
 		return nil, err
 	}
 	db.running.Go(func() { db.compact(background) })
 	db.running.Go(func() { db.expire(background) })
+	db.running.Go(func() { db.probe(background) })
 	return db, nil
 }
 
@@ -113,7 +121,7 @@ func (db *DB) NewServer(opts ...grpc.ServerOption) *grpc.Server {
 	pb.RegisterWatchServer(server, watchServer{db: db})
 	pb.RegisterLeaseServer(server, leaseServer{db: db})
 	pb.RegisterMaintenanceServer(server, maintenanceServer{db: db})
-	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	grpc_health_v1.RegisterHealthServer(server, healthServer{db: db})
 	return server
 }
 

@@ -55,12 +55,19 @@ func (s kvServer) Compact(ctx context.Context, req *pb.CompactionRequest) (*pb.C
 
 // read answers from this replica's store, linearizably unless stale is set.
 func read[Response response](ctx context.Context, db *DB, stale bool, look func() (Response, error)) (resp Response, err error) {
+	if err := db.requireLeader(ctx); err != nil {
+		return resp, err
+	}
 	if !stale {
 		if err := db.sync(ctx); err != nil {
 			return resp, err
 		}
 	}
-	resp, err = look()
-	db.sign(resp)
-	return resp, err
+	trust := db.replica.Trust()
+	seen, err := look()
+	if trust.Err() != nil {
+		return resp, etcdError(context.Cause(trust))
+	}
+	db.sign(seen)
+	return seen, err
 }

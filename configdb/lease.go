@@ -45,7 +45,13 @@ func (s leaseServer) LeaseRevoke(ctx context.Context, req *pb.LeaseRevokeRequest
 // LeaseKeepAlive sends each renewal through the log, since every replica watches
 // every lease. It answers in the order asked.
 func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	renewals, ctx := errgroup.WithContext(stream.Context())
+	contact := s.db.contact.Load()
+	if err := s.db.requireLeader(stream.Context()); err != nil {
+		return err
+	}
+	open, abandon := context.WithCancel(stream.Context())
+	defer abandon()
+	renewals, ctx := errgroup.WithContext(open)
 	renewals.SetLimit(maxRenewals)
 	requests, ended := receive(stream)
 	answered := make(chan struct{})
@@ -71,6 +77,12 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 			return err
 		case <-ctx.Done():
 			return renewals.Wait()
+		case <-contact.ended:
+			if contact = s.db.contact.Load(); !contact.inTouch {
+				abandon()
+				renewals.Wait()
+				return cmp.Or(s.db.requireLeader(stream.Context()), errCutOff)
+			}
 		case <-s.db.Done():
 			return cmp.Or(renewals.Wait(), rpctypes.ErrGRPCStopped)
 		}

@@ -3,6 +3,7 @@ package configdb
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -38,36 +39,71 @@ var errMalformed = status.Error(codes.Internal, "the command is malformed")
 
 // machine is the store as a [replica.StateMachine].
 type machine struct {
-	*mvcc.Store
+	store   *mvcc.Store
 	decoder decoder
 }
 
-func (m *machine) Apply(c replica.Command) result {
+// digestVersion is raised whenever [mvcc.Store.Digest] changes.
+const digestVersion = 1
+
+func (m *machine) Digest() replica.Digest {
+	return replica.Digest{Version: digestVersion, Sum: m.store.Digest()}
+}
+
+func (m *machine) Snapshot() (replica.Image, error) {
+	write, release := m.store.Snapshot()
+	return replica.Image{Write: write, Release: release}, nil
+}
+
+func (m *machine) Restore(from *replica.Source) error { return m.store.Restore(from) }
+
+func (m *machine) Reset() error {
+	m.store.Reset()
+	return nil
+}
+
+func (m *machine) Apply(batch *replica.Batch[result]) error {
+	// Clients have seen revisions of entries that are now left out, and nobody knows
+	// how many. But no entry takes more than maxExpiries revisions, so none that came
+	// before the correction can have reached this one.
+	if batch.Correction != 0 {
+		m.store.Leap(1 + maxExpiries*int64(batch.Correction+1))
+	}
+	for c := range batch.Commands() {
+		if len(c.Data) > 0 && op(c.Data[0]) > opExpire {
+			return fmt.Errorf("its operation is number %d, which needs a newer version", c.Data[0])
+		}
+		c.Result = m.apply(c)
+	}
+	return nil
+}
+
+func (m *machine) apply(c *replica.Command[result]) result {
 	if len(c.Data) == 0 {
 		return result{err: errMalformed}
 	}
 	switch body := c.Data[1:]; op(c.Data[0]) {
 	case opPut:
-		return run(body, m.decoder.put, func(req *pb.PutRequest) (response, error) { return m.Put(req, c.Awaited) })
+		return run(body, m.decoder.put, func(req *pb.PutRequest) (response, error) { return m.store.Put(req, c.Awaited) })
 	case opDeleteRange:
-		return run(body, decode, func(req *pb.DeleteRangeRequest) (response, error) { return m.DeleteRange(req, c.Awaited), nil })
+		return run(body, decode, func(req *pb.DeleteRangeRequest) (response, error) { return m.store.DeleteRange(req, c.Awaited), nil })
 	case opTxn:
-		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.Txn(req, c.Awaited) })
+		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.store.Txn(req, c.Awaited) })
 	case opCompact:
-		return run(body, decode, func(req *pb.CompactionRequest) (response, error) { return m.Compact(req.Revision) })
+		return run(body, decode, func(req *pb.CompactionRequest) (response, error) { return m.store.Compact(req.Revision) })
 	case opGrant:
 		return run(body, decode, func(req *pb.LeaseGrantRequest) (response, error) {
-			return m.Grant(mvcc.Term{Lease: req.ID, Since: c.Position}, req.TTL)
+			return m.store.Grant(mvcc.Term{Lease: req.ID, Since: c.Position}, req.TTL)
 		})
 	case opRevoke:
-		return run(body, decode, func(req *pb.LeaseRevokeRequest) (response, error) { return m.Revoke(req.ID) })
+		return run(body, decode, func(req *pb.LeaseRevokeRequest) (response, error) { return m.store.Revoke(req.ID) })
 	case opRenew:
 		return run(body, decode, func(req *pb.LeaseKeepAliveRequest) (response, error) {
-			return m.Renew(mvcc.Term{Lease: req.ID, Since: c.Position}), nil
+			return m.store.Renew(mvcc.Term{Lease: req.ID, Since: c.Position}), nil
 		})
 	case opExpire:
-		for ; len(body) >= 16; body = body[16:] {
-			m.Expire(mvcc.Term{Lease: int64(binary.LittleEndian.Uint64(body)), Since: binary.LittleEndian.Uint64(body[8:])})
+		for body = body[:min(len(body), 16*maxExpiries)]; len(body) >= 16; body = body[16:] {
+			m.store.Expire(mvcc.Term{Lease: int64(binary.LittleEndian.Uint64(body)), Since: binary.LittleEndian.Uint64(body[8:])})
 		}
 		return result{}
 	}
@@ -96,6 +132,9 @@ var commands = sync.Pool{New: func() any { return new([]byte) }}
 
 // propose sends a request through the log, and returns its response.
 func propose[Response response](ctx context.Context, db *DB, op op, req proto.Message) (resp Response, err error) {
+	if err := db.requireLeader(ctx); err != nil {
+		return resp, err
+	}
 	command := commands.Get().(*[]byte)
 	defer commands.Put(command)
 	if *command, err = (proto.MarshalOptions{}).MarshalAppend(append((*command)[:0], byte(op)), req); err != nil {

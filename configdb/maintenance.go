@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/api/v3/version"
 )
 
@@ -19,8 +20,8 @@ func (s maintenanceServer) header() *pb.ResponseHeader {
 	return &pb.ResponseHeader{ClusterId: s.db.clusterID, MemberId: s.db.memberID, RaftTerm: 1, Revision: s.db.store.Stats().Revision}
 }
 
-// Status calls every replica the leader, since each takes writes, and gives its
-// position in the log as the Raft index.
+// Status calls every replica that reaches the log the leader, since each takes writes,
+// and gives its position in the log as the Raft index.
 func (s maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	stats, status := s.db.store.Stats(), s.db.Status()
 	resp := &pb.StatusResponse{
@@ -33,19 +34,26 @@ func (s maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.Statu
 		RaftIndex:        status.Position,
 		RaftAppliedIndex: status.Position,
 	}
+	if !s.db.contact.Load().inTouch {
+		resp.Leader, resp.Errors = 0, append(resp.Errors, rpctypes.ErrNoLeader.Error())
+	}
+	if err := context.Cause(s.db.replica.Trust()); err != nil {
+		resp.Errors = append(resp.Errors, err.Error())
+	}
 	for _, name := range slices.Sorted(maps.Keys(status.Diverged)) {
 		resp.Errors = append(resp.Errors, fmt.Sprintf("differs from replica %s at position %d", name, status.Diverged[name]))
 	}
 	return resp, nil
 }
 
-// Alarm lists CORRUPT once this replica and another have been found to differ.
+// Alarm lists CORRUPT while this replica's state is disputed. A replica that has
+// outvoted another raises none, since an alarm fails etcdctl's health check.
 func (s maintenanceServer) Alarm(ctx context.Context, req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if req.Action != pb.AlarmRequest_GET {
 		return s.UnimplementedMaintenanceServer.Alarm(ctx, req)
 	}
 	resp := &pb.AlarmResponse{Header: s.header()}
-	if len(s.db.Status().Diverged) > 0 {
+	if s.db.Status().Disputed {
 		resp.Alarms = []*pb.AlarmMember{{MemberID: s.db.memberID, Alarm: pb.AlarmType_CORRUPT}}
 	}
 	return resp, nil

@@ -2,6 +2,7 @@ package configdb
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,8 +14,9 @@ import (
 const upkeepInterval = 50 * time.Millisecond
 
 const (
-	// maxExpiries is how many leases expire in one command.
-	maxExpiries = 1000
+	// maxExpiries is how many leases expire in one command. Each takes a revision, and
+	// any other command takes at most one.
+	maxExpiries = 100
 	// After a tail check as slow as outage, holders may have been unable to renew,
 	// so they get a grace in which to.
 	outage = 500 * time.Millisecond
@@ -59,8 +61,12 @@ func (db *DB) expire(ctx context.Context) {
 		}
 		if err := db.replica.Sync(ctx); err != nil || time.Since(began) >= outage {
 			graceEnds = time.Now().Add(grace)
-		} else if due := db.store.Due(maxExpiries); len(due) > 0 {
-			db.replica.Propose(ctx, expiryOf(due))
+			return
+		}
+		for terms := range slices.Chunk(db.store.Due(10*maxExpiries), maxExpiries) {
+			if _, err := db.replica.Propose(ctx, expiryOf(terms)); err != nil {
+				return
+			}
 		}
 	})
 }

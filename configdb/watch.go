@@ -2,6 +2,7 @@ package configdb
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/configdb/internal/mvcc"
+	"github.com/switchyard-log/switchyard/replica"
 )
 
 // fragmentBytes is about the most that one response holds, for a watch that
@@ -26,9 +28,11 @@ type watchServer struct {
 // A session is one client's stream of watches. One goroutine sends everything on
 // it, so that a notice of progress cannot pass the events that it covers.
 type session struct {
-	db      *DB
-	client  pb.Watch_WatchServer
-	stream  *mvcc.Stream
+	db     *DB
+	client pb.Watch_WatchServer
+	stream *mvcc.Stream
+	// trust ends if the store may be wrong, and nothing is sent from then on.
+	trust   context.Context
 	watches map[int64]*watchOptions
 	ticks   <-chan time.Time // nil until a watch asks for progress
 
@@ -43,8 +47,15 @@ type watchOptions struct {
 }
 
 func (s watchServer) Watch(client pb.Watch_WatchServer) error {
-	ss := &session{db: s.db, client: client, stream: s.db.store.NewStream(), watches: map[int64]*watchOptions{}}
+	contact := s.db.contact.Load()
+	if err := s.db.requireLeader(client.Context()); err != nil {
+		return err
+	}
+	ss := &session{db: s.db, client: client, trust: s.db.replica.Trust(), stream: s.db.store.NewStream(), watches: map[int64]*watchOptions{}}
 	defer ss.stream.Close()
+	if err := ss.doubt(); err != nil {
+		return err
+	}
 	requests, ended := receive(client)
 	for {
 		var err error
@@ -61,6 +72,13 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 			}
 		case <-client.Context().Done():
 			err = rpctypes.ErrGRPCWatchCanceled
+		case <-ss.trust.Done():
+			err = ss.doubt()
+		case <-contact.ended:
+			// etcd's clients resume a watch elsewhere after any other error than "no leader".
+			if contact = s.db.contact.Load(); !contact.inTouch {
+				err = cmp.Or(s.db.requireLeader(client.Context()), errCutOff)
+			}
 		case <-s.db.Done():
 			// With their progress fresh, watches resume elsewhere before history is compacted.
 			err = cmp.Or(ss.notify(true), rpctypes.ErrGRPCStopped)
@@ -146,7 +164,28 @@ func (ss *session) notify(all bool) error {
 	return err
 }
 
+// doubt says why the session must end. If its replica is the wrong one of several, a
+// client that resumed elsewhere would keep the wrong events that it has been sent. So
+// its watches are canceled as if compacted, which makes it list again.
+func (ss *session) doubt() error {
+	why := context.Cause(ss.trust)
+	if errors.Is(why, replica.ErrDiverged) {
+		revision := ss.db.store.Stats().Revision
+		for id := range ss.watches {
+			resp := &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: revision}, WatchId: id, Canceled: true, CompactRevision: revision}
+			ss.db.sign(resp)
+			if err := ss.client.Send(resp); err != nil {
+				return err
+			}
+		}
+	}
+	return etcdError(why)
+}
+
 func (ss *session) send(responses ...*pb.WatchResponse) error {
+	if ss.trust.Err() != nil {
+		return ss.doubt()
+	}
 	for _, resp := range responses {
 		ss.db.sign(resp)
 		if resp.Canceled {

@@ -3,34 +3,60 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
+	"runtime/debug"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // follow applies the log until the replica stops or cannot go on. It is the only
 // goroutine that changes the state.
 func (r *Replica[R]) follow() error {
 	for {
-		err := r.replay()
-		trimmed, _ := errors.AsType[*api.Error](err)
-		if !errors.Is(err, client.ErrTrimmed) {
-			return err
+		obstacle := r.replay()
+		if r.ctx.Err() != nil {
+			return nil
 		}
-		r.config.Logger.Info("the log is trimmed past this replica", "position", r.Position, "trim_point", trimmed.Value)
-		err = r.restore(r.ctx, max(trimmed.Value, r.Position+1))
-		if errors.Is(err, ErrNoSnapshot) || errors.Is(err, ErrWrongSnapshot) {
+		if err := r.overcome(obstacle); err != nil {
 			return err
-		}
-		if err != nil && r.ctx.Err() == nil {
-			r.config.Logger.Warn("cannot restore a snapshot; trying again", "error", err)
-			sleep.For(r.ctx, time.Second)
 		}
 	}
+}
+
+// overcome deals with whatever ended a replay, or returns why the replica must stop.
+func (r *Replica[R]) overcome(obstacle error) error {
+	failure, failed := errors.AsType[*EntryError](obstacle)
+	boundary, _ := errors.AsType[*api.Error](obstacle)
+	var step func() error
+	switch {
+	case failed:
+		step = func() error { return r.lookForSkip(failure) }
+	case errors.Is(obstacle, errUnplanned):
+		step = r.obeyCorrection
+	case errors.Is(obstacle, client.ErrLost):
+		step = func() error { return r.crossGap(boundary.Value) }
+	case errors.Is(obstacle, client.ErrTrimmed):
+		r.config.Logger.Info("the log is trimmed past this replica", "position", r.Position, "trim_point", boundary.Value)
+		step = func() error { return r.rebuild(max(boundary.Value, r.Position+1)) }
+	default:
+		return obstacle
+	}
+	r.mu.Lock()
+	r.recovering = true
+	r.judge()
+	r.mu.Unlock()
+
+	err := step()
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.recovering = false; err != nil {
+		r.spoiled = err
+	}
+	r.publish()
+	return err
 }
 
 func (r *Replica[R]) replay() error {
@@ -41,45 +67,139 @@ func (r *Replica[R]) replay() error {
 		if err != nil {
 			return err
 		}
-		r.progress.advance(r.Position)
 	}
 	return ErrStopped
 }
 
+// applyAll gathers commands into batches. A batch ends with the chunk, or at an
+// entry that needs the state as it is there. Meanwhile the bookmark runs ahead of
+// the machine, which nobody sees, since the lock is held throughout.
 func (r *Replica[R]) applyAll(entries [][]byte) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	defer r.publish()
 	for _, raw := range entries {
-		hash := xxhash.Sum64(raw)
-		switch e := parseEntry(raw); e.kind {
-		case kindCommand:
-			r.apply(e)
-			r.Checksum = fold(r.Checksum, hash, r.machine.Digest())
-			r.turn.bytes += int64(len(raw))
-		case kindReport:
-			r.compare(string(e.data), e.a, e.b)
-		case kindClaim:
-			if string(e.data) == r.config.Cursor {
-				r.turn.claimed(r.Position, e.a)
-			}
-		case kindForeign:
-		default:
-			return fmt.Errorf("the entry at %d is of kind %d, which needs a newer version", r.Position, e.kind)
+		k, body := parseEntry(raw)
+		if k != kindCorrection && r.Plan.omits(r.Position) {
+			k = kindForeign
 		}
-		r.Position, r.LastEntry = r.Position+1, hash
-		r.checks.remember(r.point)
+		if k != kindForeign && k != kindCommand && k != kindReport {
+			if err := r.flush(); err != nil {
+				return err
+			}
+		}
+		err := r.step(k, body, xxhash.Sum64(raw))
+		if err == nil && k == kindClaim { // The log may soon be trimmed to here.
+			err = r.saveBookmark()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.flush()
+}
+
+// step moves past one entry.
+func (r *Replica[R]) step(k kind, body []byte, hash uint64) error {
+	position := r.Position
+	switch {
+	case k == kindCorrection:
+		return r.passCorrection(body, hash)
+	case k > kindSaved:
+		return &EntryError{position, position + 1, fmt.Errorf("it is of kind %d, which needs a newer version", k)}
+	}
+	r.Position, r.LastEntry = position+1, hash
+	if k == kindCommand {
+		proposer, sequence, data := parseCommand(body)
+		awaited := proposer == r.proposals.proposer && len(r.Plan) == 0 && r.proposals.awaited(sequence)
+		r.batch.commands = append(r.batch.commands, Command[R]{Position: position, Data: data, Awaited: awaited, sequence: sequence})
+		r.History, r.unchecked = fold(r.History, hash), true
+		r.turn.bytes += int64(len(body))
+	} else if len(r.Plan) == 0 { // The messages before a correction are about states that it has replaced.
+		r.hear(k, body)
 	}
 	return nil
 }
 
-func (r *Replica[R]) apply(e entry) {
-	var p *proposal[R]
-	if e.a == r.proposals.proposer {
-		p = r.proposals.take(e.b)
+// hear acts on a message from a replica, which may be this one.
+func (r *Replica[R]) hear(k kind, body []byte) {
+	switch k {
+	case kindCheck:
+		r.openCheck()
+	case kindReport:
+		if message, ok := parseMessage[report](body); ok {
+			r.count(message)
+		}
+	case kindClaim:
+		if message, ok := parseMessage[claim](body); ok {
+			r.hearClaim(message)
+		}
+	case kindStuck:
+		if message, ok := parseMessage[stuck](body); ok && r.Position > r.born {
+			r.help(message)
+		}
 	}
-	result := r.machine.Apply(Command{Position: r.Position, Data: e.data, Awaited: p != nil})
-	if p != nil {
-		p.result = result
-		close(p.done)
+}
+
+// flush applies the commands that have been gathered, if there are any.
+func (r *Replica[R]) flush() error {
+	if len(r.batch.commands) == 0 {
+		return nil
 	}
+	return r.applyBatch()
+}
+
+// saveBookmark has a durable machine save its bookmark, with no command to apply.
+func (r *Replica[R]) saveBookmark() error {
+	if _, durable := r.machine.(Durable); !durable {
+		return nil
+	}
+	return r.applyBatch()
+}
+
+func (r *Replica[R]) applyBatch() error {
+	b := &r.batch
+	defer func() {
+		clear(b.commands)
+		*b = Batch[R]{commands: b.commands[:0]}
+	}()
+	b.mark = &r.bookmark
+	if err := r.callApply(b); err != nil {
+		failure := &EntryError{max(r.Position, 1) - 1, r.Position, err}
+		if n := len(b.commands); n > 0 {
+			failure.From, failure.To = b.commands[0].Position, b.commands[n-1].Position+1
+			if b.started && b.finished < n {
+				failure.From, failure.To = b.commands[b.finished].Position, b.commands[b.finished].Position+1
+			}
+			r.Position = b.commands[0].Position
+		}
+		r.spoiled = failure
+		return failure
+	}
+	r.digest = r.machine.Digest()
+	doubt := r.doubt()
+	for i := range b.commands {
+		if c := &b.commands[i]; c.Awaited {
+			r.proposals.finish(c.sequence, c.Result, doubt)
+		}
+	}
+	return nil
+}
+
+// callApply turns a panic into an error. A command that makes the machine panic
+// would otherwise crash every replica at every start, with no word of its position.
+func (r *Replica[R]) callApply(b *Batch[R]) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.config.Logger.Error("the state machine has panicked", "panic", cause, "stack", string(debug.Stack()))
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	if err := r.machine.Apply(b); err != nil {
+		return err
+	}
+	if b.finished < len(b.commands) {
+		return errors.New("the state machine returned before the end of the batch")
+	}
+	return nil
 }

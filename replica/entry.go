@@ -1,24 +1,17 @@
 package replica
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"encoding/json"
+)
 
-// Every entry that a replica writes has this form, in little-endian:
+// Every entry that a replica writes begins with the magic and a kind. A command is
 //
-//	magic (3 bytes) | kind (1) | a (8) | b (8) | data
+//	ff 53 52 | 01 | proposer (8 bytes) | sequence (8) | the command
 //
-//	kind      a            b           data
-//	command   proposer     sequence    the command
-//	report    position     checksum    the replica's name
-//	claim     position                 the cursor's name
-//
-// An entry without the magic was appended by mistake, and is skipped. An unknown
-// kind comes from a later version, and stops the replica.
-type entry struct {
-	kind kind
-	a, b uint64
-	data []byte
-}
-
+// in little-endian. The other kinds are messages between replicas, and are followed
+// by JSON. An entry without the magic was appended by mistake, and is ignored, as is
+// a malformed one. An unknown kind comes from a later version, and stops the replica.
 const (
 	magic      = "\xffSR"
 	headerSize = len(magic) + 1 + 8 + 8
@@ -29,21 +22,41 @@ type kind byte
 const (
 	kindForeign kind = iota
 	kindCommand
+	kindCheck
 	kindReport
 	kindClaim
+	kindCorrection
+	kindStuck
+	kindSaved
 )
 
-func (e entry) appendTo(buffer []byte) []byte {
-	buffer = append(append(buffer, magic...), byte(e.kind))
-	buffer = binary.LittleEndian.AppendUint64(buffer, e.a)
-	buffer = binary.LittleEndian.AppendUint64(buffer, e.b)
-	return append(buffer, e.data...)
+func parseEntry(raw []byte) (k kind, body []byte) {
+	if len(raw) <= len(magic) || string(raw[:len(magic)]) != magic {
+		return kindForeign, nil
+	}
+	if k = kind(raw[len(magic)]); k == kindCommand && len(raw) < headerSize {
+		return kindForeign, nil
+	}
+	return k, raw[len(magic)+1:]
 }
 
-func parseEntry(raw []byte) entry {
-	if len(raw) < headerSize || string(raw[:len(magic)]) != magic {
-		return entry{kind: kindForeign}
-	}
-	raw = raw[len(magic):]
-	return entry{kind(raw[0]), binary.LittleEndian.Uint64(raw[1:]), binary.LittleEndian.Uint64(raw[9:]), raw[17:]}
+func appendCommand(buffer []byte, proposer, sequence uint64, command []byte) []byte {
+	buffer = append(append(buffer, magic...), byte(kindCommand))
+	buffer = binary.LittleEndian.AppendUint64(buffer, proposer)
+	buffer = binary.LittleEndian.AppendUint64(buffer, sequence)
+	return append(buffer, command...)
+}
+
+func parseCommand(body []byte) (proposer, sequence uint64, command []byte) {
+	return binary.LittleEndian.Uint64(body), binary.LittleEndian.Uint64(body[8:]), body[16:]
+}
+
+func encodeMessage(k kind, message any) []byte {
+	body, _ := json.Marshal(message) // Messages hold only numbers and strings.
+	return append(append([]byte(magic), byte(k)), body...)
+}
+
+func parseMessage[M any](body []byte) (message M, ok bool) {
+	ok = json.Unmarshal(body, &message) == nil
+	return message, ok
 }

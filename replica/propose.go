@@ -14,9 +14,11 @@ import (
 // MaxCommand is the size in bytes of the largest command.
 const MaxCommand = api.MaxBatchBytes - headerSize
 
-// ErrResultLost means that a command has been applied, but that this replica
-// passed over it by restoring a snapshot, and so never saw its result.
+// ErrResultLost means that a command has been applied, but that this replica has no
+// result for it: it passed over the command by restoring a snapshot, or has diverged.
 var ErrResultLost = errors.New("the command was applied, but its result is lost")
+
+var errCorrected = fmt.Errorf("%w: entries were lost or skipped while the command was on its way", client.ErrUnknown)
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -29,9 +31,12 @@ func (r *Replica[R]) Propose(ctx context.Context, command []byte) (result R, err
 	if err := r.Err(); err != nil {
 		return result, err
 	}
+	if err := r.doubt(); err != nil {
+		return result, fmt.Errorf("%w: %w", client.ErrRefused, err)
+	}
 	sequence, p := r.proposals.add()
 	buffer := scratch.Get().(*[]byte)
-	*buffer = entry{kindCommand, r.proposals.proposer, sequence, command}.appendTo((*buffer)[:0])
+	*buffer = appendCommand((*buffer)[:0], r.proposals.proposer, sequence, command)
 	err = r.writer.Send(ctx, client.Batch{Entries: [][]byte{*buffer}}, func(position uint64, err error) {
 		r.proposals.landed(sequence, position, err)
 	})
@@ -59,8 +64,9 @@ type proposals[R any] struct {
 	mu      sync.Mutex
 	next    uint64
 	waiting map[uint64]*proposal[R]
-	// restored is the position of the last snapshot restored.
-	restored uint64
+	// No result is coming for a command before skipped, and why says why not.
+	skipped uint64
+	why     error
 }
 
 // A proposal is finished by whoever takes it from waiting.
@@ -98,6 +104,24 @@ func (ps *proposals[R]) take(sequence uint64) *proposal[R] {
 	return p
 }
 
+func (ps *proposals[R]) awaited(sequence uint64) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.waiting[sequence] != nil
+}
+
+// finish hands over a result, unless the replica doubts the state that gave it.
+func (ps *proposals[R]) finish(sequence uint64, result R, doubt error) {
+	switch p := ps.take(sequence); {
+	case p == nil:
+	case doubt != nil:
+		p.fail(fmt.Errorf("%w: %w", ErrResultLost, doubt))
+	default:
+		p.result = result
+		close(p.done)
+	}
+}
+
 // landed records the answer to a proposal's append.
 func (ps *proposals[R]) landed(sequence, position uint64, err error) {
 	ps.mu.Lock()
@@ -106,8 +130,8 @@ func (ps *proposals[R]) landed(sequence, position uint64, err error) {
 	if p == nil {
 		return
 	}
-	if err == nil && position < ps.restored {
-		err = ErrResultLost
+	if err == nil && position < ps.skipped {
+		err = ps.why
 	}
 	if p.end = position + 1; err != nil {
 		delete(ps.waiting, sequence)
@@ -115,15 +139,15 @@ func (ps *proposals[R]) landed(sequence, position uint64, err error) {
 	}
 }
 
-// skipTo fails the proposals that a restore has passed over.
-func (ps *proposals[R]) skipTo(position uint64) {
+// skipTo fails the proposals that a restore or a correction has passed over.
+func (ps *proposals[R]) skipTo(position uint64, why error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.restored = position
+	ps.skipped, ps.why = position, why
 	for sequence, p := range ps.waiting {
 		if p.end != 0 && p.end <= position {
 			delete(ps.waiting, sequence)
-			p.fail(ErrResultLost)
+			p.fail(why)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/switchyard-log/switchyard/client"
 )
 
 // Read runs read on a state that has every command whose result anyone had seen
@@ -13,22 +15,36 @@ func (r *Replica[R]) Read(ctx context.Context, read func()) error {
 	if err := r.Sync(ctx); err != nil {
 		return err
 	}
-	r.ReadStale(read)
-	return nil
+	return r.ReadStale(read)
 }
 
 // ReadStale runs read on the state as it is. That needs no network, so it works
 // while the log is out of reach. The state is one that the database has been in,
-// and never older than what this replica showed before.
-func (r *Replica[R]) ReadStale(read func()) {
+// and never older than what this replica showed before. It fails only if the state
+// may be wrong: see [Replica.Trust].
+func (r *Replica[R]) ReadStale(read func()) error {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	if err := r.doubt(); err != nil {
+		return err
+	}
 	read()
+	return nil
 }
 
 // Sync is the wait in [Replica.Read], for a state machine that has its own locks.
 // Calls that wait together share one tail check.
+//
+// Reports go through the log like commands. So once the report that outvotes this
+// replica has landed, no Sync that begins afterwards succeeds.
 func (r *Replica[R]) Sync(ctx context.Context) error {
+	if err := r.reachTail(ctx); err != nil {
+		return err
+	}
+	return r.doubt()
+}
+
+func (r *Replica[R]) reachTail(ctx context.Context) error {
 	if err := r.Err(); err != nil {
 		return err
 	}
@@ -37,6 +53,15 @@ func (r *Replica[R]) Sync(ctx context.Context) error {
 		return err
 	}
 	return r.await(ctx, tail)
+}
+
+// announce appends a message, and waits until this replica has heard it.
+func (r *Replica[R]) announce(ctx context.Context, k kind, message any) error {
+	position, err := r.messages.Append(ctx, client.Batch{Entries: [][]byte{encodeMessage(k, message)}})
+	if err != nil {
+		return err
+	}
+	return r.await(ctx, position+1)
 }
 
 // await waits until everything before a position is applied.

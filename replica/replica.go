@@ -4,9 +4,12 @@
 // leader and no membership: any replica takes writes and answers linearizable
 // reads, and one joins or leaves by starting or stopping.
 //
-// A replica keeps nothing on its own disk. It starts from the newest snapshot,
-// and from then on holds the log's trim point behind the snapshots that it and
+// A replica starts from its own state if that is [Durable], and otherwise from the
+// newest snapshot. It holds the log's trim point behind the snapshots that it and
 // the others write.
+//
+// Replicas compare checksums through the log. One that may be wrong says nothing,
+// and no snapshot is written of a state that no other replica has confirmed.
 package replica
 
 import (
@@ -14,55 +17,28 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 )
 
-// A StateMachine is a database whose commands have results of type R. The replica
-// never calls one of its methods during another, or during a read.
-type StateMachine[R any] interface {
-	// Apply runs one command. What it does to the state must depend only on that
-	// state, and on the command's position and data: no clock, no randomness and no
-	// order of a map. A command that makes no sense must fail alike everywhere.
-	Apply(Command) R
-
-	// Snapshot captures the state, quickly, for no command is applied meanwhile.
-	// The function that it returns is called once, while commands go on, to write
-	// out what was captured.
-	Snapshot() func(io.Writer) error
-
-	// Restore replaces the whole state with a snapshot's, or fails and changes
-	// nothing. Damage to the snapshot shows as an error from the reader.
-	Restore(io.Reader) error
-
-	// Digest summarizes the state. It is called after every command, so keep it up
-	// to date rather than work it out: a sum of the rows' hashes does well.
-	// Replicas are found to diverge only in what their digests cover.
-	Digest() uint64
-}
-
-// A Command is one proposal, as it comes out of the log.
-type Command struct {
-	Position uint64
-	// Data is valid only until Apply returns.
-	Data []byte
-	// Awaited says that a caller of Propose on this replica wants the result.
-	// Otherwise Apply need not build one.
-	Awaited bool
-}
-
 // Config configures a replica. Only Log must be set.
 type Config struct {
 	// Log must exist, and belong to this database alone.
 	Log *client.Log
-	// Name is what other replicas call this one if it diverges.
+	// Name is what other replicas call this one. It should differ from theirs, and
+	// stay the same across restarts. The default is random, which will not do for a
+	// [Durable] machine.
 	Name string
+	// SingleReplica says that the database has no other replica, so that this one
+	// writes snapshots and trims with nobody to confirm its state.
+	SingleReplica bool
 
 	// Snapshots is where snapshots are kept, apart from any other database's.
 	// Replicas that share a store take turns to write them. Without one, a replica
@@ -78,65 +54,102 @@ type Config struct {
 	// Trim trims the log behind the snapshots. A new replica then needs them to start.
 	Trim bool
 
-	// ReportInterval is how often the replica shows the others its checksum, while
+	// ReportInterval is how often the replicas compare their checksums, while
 	// commands come. The default is five seconds.
 	ReportInterval time.Duration
+	// RecoveryDelay is how long a replica that comes to lost entries listens for
+	// others that still hold them. The default is ten seconds.
+	RecoveryDelay time.Duration
 	// Logger is by default [slog.Default].
 	Logger *slog.Logger
 }
+
+// The defaults of a [Config].
+const (
+	DefaultSnapshotBytes  = 1 << 30
+	DefaultReportInterval = 5 * time.Second
+	DefaultRecoveryDelay  = 10 * time.Second
+)
+
+// pollInterval is how often a replica looks whether a check or a snapshot is due.
+const pollInterval = 50 * time.Millisecond
 
 // ErrStopped means that the replica has been closed, or has failed.
 var ErrStopped = errors.New("the replica has stopped")
 
 // A Replica is one copy of a database. It is safe for concurrent use.
 type Replica[R any] struct {
-	config    Config
-	machine   StateMachine[R]
-	writer    *client.Writer
-	proposals proposals[R]
-	progress  progress
+	config  Config
+	machine StateMachine[R]
+	// Messages have a writer of their own, so that a backlog of commands cannot hold them up.
+	writer, messages *client.Writer
+	proposals        proposals[R]
+	progress         progress
+	trust            atomic.Pointer[trust]
+	// born is the log's tail when the replica started.
+	born uint64
+	// saved is the position of the newest snapshot that the replica knows its store to
+	// have, or that it is writing.
+	saved atomic.Uint64
+	// snapshotting holds a value while the replica tries to take a snapshot.
+	snapshotting chan struct{}
 
 	ctx     context.Context // ends, with the reason, when the replica stops
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 
-	// mu is held for writing to apply and restore, and for reading to read.
+	// mu is held for writing to apply and restore, and for reading to read. The
+	// goroutine that follows the log reads what only it changes without the lock.
 	mu sync.RWMutex
-	point
-	checks   checks
-	turn     turn
-	restores int
+	bookmark
+	digest Digest
+	batch  Batch[R]
+	// spoiled says why the machine's state is not the one that the bookmark describes.
+	spoiled    error
+	recovering bool
+	// unchecked says that the state has changed since the last check, which was at checked.
+	unchecked bool
+	checked   time.Time
+	diverged  map[string]uint64
+	turn      turn
+	attempt   *attempt
+	restores  int
 }
 
-// A point says how far a state has come.
-type point struct {
-	// Position is the first that has not been applied.
-	Position uint64
-	// Checksum covers every command before it, and the digest after each.
-	Checksum uint64
-	// LastEntry is the hash of the entry before it.
-	LastEntry uint64
-}
-
-// Start brings machine, which must be in its initial state, up to the log's tail,
-// and then keeps it there. The context bounds only the catching up.
+// Start brings machine up to the log's tail, and then keeps it there. Unless it is
+// [Durable], the machine must be in its initial state. The context bounds only the
+// catching up.
+//
+// Start succeeds even if the other replicas contradict this one, since more
+// replicas may yet come and side with it. See [Replica.Trust].
 func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (*Replica[R], error) {
+	if config.SingleReplica {
+		config.Name = cmp.Or(config.Name, "single")
+	}
+	if _, durable := machine.(Durable); durable && config.Name == "" {
+		return nil, errors.New("a durable replica needs a name, or it would take its own earlier reports for another's")
+	}
 	config.Name = cmp.Or(config.Name, rand.Text()[:8])
 	config.Cursor = cmp.Or(config.Cursor, "snapshots")
-	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, 1<<30)
+	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, DefaultSnapshotBytes)
 	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, 5*time.Minute)
-	config.ReportInterval = cmp.Or(config.ReportInterval, 5*time.Second)
+	config.ReportInterval = cmp.Or(config.ReportInterval, DefaultReportInterval)
+	config.RecoveryDelay = cmp.Or(config.RecoveryDelay, DefaultRecoveryDelay)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("log", config.Log.Name(), "replica", config.Name)
 
-	r := &Replica[R]{config: config, machine: machine, writer: config.Log.NewWriter()}
+	r := &Replica[R]{
+		config: config, machine: machine, writer: config.Log.NewWriter(), messages: config.Log.NewWriter(),
+		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{},
+	}
 	r.proposals.init()
+	r.judge()
 	r.turn.since = time.Now()
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	if err := r.catchUp(ctx); err != nil {
 		r.Close()
 		return nil, err
 	}
-	r.running.Go(r.report)
+	r.running.Go(r.callChecks)
 	if config.Snapshots != nil {
 		r.running.Go(r.takeTurns)
 	}
@@ -144,20 +157,27 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 }
 
 func (r *Replica[R]) catchUp(ctx context.Context) error {
-	if r.config.Snapshots != nil {
-		if err := r.resume(ctx); err != nil {
-			return err
-		}
+	bounds, err := r.config.Log.Bounds(ctx)
+	if err != nil {
+		return err
 	}
-	r.running.Go(func() { r.stop(errors.Join(ErrStopped, r.follow())) })
-	return r.Sync(ctx)
+	r.born = bounds.Tail
+	if err := r.resume(ctx, bounds.TrimPoint); err != nil {
+		return err
+	}
+	r.running.Go(func() {
+		if err := r.follow(); err != nil {
+			r.stop(fmt.Errorf("%w: %w", ErrStopped, err))
+		}
+	})
+	return r.reachTail(ctx)
 }
 
 // Close stops the replica. What it has proposed may still be applied by the others.
 func (r *Replica[R]) Close() error {
 	r.stop(ErrStopped)
 	r.running.Wait()
-	return r.writer.Close()
+	return errors.Join(r.writer.Close(), r.messages.Close())
 }
 
 // Done is closed once the replica has stopped, by Close or because it cannot go on.
@@ -170,12 +190,15 @@ func (r *Replica[R]) Err() error { return context.Cause(r.ctx) }
 type Status struct {
 	// Position is the first that has not been applied.
 	Position uint64
-	// Checksum is the same on all replicas that have applied the same commands,
-	// unless their states have differed at any time.
+	// Checksum covers the commands and the digest. It is the same on all replicas
+	// that have applied the same commands, unless their states differ.
 	Checksum uint64
-	// Diverged names the replicas that have reported another checksum than this
-	// one's, each with the first position at which it did.
+	// Diverged names the replicas that report another checksum than this one's, each
+	// with the first position at which it did.
 	Diverged map[string]uint64
+	// Disputed says that at least as many replicas have contradicted this one as have
+	// agreed with it. It then writes no snapshot and trims nothing.
+	Disputed bool
 	// Restores counts the snapshots that the replica has restored.
 	Restores int
 }
@@ -184,5 +207,9 @@ type Status struct {
 func (r *Replica[R]) Status() Status {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return Status{Position: r.Position, Checksum: r.Checksum, Diverged: maps.Clone(r.checks.diverged), Restores: r.restores}
+	status := Status{Position: r.Position, Checksum: r.checksum(), Disputed: r.Checks.dispute() != nil, Restores: r.restores}
+	if len(r.diverged) > 0 {
+		status.Diverged = maps.Clone(r.diverged)
+	}
+	return status
 }

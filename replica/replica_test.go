@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -31,28 +32,59 @@ const patience = time.Minute
 type tally struct {
 	count              uint64
 	onApply, onWriting func()
+	// refuse, if set, fails the commands for which it returns an error.
+	refuse func(command string) error
+	// version is the digest's, and scales its sum.
+	version     uint64
+	corrections int
+	// forgetful leaves the count out of snapshots.
+	forgetful bool
 }
 
-func (m *tally) Apply(replica.Command) uint64 {
-	if m.onApply != nil {
-		m.onApply()
+func (m *tally) Apply(batch *replica.Batch[uint64]) error {
+	if batch.Correction != 0 {
+		m.corrections++
 	}
-	m.count++
-	return m.count
+	for c := range batch.Commands() {
+		if m.onApply != nil {
+			m.onApply()
+		}
+		if m.refuse != nil {
+			if err := m.refuse(string(c.Data)); err != nil {
+				return err
+			}
+		}
+		m.count++
+		c.Result = m.count
+	}
+	return nil
 }
 
-func (m *tally) Snapshot() func(io.Writer) error {
+func (m *tally) Snapshot() (replica.Image, error) {
 	count := m.count
-	return func(w io.Writer) error {
+	if m.forgetful {
+		count = 0
+	}
+	return replica.Image{Write: func(w io.Writer) error {
 		if m.onWriting != nil {
 			m.onWriting()
 		}
 		return binary.Write(w, binary.LittleEndian, count)
-	}
+	}}, nil
 }
 
-func (m *tally) Restore(r io.Reader) error { return binary.Read(r, binary.LittleEndian, &m.count) }
-func (m *tally) Digest() uint64            { return m.count }
+func (m *tally) Restore(s *replica.Source) error {
+	return binary.Read(s, binary.LittleEndian, &m.count)
+}
+
+func (m *tally) Reset() error {
+	m.count = 0
+	return nil
+}
+
+func (m *tally) Digest() replica.Digest {
+	return replica.Digest{Version: m.version, Sum: m.count * (m.version + 1)}
+}
 
 // A database is one log, and what its replicas have in common.
 type database struct {
@@ -73,6 +105,7 @@ func newDatabase(t *testing.T, cluster *client.Client, config replica.Config) *d
 	t.Cleanup(cancel)
 	name := strings.ToLower(rand.Text())
 	require.NoError(t, cluster.CreateLog(ctx, name, nil))
+	config.ReportInterval = cmp.Or(config.ReportInterval, 100*time.Millisecond)
 	config.Log, config.Logger = cluster.Log(name), slog.New(slog.NewTextHandler(t.Output(), nil))
 	return &database{t, ctx, cluster, config}
 }
@@ -83,6 +116,26 @@ func (db *database) start(m *tally) member {
 	require.NoError(db, err)
 	db.Cleanup(func() { r.Close() })
 	return member{r, db, m}
+}
+
+// startAs starts a replica with a name.
+func (db *database) startAs(name string, m *tally) member {
+	db.Helper()
+	db.config.Name = name
+	defer func() { db.config.Name = "" }()
+	return db.start(m)
+}
+
+func (db *database) tail() uint64 {
+	db.Helper()
+	tail, err := db.config.Log.Tail(db.ctx)
+	require.NoError(db, err)
+	return tail
+}
+
+func (db *database) await(what string, condition func() bool) {
+	db.Helper()
+	require.Eventually(db, condition, patience, time.Millisecond, what)
 }
 
 func (m member) add(n int) {
@@ -100,6 +153,7 @@ func (m member) count() (count int) {
 }
 
 func TestEachCommandIsAppliedOnceThroughSwaps(t *testing.T) {
+	t.Parallel()
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
 	members := []member{db.start(new(tally)), db.start(new(tally)), db.start(new(tally))}
 
@@ -140,6 +194,7 @@ func TestEachCommandIsAppliedOnceThroughSwaps(t *testing.T) {
 }
 
 func TestOnlyStaleReadsOutliveTheLog(t *testing.T) {
+	t.Parallel()
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
 	m := db.start(new(tally))
 	m.add(3)
@@ -148,11 +203,12 @@ func TestOnlyStaleReadsOutliveTheLog(t *testing.T) {
 	<-m.Done()
 	require.ErrorIs(t, m.Err(), replica.ErrStopped)
 	require.ErrorIs(t, m.Read(db.ctx, func() { t.Error("a linearizable read ran") }), replica.ErrStopped)
-	m.ReadStale(func() { require.EqualValues(t, 3, m.tally.count) })
+	require.NoError(t, m.ReadStale(func() { require.EqualValues(t, 3, m.tally.count) }))
 }
 
 func TestDivergenceIsExposed(t *testing.T) {
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{ReportInterval: 5 * time.Millisecond})
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
 	faulty := new(tally)
 	faulty.onApply = func() { faulty.count += faulty.count / 5 }
 	members := map[string]member{}
@@ -170,6 +226,7 @@ func TestDivergenceIsExposed(t *testing.T) {
 }
 
 func TestStrayEntriesAreSkippedButNewerOnesStopTheReplica(t *testing.T) {
+	t.Parallel()
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
 	m := db.start(new(tally))
 	_, err := db.config.Log.Append(db.ctx, nil, []byte("somebody has typed this at the wrong log"))

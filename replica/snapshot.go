@@ -1,231 +1,200 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/switchyard-log/switchyard/blob"
-	"github.com/switchyard-log/switchyard/client"
 )
 
-var (
-	// ErrNoSnapshot means that the log has been trimmed past every snapshot in the store.
-	ErrNoSnapshot = errors.New("no snapshot reaches the log's trim point")
-	// ErrWrongSnapshot means that a snapshot is intact, but cannot be this database's.
-	ErrWrongSnapshot = errors.New("the snapshot does not fit")
-)
+// ErrUnconfirmed means that no snapshot was written, because the other replicas
+// have not confirmed this one's state.
+var ErrUnconfirmed = errors.New("the state is not confirmed")
 
-const (
-	snapshotPrefix = "snapshot-"
-	snapshotName   = snapshotPrefix + "%020d"
-	snapshotFormat = 1
-	// kept is two so that a damaged snapshot has one to fall back on, and so that a
-	// trim overtakes only the replicas that are a whole snapshot behind.
-	kept = 2
-)
+var errNotMyTurn = errors.New("another replica is taking the snapshot")
+
+// confirmTimeout is how long a replica holds on to an image for want of reports,
+// beyond the ReportInterval that it may have to wait in any case.
+const confirmTimeout = 10 * time.Second
+
+const snapshotFormat = 2
 
 // A snapshot is a header and then the state machine's bytes, all in frames.
 type header struct {
 	Format uint64
 	Point  point
-	Digest uint64
+	Digest Digest
 }
 
-// Snapshot writes a snapshot now, moves the cursor, and returns the first position
-// that the snapshot does not cover. Commands go on meanwhile.
+// A capture is a snapshot that has not been written.
+type capture struct {
+	header
+	image Image
+	err   error
+}
+
+// capture needs the lock held for writing.
+func (r *Replica[R]) capture() capture {
+	image, err := r.machine.Snapshot()
+	return capture{header{snapshotFormat, r.point, r.digest}, image, err}
+}
+
+// An attempt is filled in when the replica comes to its own claim, and that has won.
+type attempt struct {
+	capture
+	check *check
+}
+
+// Snapshot captures the state now, waits until another replica has confirmed it,
+// writes it out and moves the cursor. It returns the first position that the snapshot
+// does not cover. Commands go on meanwhile.
 func (r *Replica[R]) Snapshot(ctx context.Context) (position uint64, err error) {
 	if r.config.Snapshots == nil {
 		return 0, errors.New("the replica has no store for snapshots")
 	}
-	began := time.Now()
-	r.mu.Lock()
-	h, write := header{snapshotFormat, r.point, r.machine.Digest()}, r.machine.Snapshot()
-	r.mu.Unlock()
+	for {
+		if position, err := r.snapshot(ctx, func() bool { return true }); !errors.Is(err, errNotMyTurn) {
+			return position, err
+		}
+	}
+}
 
+// snapshot claims one turn, if a snapshot is still wanted once the replica has caught up.
+func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position uint64, err error) {
+	select {
+	case r.snapshotting <- struct{}{}:
+		defer func() { <-r.snapshotting }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	if err := r.Sync(ctx); err != nil {
+		return 0, err
+	}
+	trust := r.Trust()
+	a, err := r.claim(ctx, wanted)
+	defer a.image.release()
+	if err != nil {
+		return 0, err
+	}
+	// Two wrong replicas may agree before two right ones have spoken, so it takes a
+	// majority of the most replicas that have reported lately. If some of those have
+	// gone, they get a ReportInterval, and then those that did report decide.
+	err = r.awaitReports(ctx, trust, func(waited bool) bool {
+		c := a.check
+		return c.reported && (r.config.SingleReplica || c.For > 1 && (waited || 2*c.For > r.Checks.turnout()))
+	})
+	if err != nil {
+		return 0, err
+	}
+	// A report that lands during a long write can still stop the snapshot, or the trim.
+	stillSound := func() error { return r.awaitReports(ctx, trust, func(bool) bool { return true }) }
+	before := r.saved.Swap(a.Point.Position)
+	if err := r.write(ctx, a.capture, stillSound); err != nil {
+		r.saved.Store(before)
+		return 0, err
+	}
+	if err := stillSound(); err != nil {
+		return 0, err
+	}
+	return a.Point.Position, r.release(ctx)
+}
+
+func (r *Replica[R]) claim(ctx context.Context, wanted func() bool) (*attempt, error) {
+	a := new(attempt)
+	r.mu.Lock()
+	proceed, message := wanted(), claim{r.config.Cursor, r.proposals.proposer, r.Position}
+	r.attempt = a
+	r.mu.Unlock()
+	var err error
+	if proceed {
+		err = r.announce(ctx, kindClaim, message)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.attempt = nil; err == nil && a.check == nil {
+		err = errNotMyTurn
+	}
+	return a, cmp.Or(err, a.err)
+}
+
+// mayWrite says why the replica must not write a snapshot or trim, if it has had
+// any doubt since it took the trust. The lock is held.
+func (r *Replica[R]) mayWrite(trust context.Context) error {
+	if err := context.Cause(trust); err != nil {
+		return err
+	}
+	if tie := r.Checks.dispute(); tie != nil {
+		return fmt.Errorf("%w: as many replicas contradict it as agree, at position %d; start another replica to break the tie", ErrUnconfirmed, tie.Position)
+	}
+	return nil
+}
+
+// awaitReports waits until the replica may write and the reports are enough, and
+// fails if it may not. A tie is no failure while the reports to break it may yet come.
+func (r *Replica[R]) awaitReports(ctx, trust context.Context, enough func(waited bool) bool) error {
+	patience, timeout := time.NewTimer(r.config.ReportInterval), (<-chan time.Time)(nil)
+	defer patience.Stop()
+	for waited := false; ; {
+		r.mu.RLock()
+		err, tie, next := r.mayWrite(trust), r.Checks.dispute(), r.Position+1
+		undecided := trust.Err() == nil && tie != nil && !waited && tie.For+tie.Against < r.Checks.turnout()
+		confirmed := enough(waited)
+		r.mu.RUnlock()
+		if !undecided && (err != nil || confirmed) {
+			return err
+		}
+		select {
+		case <-r.progress.reached(next):
+		case <-trust.Done():
+		case <-patience.C:
+			waited, timeout = true, time.After(confirmTimeout)
+		case <-timeout:
+			return fmt.Errorf("%w: no other replica has reported its checksum; start another, or set this one to be the single replica", ErrUnconfirmed)
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ErrUnconfirmed, ctx.Err())
+		case <-r.ctx.Done():
+			return r.Err()
+		}
+	}
+}
+
+// write puts a capture in the store, unless veto fails just before its last byte.
+func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) error {
+	began := time.Now()
 	from, to := io.Pipe()
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		frames := newFrameWriter(to)
-		err := errors.Join(binary.Write(frames, binary.LittleEndian, h), write(frames))
-		if err == nil {
-			err = frames.Close()
-		}
-		to.CloseWithError(err)
+		to.CloseWithError(c.writeTo(to, veto))
 	}()
-	err = r.config.Snapshots.Put(ctx, fmt.Sprintf(snapshotName, h.Point.Position), from)
+	err := r.config.Snapshots.Put(ctx, fmt.Sprintf(snapshotName, c.Point.Position), from)
 	from.Close()
 	<-written
 	if err != nil {
-		return 0, fmt.Errorf("write a snapshot: %w", err)
+		return fmt.Errorf("write a snapshot: %w", err)
 	}
-	r.config.Logger.Info("wrote a snapshot", "position", h.Point.Position, "took", time.Since(began))
-	return h.Point.Position, r.release(ctx)
-}
-
-// release lets go of the snapshots, and of the log, before the oldest snapshot kept.
-func (r *Replica[R]) release(ctx context.Context) error {
-	positions, err := r.snapshots(ctx)
-	if err != nil {
-		return err
-	}
-	oldest := oldestKept(positions)
-	if err := r.setCursor(ctx, oldest); err != nil {
-		return err
-	}
-	if len(positions) < kept {
-		return nil
-	}
-	if r.config.Trim {
-		_, err = r.config.Log.Trim(ctx, oldest)
-	}
-	for _, position := range positions[kept:] {
-		err = errors.Join(err, r.config.Snapshots.Delete(ctx, fmt.Sprintf(snapshotName, position)))
-	}
-	return err
-}
-
-// setCursor may race with another replica's and set the cursor back, which only
-// holds the trim a little longer.
-func (r *Replica[R]) setCursor(ctx context.Context, position uint64) error {
-	if err := r.config.Log.SetCursor(ctx, r.config.Cursor, position); err != nil && !errors.Is(err, client.ErrTrimmed) {
-		return fmt.Errorf("set the cursor: %w", err)
-	}
+	r.config.Logger.Info("wrote a snapshot", "position", c.Point.Position, "took", time.Since(began))
 	return nil
 }
 
-func oldestKept(positions []uint64) uint64 {
-	if len(positions) == 0 {
-		return 0
+func (c capture) writeTo(w io.Writer, veto func() error) error {
+	if c.err != nil {
+		return c.err
 	}
-	return positions[min(len(positions), kept)-1]
-}
-
-// snapshots lists the positions of the snapshots, newest first.
-func (r *Replica[R]) snapshots(ctx context.Context) ([]uint64, error) {
-	if r.config.Snapshots == nil {
-		return nil, nil
-	}
-	objects, err := r.config.Snapshots.List(ctx, snapshotPrefix)
-	if err != nil {
-		return nil, fmt.Errorf("list the snapshots: %w", err)
-	}
-	var positions []uint64
-	for _, object := range slices.Backward(objects) {
-		var position uint64
-		if _, err := fmt.Sscanf(object.Name, snapshotName, &position); err == nil && object.Name == fmt.Sprintf(snapshotName, position) {
-			positions = append(positions, position)
-		}
-	}
-	return positions, nil
-}
-
-// resume restores the newest snapshot that it can, and makes sure of the cursor.
-func (r *Replica[R]) resume(ctx context.Context) error {
-	bounds, err := r.config.Log.Bounds(ctx)
-	if err != nil {
+	frames := newFrameWriter(w)
+	if err := binary.Write(frames, binary.LittleEndian, c.header); err != nil {
 		return err
 	}
-	if err := r.restore(ctx, bounds.TrimPoint); err != nil {
-		if bounds.TrimPoint > 0 || errors.Is(err, ErrWrongSnapshot) {
-			return err
-		}
-		if !errors.Is(err, ErrNoSnapshot) {
-			r.config.Logger.Warn("cannot restore a snapshot; replaying the whole log", "error", err)
-		}
-	}
-	positions, err := r.snapshots(ctx)
-	if err != nil {
-		return err
-	}
-	return r.setCursor(ctx, min(r.Position, oldestKept(positions)))
-}
-
-// restore restores the newest snapshot that it can read, of those at or after least.
-func (r *Replica[R]) restore(ctx context.Context, least uint64) error {
-	positions, err := r.snapshots(ctx)
-	if err != nil {
-		return err
-	}
-	err = fmt.Errorf("%w, %d: give this replica the snapshots that the log was trimmed behind", ErrNoSnapshot, least)
-	for _, position := range positions {
-		if position < least {
-			break
-		}
-		name := fmt.Sprintf(snapshotName, position)
-		if err = r.restoreFrom(ctx, name); err == nil {
-			r.config.Logger.Info("restored a snapshot", "position", position)
-			return nil
-		}
-		if errors.Is(err, blob.ErrNotFound) {
-			if now, _ := r.snapshots(ctx); !slices.Equal(now, positions) { // Newer ones have replaced it.
-				return r.restore(ctx, least)
-			}
-		}
-		if err = fmt.Errorf("restore %s: %w", name, err); errors.Is(err, ErrWrongSnapshot) {
-			break
-		}
-		r.config.Logger.Warn("cannot read a snapshot", "error", err)
-	}
-	return err
-}
-
-func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
-	body, err := r.config.Snapshots.Get(ctx, name)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	frames := newFrameReader(body)
-	var h header
-	if err := binary.Read(frames, binary.LittleEndian, &h); err != nil {
-		return err
-	}
-	if h.Format != snapshotFormat {
-		return fmt.Errorf("%w: its format is %d, which needs a newer version", ErrWrongSnapshot, h.Format)
-	}
-	if err := r.checkOrigin(ctx, h.Point); err != nil {
-		return err
-	}
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err := r.machine.Restore(frames); err != nil {
-		return err
-	}
-	if r.machine.Digest() != h.Digest {
-		return fmt.Errorf("%w: the state machine has restored a state with another digest than the one it saved", ErrWrongSnapshot)
-	}
-	r.point = h.Point
-	r.restores++
-	r.checks.oldest = r.Position
-	r.checks.remember(r.point)
-	r.turn = turn{since: time.Now()}
-	r.proposals.skipTo(r.Position)
-	r.progress.advance(r.Position)
-	return nil
-}
-
-// checkOrigin refuses a snapshot of another log, or of an earlier one with the
-// same name, provided that the last entry it covers is not trimmed.
-func (r *Replica[R]) checkOrigin(ctx context.Context, p point) error {
-	if p.Position == 0 {
-		return nil
-	}
-	for e, err := range r.config.Log.Read(ctx, client.From(p.Position-1), client.To(p.Position)) {
-		switch {
-		case errors.Is(err, client.ErrTrimmed), err == nil && xxhash.Sum64(e.Data) == p.LastEntry:
-			return nil
-		case err != nil && !errors.Is(err, client.ErrPastTail):
+	if c.image.Write != nil {
+		if err := c.image.Write(frames); err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: it was taken of another log", ErrWrongSnapshot)
+	if err := veto(); err != nil {
+		return err
+	}
+	return frames.Close()
 }

@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
-	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
@@ -15,57 +15,54 @@ type turn struct {
 	bytes int64
 	since time.Time
 	began uint64 // the position after that claim
+	// urgent says that replicas which start from the present snapshots would meet a
+	// gap or a correction.
+	urgent bool
 }
 
-const turnCheckInterval = 50 * time.Millisecond
+// A claim is also a check: the snapshot is of the state at the claim, so the
+// reports on that check are what confirms it.
+type claim struct {
+	Cursor      string
+	Incarnation uint64
+	// MadeAt is how far the claimant had applied the log.
+	MadeAt uint64
+}
 
 func (t *turn) due(c *Config) bool {
-	return t.bytes >= c.SnapshotBytes || t.bytes > 0 && time.Since(t.since) >= c.SnapshotInterval
+	return t.urgent || t.bytes >= c.SnapshotBytes || t.bytes > 0 && time.Since(t.since) >= c.SnapshotInterval
 }
 
 // claimed takes no notice of a claim that was made in an earlier turn, however late it lands.
-func (t *turn) claimed(position, madeAt uint64) {
-	if madeAt >= t.began {
+func (t *turn) claimed(position, madeAt uint64) (won bool) {
+	if won = madeAt >= t.began; won {
 		*t = turn{since: time.Now(), began: position + 1}
+	}
+	return won
+}
+
+// hearClaim acts on the claim that has just been passed. The lock is held for writing.
+func (r *Replica[R]) hearClaim(c claim) {
+	check := r.openCheck()
+	won := c.Cursor == r.config.Cursor && r.turn.claimed(r.Position-1, c.MadeAt)
+	if a := r.attempt; won && c.Incarnation == r.proposals.proposer && a != nil && a.check == nil {
+		a.capture, a.check = r.capture(), check
 	}
 }
 
 func (r *Replica[R]) takeTurns() {
-	for sleep.For(r.ctx, turnCheckInterval) {
+	due := func() bool { return r.turn.due(&r.config) && r.mayWrite(r.Trust()) == nil }
+	for sleep.For(r.ctx, pollInterval) {
 		r.mu.RLock()
-		due := r.turn.due(&r.config)
+		now := due()
 		r.mu.RUnlock()
-		if !due {
+		if !now {
 			continue
 		}
-		won, err := r.claim()
-		if won {
-			_, err = r.Snapshot(r.ctx)
-		}
-		if err != nil && r.ctx.Err() == nil {
+		_, err := r.snapshot(r.ctx, due)
+		if err != nil && !errors.Is(err, errNotMyTurn) && r.ctx.Err() == nil {
 			r.config.Logger.Error("cannot take a snapshot; the log grows until one succeeds", "error", err)
 			sleep.For(r.ctx, time.Second)
 		}
 	}
-}
-
-func (r *Replica[R]) claim() (won bool, err error) {
-	// A replica that is behind would claim a turn that is over.
-	if err := r.Sync(r.ctx); err != nil {
-		return false, err
-	}
-	r.mu.RLock()
-	due, madeAt := r.turn.due(&r.config), r.Position
-	r.mu.RUnlock()
-	if !due {
-		return false, nil
-	}
-	claim := entry{kind: kindClaim, a: madeAt, data: []byte(r.config.Cursor)}
-	position, err := r.writer.Append(r.ctx, client.Batch{Entries: [][]byte{claim.appendTo(nil)}})
-	if err == nil {
-		err = r.await(r.ctx, position+1)
-	}
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return err == nil && r.turn.began == position+1, err
 }

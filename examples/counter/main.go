@@ -18,18 +18,22 @@ import (
 
 type counter struct{ total uint64 }
 
-func (c *counter) Apply(replica.Command) uint64 {
-	c.total++
-	return c.total
+func (c *counter) Apply(batch *replica.Batch[uint64]) error {
+	for command := range batch.Commands() {
+		c.total++
+		command.Result = c.total
+	}
+	return nil
 }
 
-func (c *counter) Snapshot() func(io.Writer) error {
+func (c *counter) Snapshot() (replica.Image, error) {
 	total := c.total
-	return func(w io.Writer) error { return binary.Write(w, binary.BigEndian, total) }
+	return replica.Image{Write: func(w io.Writer) error { return binary.Write(w, binary.BigEndian, total) }}, nil
 }
 
-func (c *counter) Restore(r io.Reader) error { return binary.Read(r, binary.BigEndian, &c.total) }
-func (c *counter) Digest() uint64            { return c.total }
+func (c *counter) Restore(s *replica.Source) error { return binary.Read(s, binary.BigEndian, &c.total) }
+func (c *counter) Reset() error                    { c.total = 0; return nil }
+func (c *counter) Digest() replica.Digest          { return replica.Digest{Sum: c.total} }
 
 func increment(ctx context.Context, endpoints []string) (uint64, error) {
 	cluster, err := client.Dial(endpoints)

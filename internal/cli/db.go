@@ -25,13 +25,14 @@ import (
 
 type dbFlags struct {
 	*clientFlags
-	log, dir, listen, snapshots, certs string
-	history, snapshotEvery             byteSize
-	insecure                           bool
+	log, dir, listen, snapshots, certs    string
+	history, snapshotEvery                byteSize
+	insecure, single                      bool
+	checkEvery, recoveryDelay, logTimeout time.Duration
 }
 
 func newDBCommand() *cobra.Command {
-	f := dbFlags{history: configdb.DefaultHistoryBytes, snapshotEvery: 1 << 30}
+	f := dbFlags{history: configdb.DefaultHistoryBytes, snapshotEvery: replica.DefaultSnapshotBytes}
 	cmd := &cobra.Command{
 		Use:   "db",
 		Short: "Run one replica of the config database, which speaks etcd's v3 API",
@@ -43,8 +44,12 @@ With --snapshots, replicas share their snapshots and trim the log behind them.
 Without it, each keeps its own in --dir and the log is not trimmed, so that a new
 replica can still replay it.
 
-With --certs, callers need an access token that grants read on the log, and append
-as well to write. The replica's own needs admin on it.`,
+A snapshot is written only once another replica has confirmed the state. So run two
+or more, and three to outvote a wrong one, or else say --single-replica.
+
+With --certs, callers need an access token that grants db-read, db-write or db-admin
+on the log's name. None of those gives access to the log itself. The replica's own
+needs admin on it.`,
 		Example: `  switchyard log create config
   switchyard db --log config --dir /tmp/db1 --listen 127.0.0.1:2379 &
   etcdctl put greeting hello`,
@@ -57,12 +62,17 @@ as well to write. The replica's own needs admin on it.`,
 	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
 	cmd.Flags().Var(&f.snapshotEvery, "snapshot-every", "the `size` of the writes between two snapshots")
 	cmd.Flags().Var(&f.history, "history", "the `size` of the past revisions to keep")
+	cmd.Flags().BoolVar(&f.single, "single-replica", false, "this is the only replica: write snapshots and trim with no other to confirm its state")
+	cmd.Flags().DurationVar(&f.checkEvery, "check-every", replica.DefaultReportInterval, "how often the replicas compare their checksums")
+	cmd.Flags().DurationVar(&f.recoveryDelay, "recovery-delay", replica.DefaultRecoveryDelay, "after an accepted loss, how long to listen for replicas that still hold the lost entries")
+	cmd.Flags().DurationVar(&f.logTimeout, "log-timeout", configdb.DefaultLogTimeout, "how long the log may be out of reach before the replica ends its watches and fails its health check")
 	cmd.Flags().StringVar(&f.certs, "certs", "", certsUsage)
 	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
 	f.clientFlags = addClientFlags(cmd)
 	must(cmd.MarkFlagRequired("log"))
 	must(cmd.Flags().MarkHidden("json"))
 	takeSettings(cmd)
+	cmd.AddCommand(newDBSkipCommand())
 	return cmd
 }
 
@@ -105,7 +115,7 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	}
 	db, err := configdb.Start(ctx, config)
 	if err != nil {
-		return err
+		return f.advise(err)
 	}
 	defer db.Close()
 
@@ -121,13 +131,21 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	case err := <-failed:
 		return err
 	case <-db.Done():
-		return db.Err()
+		return f.advise(db.Err())
 	case <-ctx.Done():
 	}
 	db.Close()
 	defer time.AfterFunc(time.Second, server.Stop).Stop()
 	server.GracefulStop()
 	return nil
+}
+
+// advise adds the way past an entry that the replica could not apply.
+func (f *dbFlags) advise(err error) error {
+	if e, ok := errors.AsType[*replica.EntryError](err); ok {
+		return fmt.Errorf("%w; if no replica can, and no upgrade helps, see 'switchyard db skip %s --from %d --to %d'", err, f.log, e.From, e.To)
+	}
+	return err
 }
 
 // guard checks the database's callers against the cluster's access tokens, which it
@@ -149,8 +167,11 @@ func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *c
 
 func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {
 	host, _ := os.Hostname()
-	config.HistoryBytes = int64(f.history)
-	config.Replica = replica.Config{Name: host + "/" + f.listen, SnapshotBytes: int64(f.snapshotEvery)}
+	config.HistoryBytes, config.LogTimeout = int64(f.history), f.logTimeout
+	config.Replica = replica.Config{
+		Name: host + "/" + f.listen, SingleReplica: f.single, SnapshotBytes: int64(f.snapshotEvery),
+		ReportInterval: f.checkEvery, RecoveryDelay: f.recoveryDelay,
+	}
 
 	switch {
 	case f.snapshots != "":

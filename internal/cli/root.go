@@ -79,7 +79,7 @@ func newRootCommand(version string) *cobra.Command {
 // passJSONFlag lets --json come before a command's name. Cobra takes a flag that
 // it does not know yet for one with a value, and would skip the name.
 func passJSONFlag(cmd *cobra.Command) {
-	if cmd.HasSubCommands() {
+	if cmd.HasSubCommands() && cmd.Flags().Lookup("json") == nil {
 		cmd.Flags().Bool("json", false, "")
 		must(cmd.Flags().MarkHidden("json"))
 	}

@@ -26,6 +26,15 @@ func (s *Store) Compact(revision int64) (*pb.CompactionResponse, error) {
 	return &pb.CompactionResponse{Header: s.header()}, nil
 }
 
+// Leap raises the revision to at least the given one, and compacts all before it.
+// Whoever watches or reads from an earlier revision then has to list again.
+func (s *Store) Leap(revision int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.revision = max(s.revision+1, revision)
+	s.compacted = s.revision
+}
+
 // CompactionFor reports whether history is over its budget in bytes, and to which
 // revision to compact it. That leaves a tenth free, so that it is not due again at once.
 func (s *Store) CompactionFor(budget int64) (revision int64, due bool) {

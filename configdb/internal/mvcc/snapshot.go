@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 )
 
 // A snapshot is signed varints, and strings that follow their length:
@@ -28,10 +29,10 @@ type image struct {
 }
 
 // Snapshot captures the store as it is, and returns a function that writes that
-// out while the store moves on. The function must be called, once.
+// out, once, while the store moves on. Release must be called in any case.
 //
 // Nothing is copied: versions are immutable, and stay in place until pruned.
-func (s *Store) Snapshot() func(io.Writer) error {
+func (s *Store) Snapshot() (write func(io.Writer) error, release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	im := &image{revision: s.revision, compacted: s.compacted, leases: make([]lease, 0, len(s.leases.byID))}
@@ -42,6 +43,7 @@ func (s *Store) Snapshot() func(io.Writer) error {
 	// While the pin holds, this part of history is not written to, and no record
 	// loses a version that the image needs. A restore leaves both alone as well.
 	ordered, history := s.ordered, s.history[s.historyFrom(s.compacted):]
+	release = sync.OnceFunc(func() { s.unpin(im.compacted) })
 
 	return func(w io.Writer) error {
 		for next, more := "", true; more; runtime.Gosched() {
@@ -61,9 +63,9 @@ func (s *Store) Snapshot() func(io.Writer) error {
 		for _, c := range history {
 			im.versions = append(im.versions, c.version)
 		}
-		s.unpin(im.compacted)
+		release()
 		return im.write(w)
-	}
+	}, release
 }
 
 func (s *Store) unpin(revision int64) {
@@ -104,13 +106,20 @@ func (s *Store) Restore(from io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("read the snapshot: %w", err)
 	}
+	s.replace(restored)
+	return nil
+}
+
+// Reset empties the store.
+func (s *Store) Reset() { s.replace(newState()) }
+
+func (s *Store) replace(with state) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, g := range s.watches.groups {
 		s.watches.rouseGroup(g, s.revision+1)
 	}
-	s.state = restored
-	return nil
+	s.state = with
 }
 
 func readState(d *decoder) (state, error) {

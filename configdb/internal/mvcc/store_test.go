@@ -98,7 +98,10 @@ func TestWatchesMissNothing(t *testing.T) {
 				s.Compact(rapid.Int64Range(1, s.revision).Draw(t, "revision"))
 				s.Prune(rapid.SampledFrom([]int64{0, 1 << 30}).Draw(t, "limit"))
 			},
-			"restore": func(t *rapid.T) { require.NoError(t, s.Restore(save(t, s.Snapshot()))) },
+			"restore": func(t *rapid.T) {
+				write, _ := s.Snapshot()
+				require.NoError(t, s.Restore(save(t, write)))
+			},
 			"poll": func(t *rapid.T) {
 				select {
 				case <-stream.Ready():
@@ -172,7 +175,7 @@ func TestSnapshotIsOfItsMomentWhileTheStoreMovesOn(t *testing.T) {
 	require.NoError(t, err)
 	attached := s.TimeToLive(&pb.LeaseTimeToLiveRequest{ID: 7, Keys: true}).Keys
 
-	write := s.Snapshot()
+	write, _ := s.Snapshot()
 	churn(3)
 	compactAll(s)
 	moved := make(chan struct{})

@@ -1,0 +1,74 @@
+package configdb
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+func TestAnOutvotedReplicaServesNothing(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster := switchyardtest.Start(t).Client()
+	require.NoError(t, cluster.CreateLog(ctx, "config", nil))
+	start := func() (*DB, *clientv3.Client) {
+		db, err := Start(ctx, Config{Replica: replica.Config{Log: cluster.Log("config"), ReportInterval: 50 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}})
+		require.NoError(t, err)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := db.NewServer()
+		go server.Serve(listener)
+		c, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
+		require.NoError(t, err)
+		t.Cleanup(func() { c.Close(); server.Stop(); db.Close() })
+		return db, c
+	}
+	_, right := start()
+	start()
+	db, wrong := start()
+	watch := wrong.Watch(ctx, "other", clientv3.WithCreatedNotify())
+	<-watch
+
+	_, err := db.store.Put(&pb.PutRequest{Key: []byte("k"), Value: []byte("a flipped bit")}, false)
+	require.NoError(t, err)
+	_, err = right.Put(ctx, "later", "v")
+	require.NoError(t, err)
+
+	resp := <-watch
+	require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted, "the watcher must list again, for it may have been sent wrong events")
+	conn := wrong.ActiveConnection()
+	for _, serializable := range []bool{false, true} {
+		_, err = pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: serializable})
+		require.ErrorContains(t, err, replica.ErrDiverged.Error())
+	}
+	_, err = pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("k")})
+	require.ErrorContains(t, err, replica.ErrDiverged.Error())
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.ErrorContains(t, err, replica.ErrDiverged.Error())
+	require.Eventually(t, func() bool {
+		resp, _ := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		return resp.GetStatus() == grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	}, time.Minute, 10*time.Millisecond)
+
+	for c, want := range map[*clientv3.Client]int{wrong: 1, right: 0} {
+		require.Eventually(t, func() bool {
+			alarms, err := c.AlarmList(ctx)
+			return err == nil && len(alarms.Alarms) == want
+		}, time.Minute, 10*time.Millisecond)
+	}
+}

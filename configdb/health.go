@@ -1,0 +1,96 @@
+package configdb
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// To a replica that is cut off from the log, but not from its clients, the database
+// looks idle. Its watches would stay open and silent, and their caches go stale with
+// nobody the wiser. So the replica keeps checking that it can reach the tail. When it
+// cannot, it behaves as an etcd member does that has no leader.
+
+var errCutOff = status.Error(codes.Unavailable, "this replica is cut off from the log")
+
+// A contact is a period in which the replica is in touch with the log, or one
+// LogTimeout in which it is not. Streams end when a period of the second kind begins.
+// So a stream that was opened during an outage lasts until the next, which keeps
+// clients that have nowhere else to go from reconnecting in a tight loop.
+type contact struct {
+	inTouch bool
+	ended   chan struct{}
+}
+
+func newContact(inTouch bool) *contact { return &contact{inTouch, make(chan struct{})} }
+
+// probe counts a replica that is behind as in touch for as long as it makes progress:
+// to send its watchers away would only add to the others' load.
+func (db *DB) probe(ctx context.Context) {
+	every(ctx, db.config.LogTimeout/10, func() {
+		attempt, cancel := context.WithTimeout(ctx, db.config.LogTimeout)
+		defer cancel()
+		before := db.Status().Position
+		_ = db.replica.Sync(attempt) // Any other failure than a timeout shows in the replica's trust.
+		inTouch := attempt.Err() == nil || db.Status().Position > before
+		if old := db.contact.Load(); ctx.Err() == nil && !(inTouch && old.inTouch) {
+			db.contact.Store(newContact(inTouch))
+			close(old.ended)
+		}
+	})
+}
+
+// requireLeader fails a call that was made WithRequireLeader while the replica is cut off.
+func (db *DB) requireLeader(ctx context.Context) error {
+	if !db.contact.Load().inTouch && slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
+}
+
+// healthServer is gRPC's health check, for the server as a whole.
+type healthServer struct {
+	grpc_health_v1.UnimplementedHealthServer
+	db *DB
+}
+
+func (s healthServer) Check(_ context.Context, req *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	if req.Service != "" {
+		return nil, status.Error(codes.NotFound, "unknown service")
+	}
+	return &grpc_health_v1.HealthCheckResponse{Status: s.status(req)}, nil
+}
+
+func (s healthServer) Watch(req *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
+	for sent := grpc_health_v1.HealthCheckResponse_UNKNOWN; ; {
+		if now := s.status(req); now != sent {
+			if err := stream.Send(&grpc_health_v1.HealthCheckResponse{Status: now}); err != nil {
+				return err
+			}
+			sent = now
+		}
+		select {
+		case <-time.After(upkeepInterval):
+		case <-stream.Context().Done():
+			return etcdError(stream.Context().Err())
+		case <-s.db.Done():
+			return rpctypes.ErrGRPCStopped
+		}
+	}
+}
+
+func (s healthServer) status(req *grpc_health_v1.HealthCheckRequest) grpc_health_v1.HealthCheckResponse_ServingStatus {
+	switch db := s.db; {
+	case req.Service != "":
+		return grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
+	case db.contact.Load().inTouch && db.replica.Trust().Err() == nil && db.Err() == nil:
+		return grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	return grpc_health_v1.HealthCheckResponse_NOT_SERVING
+}

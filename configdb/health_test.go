@@ -1,0 +1,103 @@
+package configdb_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+// A cable carries a client's connections. While it is locked, nothing arrives.
+type cable struct{ sync.RWMutex }
+
+type cableConn struct {
+	net.Conn
+	cable *cable
+}
+
+func (c cableConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.cable.RLock()
+	defer c.cable.RUnlock()
+	return n, err
+}
+
+func (c *cable) option() client.Option {
+	return client.WithDialOptions(grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return cableConn{conn, c}, err
+	}))
+}
+
+func awaitHealth(t *testing.T, c *clientv3.Client, want grpc_health_v1.HealthCheckResponse_ServingStatus) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		resp, _ := grpc_health_v1.NewHealthClient(c.ActiveConnection()).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+		return resp.GetStatus() == want
+	}, patience, 10*time.Millisecond)
+}
+
+// Kubernetes watches WithRequireLeader. If the replica kept such a watch open while it
+// heard nothing from the log, the API server would go on serving stale roles.
+func TestACutOffReplicaHasNoLeader(t *testing.T) {
+	t.Parallel()
+	ctx, cluster, link := testContext(t), switchyardtest.Start(t), new(cable)
+	log := newLog(t, cluster.Client())
+	healthy, endpoint := serve(t, log, configdb.Config{}), serve(t, cluster.Client(link.option()).Log(log.Name()), configdb.Config{LogTimeout: time.Second})
+	c, strict := connect(t, endpoint), clientv3.WithRequireLeader(ctx)
+	put := must(c.Put(ctx, "role", "admin"))(t)
+	awaitHealth(t, c, grpc_health_v1.HealthCheckResponse_SERVING)
+	watch := c.Watch(strict, "role", clientv3.WithCreatedNotify())
+	require.True(t, (<-watch).Created)
+	roaming := connect(t, endpoint)
+	lenient := roaming.Watch(ctx, "role", clientv3.WithRev(put.Header.Revision+1), clientv3.WithCreatedNotify())
+	require.True(t, (<-lenient).Created)
+	roaming.SetEndpoints(endpoint, healthy)
+	renewals := must(pb.NewLeaseClient(c.ActiveConnection()).LeaseKeepAlive(strict))(t)
+
+	link.Lock()
+	mend := sync.OnceFunc(link.Unlock)
+	defer mend()
+	require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	must(connect(t, healthy).Put(ctx, "role", "nobody"))(t)
+
+	resp := <-watch
+	require.ErrorIs(t, resp.Err(), rpctypes.ErrNoLeader)
+	_, err := renewals.Recv()
+	require.ErrorIs(t, rpctypes.Error(err), rpctypes.ErrNoLeader)
+	require.Equal(t, "nobody", string((<-lenient).Events[0].Kv.Value), "a watch that asks for no leader moves to another replica")
+	awaitHealth(t, c, grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	report := must(c.Status(ctx, endpoint))(t)
+	require.Zero(t, report.Leader)
+	require.Contains(t, report.Errors, rpctypes.ErrNoLeader.Error())
+
+	kv := pb.NewKVClient(c.ActiveConnection())
+	_, err = kv.Range(strict, &pb.RangeRequest{Key: []byte("role"), Serializable: true})
+	require.ErrorIs(t, rpctypes.Error(err), rpctypes.ErrNoLeader)
+	_, err = kv.Put(strict, &pb.PutRequest{Key: []byte("role")})
+	require.ErrorIs(t, rpctypes.Error(err), rpctypes.ErrNoLeader)
+	resp = <-c.Watch(strict, "role")
+	require.ErrorIs(t, resp.Err(), rpctypes.ErrNoLeader)
+	require.Equal(t, "admin", string(must(c.Get(ctx, "role", clientv3.WithSerializable()))(t).Kvs[0].Value))
+	_, err = must(pb.NewWatchClient(c.ActiveConnection()).Watch(ctx))(t).Recv()
+	require.Equal(t, codes.Unavailable, status.Code(err), "a watch that is opened meanwhile does not stay silent for good")
+
+	mend()
+	awaitHealth(t, c, grpc_health_v1.HealthCheckResponse_SERVING)
+	resp = <-c.Watch(strict, "role", clientv3.WithRev(put.Header.Revision+1))
+	require.Equal(t, "nobody", string(resp.Events[0].Kv.Value))
+}

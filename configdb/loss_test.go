@@ -1,0 +1,64 @@
+package configdb_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+// With no store for snapshots, the replicas have to take back the writes that the log
+// loses.
+func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := testContext(t), switchyardtest.Start(t, switchyardtest.Nodes(5))
+	log := newLog(t, cluster.Client())
+	config := configdb.Config{Replica: replica.Config{RecoveryDelay: 100 * time.Millisecond}}
+	swap := func(nodes ...string) (segment *api.Segment) {
+		require.Eventually(t, func() bool {
+			segment, _ = log.Swap(ctx, &api.Layout{Replicas: uint32(len(nodes)), Nodes: nodes}, client.Confirmed)
+			return segment != nil && segment.Nodes[0] == nodes[0]
+		}, patience, 10*time.Millisecond)
+		return segment
+	}
+	swap("n1")
+	live := connect(t, serve(t, log, config))
+	must(live.Put(ctx, "kept", "v"))(t)
+
+	for _, doomed := range []string{"n4", "n5"} {
+		segment := swap(doomed)
+		var seen int64
+		for i := range 20 {
+			seen = must(live.Put(ctx, fmt.Sprint("lost", i), "v"))(t).Header.Revision
+		}
+		watch := live.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(seen+1), clientv3.WithCreatedNotify())
+		<-watch
+		cluster.Kill(doomed)
+		require.Eventually(t, func() bool {
+			_, _, err := log.AcceptLoss(ctx, segment.Number, 0)
+			return err == nil
+		}, patience, 10*time.Millisecond)
+
+		fresh := connect(t, serve(t, log, config))
+		resp := <-watch
+		require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted)
+		for _, c := range []*clientv3.Client{live, fresh} {
+			list := must(c.Get(ctx, "", clientv3.WithPrefix()))(t)
+			require.Len(t, list.Kvs, 1)
+			require.Greater(t, list.Header.Revision, seen+1)
+			_, err := c.Get(ctx, "kept", clientv3.WithRev(seen))
+			require.ErrorIs(t, err, rpctypes.ErrCompacted)
+			next := c.Watch(ctx, "kept", clientv3.WithRev(list.Header.Revision+1))
+			require.Equal(t, must(c.Put(ctx, "kept", "again"))(t).Header.Revision, (<-next).Events[0].Kv.ModRevision)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// ErrWrongState means that the state which a [Durable] machine has kept cannot have
+// come from this log.
+var ErrWrongState = errors.New("the state machine's own state does not fit the log")
+
+// A point says how far a state has come. It is the same on all replicas that are
+// at one position.
+type point struct {
+	// Position is the first that has not been applied.
+	Position uint64
+	// History is a rolling hash of the commands and corrections before it.
+	History uint64
+	// LastEntry is the hash of the entry before it.
+	LastEntry uint64
+	// AfterCorrection is the position after the last correction entry, or zero.
+	AfterCorrection uint64
+}
+
+func fold(a, b uint64) uint64 {
+	var data [16]byte
+	binary.LittleEndian.PutUint64(data[0:], a)
+	binary.LittleEndian.PutUint64(data[8:], b)
+	return xxhash.Sum64(data[:])
+}
+
+// A bookmark is what a replica knows about its state beyond the state itself. A
+// durable machine saves it, so a restart does not make a replica forget that it
+// was outvoted, or that it is half way through a correction.
+type bookmark struct {
+	point
+	Plan   plan   `json:",omitempty"`
+	Checks checks `json:",omitempty"`
+}
+
+func (b *bookmark) encode() []byte {
+	encoded, _ := json.Marshal(bookmark{b.point, b.Plan, b.Checks.essential()})
+	return encoded
+}
+
+// reopen takes up the state that a durable machine has kept, and reports whether
+// there is one.
+func (r *Replica[R]) reopen(ctx context.Context) (bool, error) {
+	durable, ok := r.machine.(Durable)
+	if !ok {
+		return false, nil
+	}
+	r.mu.Lock()
+	encoded, err := durable.Bookmark()
+	r.mu.Unlock()
+	if err != nil || len(encoded) == 0 {
+		return false, err
+	}
+	var mark bookmark
+	if err := json.Unmarshal(encoded, &mark); err != nil {
+		return false, fmt.Errorf("%w: its bookmark is malformed: %w", ErrWrongState, err)
+	}
+	if err := r.checkOrigin(ctx, mark.point, ErrWrongState); err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.bookmark, r.digest, r.spoiled = mark, r.machine.Digest(), nil
+	r.publish()
+	return true, nil
+}
+
+// checkOrigin refuses a state of another log, or of an earlier one with the same
+// name, provided that the log still has the last entry that the state covers.
+func (r *Replica[R]) checkOrigin(ctx context.Context, p point, refusal error) error {
+	if p.Position == 0 {
+		return nil
+	}
+	for e, err := range r.config.Log.Read(ctx, client.From(p.Position-1), client.To(p.Position)) {
+		switch {
+		case errors.Is(err, client.ErrTrimmed), errors.Is(err, client.ErrLost), err == nil && xxhash.Sum64(e.Data) == p.LastEntry:
+			return nil
+		case err != nil && !errors.Is(err, client.ErrPastTail):
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it comes from another log", refusal)
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/sleep"
+)
+
+// Replicas find divergence by checks. Any replica appends a check entry. Every
+// replica ends its batch there, notes its checksum, and appends that in a report.
+// Each then counts the reports for and against its own checksum. There is no list
+// of members, so a majority is a majority of the replicas that reported.
+//
+// A replica reports only on checks that were appended after it started. Otherwise
+// one bad machine that restarted often enough would outvote all the good ones.
+type check struct {
+	// Position is the one after the check's entry.
+	Position uint64
+	// Checksum is this replica's, computed with that version of the digest.
+	Checksum, Version uint64
+	// For includes this replica.
+	For, Against int
+
+	// reported says that this replica's own report has come back through the log.
+	reported bool
+}
+
+// A report is one replica's checksum at a position.
+type report struct {
+	Position, Checksum, Version uint64
+	Name                        string
+	Incarnation                 uint64
+	// Outvoted says that an earlier check went against the replica. Its report then
+	// counts against nobody, or two wrong replicas could silence a right one as soon
+	// as the rest of the majority was away.
+	Outvoted bool `json:",omitempty"`
+}
+
+func (c *check) outvoted() bool { return c != nil && c.Against > c.For }
+
+// openChecks is how many checks still take reports. A replica that lags by more
+// goes uncounted, though it still counts the others' reports for itself.
+const openChecks = 64
+
+// checks holds the open checks, oldest first.
+type checks []*check
+
+// dispute returns the worst check that this replica has lost or tied, unless a later
+// one has overruled it. To overrule takes more supporters than there were opponents,
+// so a dispute does not end because the other side is down or cut off.
+func (cs checks) dispute() (worst *check) {
+	support := 0
+	for _, c := range slices.Backward(cs) {
+		switch {
+		case c.For > c.Against:
+			support = max(support, c.For)
+		case c.Against < support:
+		case worst == nil, c.outvoted() && !worst.outvoted(), c.outvoted() == worst.outvoted() && c.Against >= worst.Against:
+			worst = c
+		}
+	}
+	return worst
+}
+
+func (cs checks) with(c *check) checks {
+	if cs = append(cs, c); len(cs) <= openChecks {
+		return cs
+	}
+	if cs.dispute() == cs[0] {
+		return slices.Delete(cs, 1, 2)
+	}
+	return slices.Delete(cs, 0, 1)
+}
+
+// essential is what must outlive a restart: a dispute, and the check whose reports
+// may still be on their way.
+func (cs checks) essential() checks {
+	if len(cs) == 0 {
+		return nil
+	}
+	newest := cs[len(cs)-1]
+	if dispute := cs.dispute(); dispute != nil && dispute != newest {
+		return checks{dispute, newest}
+	}
+	return checks{newest}
+}
+
+// turnout is the most replicas that any open check has counted.
+func (cs checks) turnout() (most int) {
+	for _, c := range cs {
+		most = max(most, c.For+c.Against)
+	}
+	return most
+}
+
+func (r *Replica[R]) checksum() uint64 { return fold(r.History, r.digest.Sum) }
+
+func (r *Replica[R]) ownReport() report {
+	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted()}
+}
+
+// openCheck takes part in the check whose entry has just been passed.
+func (r *Replica[R]) openCheck() *check {
+	own := r.ownReport()
+	c := &check{Position: own.Position, Checksum: own.Checksum, Version: own.Version, For: 1}
+	r.Checks = r.Checks.with(c)
+	if r.Position > r.born {
+		r.checked, r.unchecked = time.Now(), false
+		r.tell(kindReport, own)
+	}
+	return c
+}
+
+// count adds a report to its check.
+func (r *Replica[R]) count(other report) {
+	i := slices.IndexFunc(r.Checks, func(c *check) bool { return c.Position == other.Position })
+	if i < 0 || r.Checks[i].Version != other.Version {
+		return
+	}
+	switch c := r.Checks[i]; {
+	case other.Incarnation == r.proposals.proposer:
+		c.reported = true
+	case other.Name == r.config.Name && c.Position <= r.born:
+		// This replica reported before it restarted, and must not count twice.
+	case other.Checksum == c.Checksum:
+		c.For++
+		delete(r.diverged, other.Name)
+	default:
+		if !other.Outvoted {
+			c.Against++
+		}
+		if _, known := r.diverged[other.Name]; !known {
+			r.diverged[other.Name] = c.Position
+			r.config.Logger.Error("another replica's state differs from this one's", "other", other.Name, "position", c.Position)
+		}
+	}
+	r.judge()
+}
+
+// tell appends a message without waiting. If that fails, a later message takes its place.
+func (r *Replica[R]) tell(k kind, message any) {
+	_ = r.messages.TrySend(client.Batch{Entries: [][]byte{encodeMessage(k, message)}}, nil)
+}
+
+// callChecks appends a check when the replica starts, and then whenever there have
+// been commands and an interval has passed without one. So an idle log stays idle.
+func (r *Replica[R]) callChecks() {
+	for {
+		r.mu.RLock()
+		due := r.unchecked && !r.recovering && time.Since(r.checked) >= r.config.ReportInterval
+		r.mu.RUnlock()
+		pause := min(pollInterval, r.config.ReportInterval)
+		if due {
+			if err := r.announce(r.ctx, kindCheck, struct{}{}); err != nil {
+				pause = r.config.ReportInterval
+			}
+		}
+		if !sleep.For(r.ctx, pause) {
+			return
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package replica_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/replica"
+	"github.com/switchyard-log/switchyard/switchyardtest"
+)
+
+// A fragile database can have its log put on one node, which is then lost.
+type fragile struct {
+	*database
+	nodes   *switchyardtest.Cluster
+	segment uint64
+}
+
+func newFragile(t *testing.T, config replica.Config) *fragile {
+	nodes := switchyardtest.Start(t, switchyardtest.Nodes(4))
+	if config.RecoveryDelay == 0 {
+		config.RecoveryDelay = 200 * time.Millisecond
+	}
+	db := &fragile{database: newDatabase(t, nodes.Client(), config), nodes: nodes}
+	db.secure()
+	return db
+}
+
+func (db *fragile) swap(layout *api.Layout) (segment *api.Segment) {
+	db.await("a swap", func() bool {
+		segment, _ = db.config.Log.Swap(db.ctx, layout, client.Confirmed)
+		return segment != nil && slices.Equal(slices.Sorted(slices.Values(segment.Nodes)), layout.Nodes)
+	})
+	return segment
+}
+
+// expose sends what is appended from now on to n4 alone, until secure.
+func (db *fragile) expose() {
+	db.segment = db.swap(&api.Layout{Replicas: 1, Nodes: []string{"n4"}}).Number
+}
+
+func (db *fragile) secure() { db.swap(&api.Layout{Replicas: 3, Nodes: []string{"n1", "n2", "n3"}}) }
+
+// lose kills n4, and accepts the loss of what was exposed.
+func (db *fragile) lose() (from, to uint64) {
+	db.nodes.Kill("n4")
+	db.await("the loss is accepted", func() (ok bool) {
+		var err error
+		from, to, err = db.config.Log.AcceptLoss(db.ctx, db.segment, 0)
+		return err == nil
+	})
+	return from, to
+}
+
+// awaitServing waits out the recovery of replicas that ran through a loss.
+func (db *fragile) awaitServing(members ...member) {
+	for _, m := range members {
+		db.await("the replica serves", func() bool { return m.Sync(db.ctx) == nil })
+	}
+}
+
+func TestWithNoSnapshotsReplicasGoOnFromWhatTheLogStillHas(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{})
+	d := &disk{tally: new(tally)}
+	live, early := db.start(new(tally)), db.startDisk("d", d)
+	live.add(3)
+	db.expose()
+	early.add(2)
+	early.Close()
+	live.add(2)
+	db.lose()
+
+	fresh := db.start(new(tally))
+	db.awaitServing(live)
+	fresh.add(1)
+	db.requireAlike(4, live, fresh, db.startDisk("d", d))
+	require.Equal(t, 1, fresh.tally.corrections)
+}
+
+func TestReplicasSaveWhatTheLogHasLost(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, RecoveryDelay: 2 * time.Second})
+	d := &disk{tally: new(tally)}
+	slow := func() *tally { return &tally{onWriting: func() { time.Sleep(db.config.RecoveryDelay) }} }
+	a, b, early := db.start(slow()), db.start(slow()), db.startDisk("d", d)
+	a.add(3)
+	db.expose()
+	early.add(2)
+	early.Close()
+	a.add(2)
+	require.Equal(t, 7, b.count())
+	db.lose()
+	db.await("both have come to the gap", func() bool { return a.Trust().Err() != nil && b.Trust().Err() != nil })
+
+	fresh := db.start(new(tally))
+	db.awaitServing(a, b)
+	db.requireAlike(7, a, b, fresh, db.startDisk("d", d))
+	require.Equal(t, 1, a.tally.corrections)
+}
+
+func TestAStateThatNobodyConfirmsIsNotChosen(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir())})
+	a, b := db.start(new(tally)), db.start(new(tally))
+	a.add(3)
+	db.expose()
+	a.add(2)
+	chosen := a.snapshot()
+	b.Close()
+	a.add(2)
+	db.lose()
+	db.awaitServing(a)
+	db.requireAlike(5, a)
+	a.Close()
+
+	// A replica that lacks the chosen snapshot says so, and does not choose again.
+	shared := db.config.Snapshots.(blob.Folder)
+	own := t.TempDir()
+	db.config.Snapshots, db.config.Cursor = blob.Folder(own), "own"
+	_, err := replica.Start(db.ctx, new(tally), db.config)
+	require.ErrorIs(t, err, replica.ErrNoSnapshot)
+	paths, _ := filepath.Glob(filepath.Join(string(shared), "snapshot-*"))
+	require.ErrorContains(t, err, filepath.Base(paths[0]), "the snapshot at %d", chosen)
+	require.NoError(t, os.CopyFS(own, os.DirFS(string(shared))))
+	db.requireAlike(5, db.start(new(tally)))
+}
+
+func TestASingleReplicaKeepsWhatTheLogHasLost(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, SingleReplica: true, RecoveryDelay: time.Second})
+	d := &disk{tally: new(tally)}
+	m := db.startDisk("d", d)
+	db.expose()
+	m.add(3)
+	m.Close()
+	db.lose()
+	m = db.startDisk("d", d)
+	m.add(1)
+	m.Close()
+	require.Equal(t, 4, db.startAs("d", new(tally)).count())
+}
+
+func TestALossThatTheReplicasHavePassedCostsNothing(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir()), RecoveryDelay: 5 * time.Second})
+	a, b := db.start(new(tally)), db.start(new(tally))
+	a.add(3)
+	db.expose()
+	a.add(2)
+	db.secure()
+	b.add(2)
+	require.Equal(t, 7, a.count())
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
+
+	trust := a.Trust()
+	db.requireAlike(7, db.start(new(tally)), a, b)
+	require.NoError(t, trust.Err())
+}
+
+func TestWhatFollowsALossIsKept(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir())})
+	m := db.start(new(tally))
+	m.add(3)
+	db.expose()
+	m.add(2)
+	db.secure()
+	m.add(4)
+	m.Close()
+	db.lose()
+	db.nodes.Restart("n1", "n2", "n3")
+	db.requireAlike(7, db.start(new(tally)), db.start(new(tally)))
+}

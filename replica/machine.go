@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"iter"
+)
+
+// A StateMachine is a database whose commands have results of type R. The replica
+// never calls one of its methods during another, or during a read.
+type StateMachine[R any] interface {
+	// Apply runs all the commands of a batch, in order. What it does to the state
+	// must depend only on that state, and on each command's position and data: no
+	// clock, no randomness, no order of a map, and not on where the batch ends.
+	//
+	// A command that is wrong on every replica, such as a transfer from an empty
+	// account, says so in its result. Apply returns an error when this replica cannot
+	// do what the others may have done: its disk is full, or the command needs a newer
+	// version. An error or a panic stops the replica with an [EntryError].
+	Apply(*Batch[R]) error
+
+	// Digest summarizes the state. It is called after every batch, so keep it up
+	// to date rather than work it out: a sum of the rows' hashes does well.
+	// Replicas are found to diverge only in what their digests cover.
+	Digest() Digest
+
+	// Snapshot captures the state, quickly, for no command is applied meanwhile.
+	Snapshot() (Image, error)
+
+	// Restore replaces the whole state with a snapshot's, or fails and changes
+	// nothing. Damage to the snapshot shows as an error from the source.
+	Restore(*Source) error
+
+	// Reset returns to the state before the first command. The replica calls it when
+	// it has to apply the log again and has no snapshot that is old enough.
+	Reset() error
+}
+
+// A Durable state machine keeps its state across restarts, and the replica resumes
+// where it stopped. Its Apply saves [Batch.Bookmark] in the same transaction as
+// the batch, and leaves nothing of a batch that fails. It need not fsync: after a
+// power cut, the replica applies again whatever came after the bookmark.
+type Durable interface {
+	// Bookmark returns the bookmark that was saved last, or nothing if the machine
+	// is in its initial state.
+	Bookmark() ([]byte, error)
+}
+
+// A Digest summarizes a state.
+type Digest struct {
+	// Version names the way in which Sum is computed. Only sums of one version are
+	// compared, so a release that changes the computation raises the version.
+	Version uint64
+	Sum     uint64
+}
+
+// A Batch is consecutive commands, which one transaction may cover. It may be
+// empty, and is valid only until Apply returns.
+type Batch[R any] struct {
+	// Correction, if not zero, is the position of an entry that has left earlier
+	// entries out of the database, after a loss or by [Skip]. Clients may have seen
+	// states that no longer lead to this one, so a machine that gives out numbers,
+	// such as revisions, moves them beyond any that earlier positions can have given.
+	Correction uint64
+
+	commands []Command[R]
+	// finished counts the commands that the machine has moved on from.
+	finished int
+	started  bool
+	mark     *bookmark
+}
+
+// A Command is one proposal, as it comes out of the log.
+type Command[R any] struct {
+	Position uint64
+	// Data is valid only until Apply returns.
+	Data []byte
+	// Awaited says that a caller of Propose on this replica wants the result.
+	// Otherwise Apply need not set one.
+	Awaited bool
+	// Result goes to that caller once Apply has returned nil.
+	Result R
+
+	sequence uint64
+}
+
+// Commands yields the commands in order. If Apply fails inside the loop, the
+// replica's error names the command that it had come to.
+func (b *Batch[R]) Commands() iter.Seq[*Command[R]] {
+	return func(yield func(*Command[R]) bool) {
+		b.started = true
+		for b.finished = 0; b.finished < len(b.commands) && yield(&b.commands[b.finished]); {
+			b.finished++
+		}
+	}
+}
+
+// Bookmark says how far the state has come once the batch is applied, with the
+// checksum of the commands so far. It is a few hundred bytes, for a [Durable]
+// machine to save.
+func (b *Batch[R]) Bookmark() []byte { return b.mark.encode() }
+
+// An Image is a captured state, which is written out while commands go on.
+type Image struct {
+	// Write, unless nil, writes what [Source.Read] will return. It is called at most
+	// once, and not at all if no other replica confirms the state.
+	Write func(io.Writer) error
+	// Release, unless nil, is called once, when the image is no longer needed.
+	Release func()
+}
+
+func (im Image) release() {
+	if im.Release != nil {
+		im.Release()
+	}
+}
+
+// A Source is a snapshot that is being restored.
+type Source struct {
+	stream io.Reader
+}
+
+// Read reads what [Image.Write] wrote.
+func (s *Source) Read(p []byte) (int, error) { return s.stream.Read(p) }
+
+// An EntryError says that the replica could not apply the entries in [From, To).
+// If no replica can, see [Skip].
+type EntryError struct {
+	From, To uint64
+	Err      error
+}
+
+func (e *EntryError) Error() string {
+	if e.To == e.From+1 {
+		return fmt.Sprintf("cannot apply the entry at %d: %v", e.From, e.Err)
+	}
+	return fmt.Sprintf("cannot apply the entries from %d to before %d: %v", e.From, e.To, e.Err)
+}
+
+func (e *EntryError) Unwrap() error { return e.Err }

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/sleep"
+)
+
+var (
+	// ErrNoSnapshot means that the store has no snapshot from which the replica can go on.
+	ErrNoSnapshot = errors.New("no snapshot reaches the log's trim point")
+	// ErrWrongSnapshot means that a snapshot is intact, but cannot be this database's.
+	ErrWrongSnapshot = errors.New("the snapshot does not fit")
+
+	errWrongDigest = fmt.Errorf("%w: the state machine has restored a state with another digest than the one it saved", ErrWrongSnapshot)
+)
+
+// resume finds the state to start from, and makes sure of the cursor.
+func (r *Replica[R]) resume(ctx context.Context, trimPoint uint64) error {
+	reopened, err := r.reopen(ctx)
+	if err == nil && !reopened {
+		err = r.restoreOrReset(ctx, trimPoint)
+	}
+	if err != nil || r.config.Snapshots == nil {
+		return err
+	}
+	positions, err := r.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	if len(positions) > 0 {
+		r.saved.Store(positions[0])
+	}
+	return r.setCursor(ctx, min(r.Position, oldestKept(positions)))
+}
+
+// rebuild replaces the state with one at or after least from which the plan can be
+// carried out. It waits for a store that is down.
+func (r *Replica[R]) rebuild(least uint64) error {
+	for {
+		bounds, err := r.config.Log.Bounds(r.ctx)
+		if err != nil {
+			return err
+		}
+		err = r.restoreOrReset(r.ctx, max(least, bounds.TrimPoint))
+		if err == nil || errors.Is(err, ErrNoSnapshot) || errors.Is(err, ErrWrongSnapshot) {
+			return err
+		}
+		r.config.Logger.Warn("cannot restore a snapshot; trying again", "error", err)
+		if !sleep.For(r.ctx, time.Second) {
+			return r.Err()
+		}
+	}
+}
+
+// restoreOrReset falls back on the initial state, if the log is whole.
+func (r *Replica[R]) restoreOrReset(ctx context.Context, least uint64) error {
+	err := r.restore(ctx, least)
+	if err == nil || least > 0 || ctx.Err() != nil || errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) {
+		return err
+	}
+	if !errors.Is(err, ErrNoSnapshot) {
+		r.config.Logger.Warn("cannot restore a snapshot; replaying the whole log", "error", err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.Position == 0 && r.spoiled == nil {
+		return nil
+	}
+	if err := r.machine.Reset(); err != nil {
+		r.spoiled = err
+		return fmt.Errorf("reset the state machine: %w", err)
+	}
+	r.startFrom(point{})
+	return nil
+}
+
+// restore restores the newest snapshot that it can, of those at or after least that fit the plan.
+func (r *Replica[R]) restore(ctx context.Context, least uint64) error {
+	positions, err := r.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	err = fmt.Errorf("%w, %d: give this replica the snapshots that the log was trimmed behind", ErrNoSnapshot, least)
+	for _, position := range positions {
+		if position < least || !r.Plan.fits(position) {
+			continue
+		}
+		name := fmt.Sprintf(snapshotName, position)
+		if err = r.restoreFrom(ctx, name); err == nil {
+			r.config.Logger.Info("restored a snapshot", "position", position)
+			return nil
+		}
+		if errors.Is(err, blob.ErrNotFound) {
+			if now, _ := r.snapshots(ctx); !slices.Equal(now, positions) { // Newer ones have replaced it.
+				return r.restore(ctx, least)
+			}
+		}
+		if err = fmt.Errorf("restore %s: %w", name, err); errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) {
+			break
+		}
+		r.config.Logger.Warn("cannot use a snapshot", "error", err)
+	}
+	return err
+}
+
+func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
+	body, err := r.config.Snapshots.Get(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	frames := newFrameReader(body)
+	var h header
+	if err := binary.Read(frames, binary.LittleEndian, &h); err != nil {
+		return err
+	}
+	if h.Format != snapshotFormat {
+		return fmt.Errorf("%w: its format is %d, and this version knows only %d", ErrWrongSnapshot, h.Format, snapshotFormat)
+	}
+	if err := r.checkOrigin(ctx, h.Point, ErrWrongSnapshot); err != nil {
+		return err
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.machine.Restore(&Source{stream: frames}); err != nil {
+		return err
+	}
+	if digest := r.machine.Digest(); digest.Version == h.Digest.Version && digest != h.Digest {
+		// A durable machine would resume from the wrong state at its next start.
+		r.spoiled = errors.Join(errWrongDigest, r.machine.Reset())
+		return r.spoiled
+	}
+	r.restores++
+	r.startFrom(h.Point)
+	r.proposals.skipTo(r.Position, ErrResultLost)
+	return r.saveBookmark() // in place of that of the replica which wrote the snapshot
+}
+
+// startFrom notes that the machine's state has been replaced. The lock is held for writing.
+func (r *Replica[R]) startFrom(p point) {
+	r.bookmark = bookmark{point: p, Plan: r.Plan.from(p.Position)}
+	r.digest, r.spoiled, r.unchecked = r.machine.Digest(), nil, true
+	r.turn = turn{since: time.Now()}
+	clear(r.diverged)
+	r.publish()
+}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/client"
+)
+
+// A store holds only snapshots that were confirmed before they were written. So any
+// of them may be restored from, be trimmed to, and take an older one's place.
+const (
+	snapshotPrefix = "snapshot-"
+	snapshotName   = snapshotPrefix + "%020d"
+	// kept is two so that a damaged snapshot has one to fall back on, and so that a
+	// trim overtakes only the replicas that are a whole snapshot behind.
+	kept = 2
+)
+
+// release lets go of the snapshots, and of the log, before the oldest snapshot kept.
+func (r *Replica[R]) release(ctx context.Context) error {
+	positions, err := r.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	oldest := oldestKept(positions)
+	if err := r.setCursor(ctx, oldest); err != nil {
+		return err
+	}
+	if len(positions) < kept {
+		return nil
+	}
+	if r.config.Trim {
+		_, err = r.config.Log.Trim(ctx, oldest)
+	}
+	for _, position := range positions[kept:] {
+		err = errors.Join(err, r.config.Snapshots.Delete(ctx, fmt.Sprintf(snapshotName, position)))
+	}
+	return err
+}
+
+// setCursor may race with another replica's and set the cursor back, which only
+// holds the trim a little longer.
+func (r *Replica[R]) setCursor(ctx context.Context, position uint64) error {
+	if err := r.config.Log.SetCursor(ctx, r.config.Cursor, position); err != nil && !errors.Is(err, client.ErrTrimmed) {
+		return fmt.Errorf("set the cursor: %w", err)
+	}
+	return nil
+}
+
+func oldestKept(positions []uint64) uint64 {
+	if len(positions) == 0 {
+		return 0
+	}
+	return positions[min(len(positions), kept)-1]
+}
+
+// snapshots lists the positions of the snapshots, newest first.
+func (r *Replica[R]) snapshots(ctx context.Context) ([]uint64, error) {
+	if r.config.Snapshots == nil {
+		return nil, nil
+	}
+	objects, err := r.config.Snapshots.List(ctx, snapshotPrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list the snapshots: %w", err)
+	}
+	var positions []uint64
+	for _, object := range slices.Backward(objects) {
+		var position uint64
+		if _, err := fmt.Sscanf(object.Name, snapshotName, &position); err == nil && object.Name == fmt.Sprintf(snapshotName, position) {
+			positions = append(positions, position)
+		}
+	}
+	return positions, nil
+}
