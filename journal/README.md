@@ -50,7 +50,9 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The Go client](client.md) | Batching for fast writers, and leaving a frozen node quickly |
 | [The Python client](python-client.md) | One implementation, for asyncio |
 | [The command line](command-line.md) | Why conditional appends go one at a time, and other choices |
-| [The replica library](replica.md) | A digest finds divergence, and nobody stops for it |
+| [The replica library](replica.md) | A digest finds divergence, and one cursor guards a store of snapshots |
+| [A replica that may be wrong](outvoting.md) | Replicas vote through the log, and a snapshot is confirmed before it is written |
+| [Corrections](corrections.md) | One kind of entry takes a database past a bad entry, and past a loss |
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
 | [Slips](slips.md) | The node refuses what would destroy entries, and says what would be lost |

@@ -5,8 +5,7 @@ Nothing here was settled by measurement. These are the choices, and what each ru
 - **A fourth method, `Digest`.** A checksum of the commands only shows that replicas read the same log, which the log promises
   already. Hashing snapshots would need them to be the same byte for byte, which a Go map defeats. Hashing results would make every
   replica build them. A digest also lets a restore be checked against what was saved.
-- **Divergence is reported, and nobody stops.** Two replicas cannot tell which is wrong, and there is no list of members to take
-  a majority of. Stopping both would let one bad memory chip take down the database.
+- **Divergence was at first only reported.** That let a wrong replica write everyone's snapshots: see [what replaced it](outvoting.md).
 - **One cursor for a store, not one for a replica.** Trimming at the slowest replica lets a dead one fill the disks. The price is that
   a slow one is overtaken and must restore, and that its proposals in flight lose their results.
 - **The cursor stands at the older of two snapshots.** At the newer, each trim would overtake whoever was a moment behind, and one damaged
