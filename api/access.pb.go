@@ -30,7 +30,7 @@ type AccessToken struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Whom the token stands for. Writers belong to the principal, not to the token.
 	Principal string `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
-	// Each is read:LOGS, append:LOGS, admin:LOGS, db-read:LOGS, db-write:LOGS,
+	// Each is read:LOGS, append:LOGS, fence:LOGS, admin:LOGS, db-read:LOGS, db-write:LOGS,
 	// db-admin:LOGS, metrics or cluster. LOGS is a log's name, or a prefix and then "*".
 	Grants    []string               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	Created   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created,proto3" json:"created,omitempty"`

@@ -1703,6 +1703,11 @@ type Policy struct {
 	ArchiveAfter *durationpb.Duration `protobuf:"bytes,6,opt,name=archive_after,json=archiveAfter,proto3" json:"archive_after,omitempty"`
 	// A second URL, for another copy of what is archived. Each repairs the other.
 	ArchiveMirror string `protobuf:"bytes,7,opt,name=archive_mirror,json=archiveMirror,proto3" json:"archive_mirror,omitempty"`
+	// The log remembers an idle writer, or an idempotency key, for at least this
+	// long. By default, ten minutes.
+	DedupWindow *durationpb.Duration `protobuf:"bytes,15,opt,name=dedup_window,json=dedupWindow,proto3" json:"dedup_window,omitempty"`
+	// The size of the table that does so. By default, and at most, 64 MiB.
+	DedupBytes    uint64 `protobuf:"varint,16,opt,name=dedup_bytes,json=dedupBytes,proto3" json:"dedup_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1784,6 +1789,20 @@ func (x *Policy) GetArchiveMirror() string {
 		return x.ArchiveMirror
 	}
 	return ""
+}
+
+func (x *Policy) GetDedupWindow() *durationpb.Duration {
+	if x != nil {
+		return x.DedupWindow
+	}
+	return nil
+}
+
+func (x *Policy) GetDedupBytes() uint64 {
+	if x != nil {
+		return x.DedupBytes
+	}
+	return 0
 }
 
 type SetPolicyRequest struct {
@@ -2153,7 +2172,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\rsegments_left\x18\x02 \x01(\x04R\fsegmentsLeft\x12\x1d\n" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x14\n" +
-	"\x05stuck\x18\x04 \x03(\tR\x05stuck\"\xc8\x02\n" +
+	"\x05stuck\x18\x04 \x03(\tR\x05stuck\"\xa7\x03\n" +
 	"\x06Policy\x12!\n" +
 	"\fretain_bytes\x18\x01 \x01(\x04R\vretainBytes\x128\n" +
 	"\n" +
@@ -2164,7 +2183,10 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"archive_to\x18\x05 \x01(\tR\tarchiveTo\x12>\n" +
 	"\rarchive_after\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\farchiveAfter\x12%\n" +
-	"\x0earchive_mirror\x18\a \x01(\tR\rarchiveMirror\"\x88\x01\n" +
+	"\x0earchive_mirror\x18\a \x01(\tR\rarchiveMirror\x12<\n" +
+	"\fdedup_window\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\vdedupWindow\x12\x1f\n" +
+	"\vdedup_bytes\x18\x10 \x01(\x04R\n" +
+	"dedupBytes\"\x88\x01\n" +
 	"\x10SetPolicyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x12\x15\n" +
@@ -2263,38 +2285,39 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	33, // 12: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
 	33, // 13: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
 	33, // 14: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	26, // 15: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	1,  // 16: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 17: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 18: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	8,  // 19: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	10, // 20: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	13, // 21: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	16, // 22: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	18, // 23: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	20, // 24: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	22, // 25: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	24, // 26: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	27, // 27: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	29, // 28: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	2,  // 29: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 30: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 31: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	9,  // 32: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	11, // 33: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	14, // 34: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	17, // 35: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	19, // 36: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	21, // 37: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	23, // 38: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	25, // 39: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	28, // 40: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	30, // 41: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	29, // [29:42] is the sub-list for method output_type
-	16, // [16:29] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	33, // 15: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	26, // 16: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	1,  // 17: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 18: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 19: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	8,  // 20: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	10, // 21: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	13, // 22: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	16, // 23: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	18, // 24: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	20, // 25: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	22, // 26: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	24, // 27: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	27, // 28: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	29, // 29: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	2,  // 30: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 31: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 32: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	9,  // 33: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	11, // 34: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	14, // 35: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	17, // 36: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	19, // 37: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	21, // 38: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	23, // 39: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	25, // 40: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	28, // 41: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	30, // 42: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	30, // [30:43] is the sub-list for method output_type
+	17, // [17:30] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }

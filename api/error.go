@@ -25,6 +25,8 @@ const (
 	StepBytes = 256 << 10
 	// MaxUnanswered is how many of a writer's latest answers a log keeps.
 	MaxUnanswered = 4096
+	// MaxDedupBytes is the size of a log's deduplication table, unless its policy asks for less.
+	MaxDedupBytes = 64 << 20
 )
 
 // Errorf returns an error with the given code.
@@ -49,6 +51,13 @@ func (e *Error) Is(target error) bool {
 // Retryable reports whether the same request may succeed later or elsewhere.
 func (e *Error) Retryable() bool {
 	return e.GetCode() == Error_REFUSED || e.GetCode() == Error_UNKNOWN
+}
+
+// FailedCondition reports whether the error, as the outcome of a batch, says that the
+// log considered the batch and turned it down. Such a batch has used up its sequence
+// number, and has stopped its pipeline.
+func (e *Error) FailedCondition() bool {
+	return e.GetCode() == Error_WRONG_TAIL || e.GetCode() == Error_FENCED || e.GetCode() == Error_FORBIDDEN
 }
 
 // GRPCStatus lets a handler return the error as it is.
@@ -103,5 +112,6 @@ var grpcCodes = map[Error_Code]codes.Code{
 	Error_FORBIDDEN:        codes.PermissionDenied,
 	Error_SUPERSEDED:       codes.Aborted,
 	Error_UNCONFIRMED:      codes.FailedPrecondition,
+	Error_STOPPED:          codes.Aborted,
 	Error_LOST:             codes.DataLoss,
 }

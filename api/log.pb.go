@@ -39,7 +39,7 @@ const (
 	Error_PAST_TAIL Error_Code = 8
 	// The tail, which is in value, was not the one expected.
 	Error_WRONG_TAIL Error_Code = 9
-	// The log's fence, which is in value, is higher than the batch's.
+	// The log's fence, which is in value, is higher than the batch's, or of another generation.
 	Error_FENCED Error_Code = 10
 	// The token has been used for a different batch. The next sequence number is in value.
 	Error_TOKEN_REUSED Error_Code = 11
@@ -51,7 +51,8 @@ const (
 	// The log has forgotten the writer, and takes nothing more from it. Value is
 	// 1 if this attempt is certain not to have landed.
 	Error_EXPIRED Error_Code = 14
-	// The node is overloaded and did nothing with this attempt. Try again.
+	// The node is overloaded, or the log has no room to remember the answer. This
+	// attempt did not land. Try again.
 	Error_REFUSED Error_Code = 15
 	// The node cannot tell what happened. Try again, with the same token.
 	Error_UNKNOWN Error_Code = 16
@@ -66,6 +67,8 @@ const (
 	// The request would destroy entries or put them at risk, and nothing was changed.
 	// The message says what would be lost. To go ahead, send it again with confirmed set.
 	Error_UNCONFIRMED Error_Code = 30
+	// The batch was not appended, because an earlier one in its pipeline failed.
+	Error_STOPPED Error_Code = 21
 )
 
 // Enum value maps for Error_Code.
@@ -93,6 +96,7 @@ var (
 		20: "SUPERSEDED",
 		19: "LOST",
 		30: "UNCONFIRMED",
+		21: "STOPPED",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -117,6 +121,7 @@ var (
 		"SUPERSEDED":       20,
 		"LOST":             19,
 		"UNCONFIRMED":      30,
+		"STOPPED":          21,
 	}
 )
 
@@ -144,7 +149,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -153,11 +158,17 @@ type Writer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 256 bytes, and never shared by two writers of one log.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// A tail that the writer saw before its first append, the same ever after.
-	// With it, a writer that the log has forgotten is told EXPIRED. Without it,
-	// tokens hold while the writer is among the 65,536 such writers that used the
-	// log most recently.
-	Birth         *uint64 `protobuf:"varint,2,opt,name=birth,proto3,oneof" json:"birth,omitempty"`
+	// The birth from a tail check that ended before the writer first sent any batch
+	// that it may still send again. With it, a writer that the log has forgotten is
+	// told EXPIRED, and nothing lands twice. Without it, tokens hold for the log's
+	// deduplication window after the writer's last append.
+	Birth *uint64 `protobuf:"varint,2,opt,name=birth,proto3,oneof" json:"birth,omitempty"`
+	// The log_id from that tail check. With it, an append fails with NO_SUCH_LOG
+	// rather than reach a later log of the same name.
+	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The writer may restart and send settled batches again, so the log keeps their
+	// answers too while it has room. A writer without a birth is always taken to.
+	Replays       bool `protobuf:"varint,4,opt,name=replays,proto3" json:"replays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,19 +217,37 @@ func (x *Writer) GetBirth() uint64 {
 	return 0
 }
 
+func (x *Writer) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *Writer) GetReplays() bool {
+	if x != nil {
+		return x.Replays
+	}
+	return false
+}
+
 // A Batch is entries that get consecutive positions, all of them or none.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 1 MiB in all, and up to 8,192 of them. There may be none, to raise the fence.
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Counts the writer's batches from 0. Only the next one is accepted; an earlier
-	// one gets its original answer. A failed condition uses its number up.
+	// one gets its original answer. A failed condition uses its number up, and a
+	// batch that is STOPPED does not.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Append only if this is the tail.
 	ExpectTail *uint64 `protobuf:"varint,3,opt,name=expect_tail,json=expectTail,proto3,oneof" json:"expect_tail,omitempty"`
 	// Append only if this is at least the log's fence, and raise the fence to it.
-	// A log's fence starts at 0.
-	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// A log's fence starts at 0. Raising it takes the fence grant.
+	Fence uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Append only if this is the fence's generation; see ResetFence. A batch with a
+	// fence above 0 that names none is of generation 0.
+	Generation    *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,12 +310,24 @@ func (x *Batch) GetFence() uint64 {
 	return 0
 }
 
+func (x *Batch) GetGeneration() uint64 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
+}
+
 type AppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// Without a writer the node makes a token that covers its own resends only.
-	Writer        *Writer `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
-	Batch         *Batch  `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	Writer *Writer `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	Batch  *Batch  `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	// As in AppendStreamRequest.
+	Settled uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	// As in AppendStreamRequest, for a batch of a pipeline that is sent again here.
+	// Without it, no earlier failure stops the batch.
+	PipelineStart *uint64 `protobuf:"varint,5,opt,name=pipeline_start,json=pipelineStart,proto3,oneof" json:"pipeline_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +383,20 @@ func (x *AppendRequest) GetBatch() *Batch {
 	return nil
 }
 
+func (x *AppendRequest) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetPipelineStart() uint64 {
+	if x != nil && x.PipelineStart != nil {
+		return *x.PipelineStart
+	}
+	return 0
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the first entry, or the tail if there was none.
@@ -395,13 +450,20 @@ type AppendStreamRequest struct {
 	// Up to 4 MiB in one request. Keep at most 4,096 batches unanswered, so that
 	// the log still has each one's answer if it must be sent again.
 	Batches []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
-	// The writer will never again send a sequence number below this, so the log
-	// may forget those answers.
+	// The writer has the answers to all batches below this sequence number. The log
+	// keeps the others, and refuses a principal whose writers leave too many unsettled.
 	Settled uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	// Until the next request, a sign of life every 250 ms will do. Set it while
 	// appends are rare: thousands of clients that each want one every 25 ms can
 	// turn a short pause into an overload.
-	Patient       bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
+	// The sequence number at which the pipeline of these batches started. Once a
+	// batch fails its condition, every later one of that pipeline is STOPPED, however
+	// often and wherever it is sent. To go on, start a new pipeline at the number
+	// after the failed batch's. Without a writer, any new value starts one.
+	PipelineStart uint64 `protobuf:"varint,6,opt,name=pipeline_start,json=pipelineStart,proto3" json:"pipeline_start,omitempty"`
+	// These batches are no pipeline: each lands or fails by itself.
+	Independent   bool `protobuf:"varint,7,opt,name=independent,proto3" json:"independent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +529,20 @@ func (x *AppendStreamRequest) GetSettled() uint64 {
 func (x *AppendStreamRequest) GetPatient() bool {
 	if x != nil {
 		return x.Patient
+	}
+	return false
+}
+
+func (x *AppendStreamRequest) GetPipelineStart() uint64 {
+	if x != nil {
+		return x.PipelineStart
+	}
+	return 0
+}
+
+func (x *AppendStreamRequest) GetIndependent() bool {
+	if x != nil {
+		return x.Independent
 	}
 	return false
 }
@@ -796,7 +872,15 @@ type TailResponse struct {
 	// The first readable position, as far as this node has heard.
 	TrimPoint uint64 `protobuf:"varint,2,opt,name=trim_point,json=trimPoint,proto3" json:"trim_point,omitempty"`
 	// The log's fence at that tail.
-	Fence         uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The fence's generation.
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// For a new Writer.
+	Birth uint64 `protobuf:"varint,5,opt,name=birth,proto3" json:"birth,omitempty"`
+	LogId uint64 `protobuf:"varint,6,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// How long the log remembers an idle writer. One that has been idle for half of
+	// this takes a new birth before it sends more, so that it is never told EXPIRED.
+	DedupWindowMs uint64 `protobuf:"varint,7,opt,name=dedup_window_ms,json=dedupWindowMs,proto3" json:"dedup_window_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +936,150 @@ func (x *TailResponse) GetFence() uint64 {
 	return 0
 }
 
+func (x *TailResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TailResponse) GetBirth() uint64 {
+	if x != nil {
+		return x.Birth
+	}
+	return 0
+}
+
+func (x *TailResponse) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *TailResponse) GetDedupWindowMs() uint64 {
+	if x != nil {
+		return x.DedupWindowMs
+	}
+	return 0
+}
+
+type ResetFenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// The generation to end, which a tail check gives. If it has ended, the call does nothing.
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The fence with which the next generation starts.
+	Fence uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// See Identify.
+	LogId         uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResetFenceRequest) Reset() {
+	*x = ResetFenceRequest{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResetFenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResetFenceRequest) ProtoMessage() {}
+
+func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
+func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ResetFenceRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *ResetFenceRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ResetFenceRequest) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *ResetFenceRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+type ResetFenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation that the log is in now.
+	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResetFenceResponse) Reset() {
+	*x = ResetFenceResponse{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResetFenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResetFenceResponse) ProtoMessage() {}
+
+func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
+func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ResetFenceResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type IdentifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -861,7 +1089,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1101,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1114,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -907,7 +1135,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1147,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1160,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -954,7 +1182,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1194,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1207,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -1014,7 +1242,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1254,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1267,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -1063,7 +1291,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1303,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1316,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -1127,7 +1355,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1367,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1380,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 type DeleteCursorRequest struct {
@@ -1167,7 +1395,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1407,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1420,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -1224,7 +1452,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1464,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1477,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -1264,7 +1492,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1504,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1517,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1317,30 +1545,41 @@ var File_switchyard_v1_log_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17switchyard/v1/log.proto\x12\rswitchyard.v1\"A\n" +
+	"\x17switchyard/v1/log.proto\x12\rswitchyard.v1\"r\n" +
 	"\x06Writer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\x05birth\x18\x02 \x01(\x04H\x00R\x05birth\x88\x01\x01B\b\n" +
-	"\x06_birth\"\x89\x01\n" +
+	"\x05birth\x18\x02 \x01(\x04H\x00R\x05birth\x88\x01\x01\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x18\n" +
+	"\areplays\x18\x04 \x01(\bR\areplaysB\b\n" +
+	"\x06_birth\"\xbd\x01\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
 	"\vexpect_tail\x18\x03 \x01(\x04H\x00R\n" +
 	"expectTail\x88\x01\x01\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fenceB\x0e\n" +
-	"\f_expect_tail\"|\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12#\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04H\x01R\n" +
+	"generation\x88\x01\x01B\x0e\n" +
+	"\f_expect_tailB\r\n" +
+	"\v_generation\"\xd5\x01\n" +
 	"\rAppendRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12*\n" +
-	"\x05batch\x18\x03 \x01(\v2\x14.switchyard.v1.BatchR\x05batch\",\n" +
+	"\x05batch\x18\x03 \x01(\v2\x14.switchyard.v1.BatchR\x05batch\x12\x18\n" +
+	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
+	"\x0epipeline_start\x18\x05 \x01(\x04H\x00R\rpipelineStart\x88\x01\x01B\x11\n" +
+	"\x0f_pipeline_start\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xba\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x83\x02\n" +
 	"\x13AppendStreamRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12.\n" +
 	"\abatches\x18\x03 \x03(\v2\x14.switchyard.v1.BatchR\abatches\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
-	"\apatient\x18\x05 \x01(\bR\apatient\"\xa4\x01\n" +
+	"\apatient\x18\x05 \x01(\bR\apatient\x12%\n" +
+	"\x0epipeline_start\x18\x06 \x01(\x04R\rpipelineStart\x12 \n" +
+	"\vindependent\x18\a \x01(\bR\vindependent\"\xa4\x01\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
@@ -1363,12 +1602,29 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01B\x06\n" +
 	"\x04_end\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"W\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\xcc\x01\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
 	"trim_point\x18\x02 \x01(\x04R\ttrimPoint\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\"#\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05birth\x18\x05 \x01(\x04R\x05birth\x12\x15\n" +
+	"\x06log_id\x18\x06 \x01(\x04R\x05logId\x12&\n" +
+	"\x0fdedup_window_ms\x18\a \x01(\x04R\rdedupWindowMs\"r\n" +
+	"\x11ResetFenceRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x15\n" +
+	"\x06log_id\x18\x04 \x01(\x04R\x05logId\"4\n" +
+	"\x12ResetFenceResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"#\n" +
 	"\x0fIdentifyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\")\n" +
 	"\x10IdentifyResponse\x12\x15\n" +
@@ -1390,11 +1646,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xd3\x03\n" +
+	"\x14DeleteCursorResponse\"\xe0\x03\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x04R\x05value\"\xea\x02\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\"\xf7\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\r\n" +
@@ -1422,13 +1678,16 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x14\x12\b\n" +
 	"\x04LOST\x10\x13\x12\x0f\n" +
-	"\vUNCONFIRMED\x10\x1e2\xe4\x04\n" +
+	"\vUNCONFIRMED\x10\x1e\x12\v\n" +
+	"\aSTOPPED\x10\x152\xb7\x05\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
 	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12A\n" +
 	"\x04Read\x12\x1a.switchyard.v1.ReadRequest\x1a\x1b.switchyard.v1.ReadResponse0\x01\x12?\n" +
 	"\x04Tail\x12\x1a.switchyard.v1.TailRequest\x1a\x1b.switchyard.v1.TailResponse\x12K\n" +
-	"\bIdentify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12?\n" +
+	"\bIdentify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12Q\n" +
+	"\n" +
+	"ResetFence\x12 .switchyard.v1.ResetFenceRequest\x1a!.switchyard.v1.ResetFenceResponse\x12?\n" +
 	"\x04Trim\x12\x1a.switchyard.v1.TrimRequest\x1a\x1b.switchyard.v1.TrimResponse\x12N\n" +
 	"\tSetCursor\x12\x1f.switchyard.v1.SetCursorRequest\x1a .switchyard.v1.SetCursorResponse\x12W\n" +
 	"\fDeleteCursor\x12\".switchyard.v1.DeleteCursorRequest\x1a#.switchyard.v1.DeleteCursorResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
@@ -1446,7 +1705,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),              // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),               // 1: switchyard.v1.Writer
@@ -1460,15 +1719,17 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*ReadResponse)(nil),         // 9: switchyard.v1.ReadResponse
 	(*TailRequest)(nil),          // 10: switchyard.v1.TailRequest
 	(*TailResponse)(nil),         // 11: switchyard.v1.TailResponse
-	(*IdentifyRequest)(nil),      // 12: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),     // 13: switchyard.v1.IdentifyResponse
-	(*TrimRequest)(nil),          // 14: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),         // 15: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),     // 16: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),    // 17: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),  // 18: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil), // 19: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                // 20: switchyard.v1.Error
+	(*ResetFenceRequest)(nil),    // 12: switchyard.v1.ResetFenceRequest
+	(*ResetFenceResponse)(nil),   // 13: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),      // 14: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),     // 15: switchyard.v1.IdentifyResponse
+	(*TrimRequest)(nil),          // 16: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),         // 17: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),     // 18: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),    // 19: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),  // 20: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil), // 21: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                // 22: switchyard.v1.Error
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -1476,26 +1737,28 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 2: switchyard.v1.AppendStreamRequest.writer:type_name -> switchyard.v1.Writer
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	7,  // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
-	20, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	22, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
 	0,  // 6: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
 	3,  // 7: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
 	5,  // 8: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
 	8,  // 9: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
 	10, // 10: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	12, // 11: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	14, // 12: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	16, // 13: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	18, // 14: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 15: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 16: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 17: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	11, // 18: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	13, // 19: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	15, // 20: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	17, // 21: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	19, // 22: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
+	14, // 11: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	12, // 12: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	16, // 13: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	18, // 14: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	20, // 15: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	4,  // 16: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 17: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 18: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	11, // 19: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	15, // 20: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	13, // 21: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	17, // 22: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	19, // 23: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	21, // 24: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	16, // [16:25] is the sub-list for method output_type
+	7,  // [7:16] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1508,6 +1771,7 @@ func file_switchyard_v1_log_proto_init() {
 	}
 	file_switchyard_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[1].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[7].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
@@ -1516,7 +1780,7 @@ func file_switchyard_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

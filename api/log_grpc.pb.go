@@ -24,6 +24,7 @@ const (
 	Log_Read_FullMethodName         = "/switchyard.v1.Log/Read"
 	Log_Tail_FullMethodName         = "/switchyard.v1.Log/Tail"
 	Log_Identify_FullMethodName     = "/switchyard.v1.Log/Identify"
+	Log_ResetFence_FullMethodName   = "/switchyard.v1.Log/ResetFence"
 	Log_Trim_FullMethodName         = "/switchyard.v1.Log/Trim"
 	Log_SetCursor_FullMethodName    = "/switchyard.v1.Log/SetCursor"
 	Log_DeleteCursor_FullMethodName = "/switchyard.v1.Log/DeleteCursor"
@@ -53,6 +54,9 @@ type LogClient interface {
 	// Ask before a call that has a log_id, so that no retry of it can reach a log
 	// that was made under the name meanwhile.
 	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
+	// ResetFence begins a new generation of the fence. Every batch of an earlier
+	// generation is FENCED from then on, however high its fence.
+	ResetFence(ctx context.Context, in *ResetFenceRequest, opts ...grpc.CallOption) (*ResetFenceResponse, error)
 	// Trim discards the entries before a position, as far as cursors allow.
 	Trim(ctx context.Context, in *TrimRequest, opts ...grpc.CallOption) (*TrimResponse, error)
 	// SetCursor creates or moves a named cursor, which holds trimming back.
@@ -131,6 +135,16 @@ func (c *logClient) Identify(ctx context.Context, in *IdentifyRequest, opts ...g
 	return out, nil
 }
 
+func (c *logClient) ResetFence(ctx context.Context, in *ResetFenceRequest, opts ...grpc.CallOption) (*ResetFenceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResetFenceResponse)
+	err := c.cc.Invoke(ctx, Log_ResetFence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) Trim(ctx context.Context, in *TrimRequest, opts ...grpc.CallOption) (*TrimResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TrimResponse)
@@ -185,6 +199,9 @@ type LogServer interface {
 	// Ask before a call that has a log_id, so that no retry of it can reach a log
 	// that was made under the name meanwhile.
 	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
+	// ResetFence begins a new generation of the fence. Every batch of an earlier
+	// generation is FENCED from then on, however high its fence.
+	ResetFence(context.Context, *ResetFenceRequest) (*ResetFenceResponse, error)
 	// Trim discards the entries before a position, as far as cursors allow.
 	Trim(context.Context, *TrimRequest) (*TrimResponse, error)
 	// SetCursor creates or moves a named cursor, which holds trimming back.
@@ -215,6 +232,9 @@ func (UnimplementedLogServer) Tail(context.Context, *TailRequest) (*TailResponse
 }
 func (UnimplementedLogServer) Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
+}
+func (UnimplementedLogServer) ResetFence(context.Context, *ResetFenceRequest) (*ResetFenceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResetFence not implemented")
 }
 func (UnimplementedLogServer) Trim(context.Context, *TrimRequest) (*TrimResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Trim not implemented")
@@ -318,6 +338,24 @@ func _Log_Identify_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Log_ResetFence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResetFenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).ResetFence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_ResetFence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).ResetFence(ctx, req.(*ResetFenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_Trim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TrimRequest)
 	if err := dec(in); err != nil {
@@ -390,6 +428,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Identify",
 			Handler:    _Log_Identify_Handler,
+		},
+		{
+			MethodName: "ResetFence",
+			Handler:    _Log_ResetFence_Handler,
 		},
 		{
 			MethodName: "Trim",

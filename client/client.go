@@ -157,7 +157,7 @@ func (c *Client) Log(name string) *Log {
 	l := c.logs[name]
 	if l == nil {
 		l = &Log{client: c, name: name}
-		l.shared = sync.OnceValue(func() *Writer { return l.NewWriter() })
+		l.shared = sync.OnceValue(func() *Writer { return l.NewWriter(Independent()) })
 		c.logs[name] = l
 	}
 	return l

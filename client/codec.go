@@ -36,8 +36,9 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 // Field numbers from log.proto.
 const (
 	requestLog, requestWriter, requestBatches, requestSettled, requestPatient = 1, 2, 3, 4, 5
-	writerName, writerBirth                                                   = 1, 2
-	batchEntries, batchSequence, batchExpectTail, batchFence                  = 1, 2, 3, 4
+	requestPipelineStart, requestIndependent                                  = 6, 7
+	writerName, writerBirth, writerLogID, writerReplays                       = 1, 2, 3, 4
+	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
 )
 
@@ -60,19 +61,27 @@ func encodedSize(entries [][]byte) (size int) {
 // encodeGreeting encodes the fields that only a stream's first request has.
 func encodeGreeting(log string, writer *api.Writer) []byte {
 	identity := appendBytes(nil, writerName, []byte(writer.Name))
-	if writer.Birth != nil {
-		identity = appendNumber(identity, writerBirth, *writer.Birth)
+	identity = appendNumber(appendNumber(identity, writerBirth, *writer.Birth), writerLogID, writer.LogId)
+	if writer.Replays {
+		identity = appendNumber(identity, writerReplays, 1)
 	}
 	return appendBytes(appendBytes(nil, requestLog, []byte(log)), requestWriter, identity)
 }
 
+// terms are what a request says of all its batches.
+type terms struct {
+	settled, pipelineStart uint64
+	generation             *uint64
+	independent, patient   bool
+}
+
 // encodeRequest encodes an api.AppendStreamRequest whose batches are numbered
 // from sequence. The result holds references to their entries, not copies.
-func encodeRequest(greeting []byte, batches []*batch, sequence, settled uint64, patient bool) mem.BufferSlice {
+func encodeRequest(greeting []byte, batches []*batch, sequence uint64, t terms) mem.BufferSlice {
 	pieces := make(mem.BufferSlice, 0, 2*len(batches)+1)
 	glue := append(make([]byte, 0, len(greeting)+16*len(batches)+16), greeting...)
 	for i, b := range batches {
-		var scratch [40]byte
+		var scratch [44]byte
 		fields := appendNumber(scratch[:0], batchSequence, sequence+uint64(i))
 		if b.conditional {
 			fields = appendNumber(fields, batchExpectTail, b.expectTail)
@@ -80,16 +89,24 @@ func encodeRequest(greeting []byte, batches []*batch, sequence, settled uint64, 
 		if b.fence != 0 {
 			fields = appendNumber(fields, batchFence, b.fence)
 		}
+		if b.fence != 0 || b.generation != 0 {
+			fields = appendNumber(fields, batchGeneration, b.generation)
+		} else if t.generation != nil {
+			fields = appendNumber(fields, batchGeneration, *t.generation)
+		}
 		entries := b.share()
 		glue = protowire.AppendTag(glue, requestBatches, protowire.BytesType)
 		glue = protowire.AppendVarint(glue, uint64(entries.Len()+len(fields)))
 		pieces = append(pieces, mem.SliceBuffer(glue), entries)
 		glue = append(glue[len(glue):], fields...)
 	}
-	if settled != 0 {
-		glue = appendNumber(glue, requestSettled, settled)
+	glue = appendNumber(glue, requestSettled, t.settled)
+	if t.independent {
+		glue = appendNumber(glue, requestIndependent, 1)
+	} else if t.pipelineStart != 0 {
+		glue = appendNumber(glue, requestPipelineStart, t.pipelineStart)
 	}
-	if patient {
+	if t.patient {
 		glue = appendNumber(glue, requestPatient, 1)
 	}
 	return append(pieces, mem.SliceBuffer(glue))

@@ -32,8 +32,10 @@ var (
 	ErrPastTail error = api.Errorf(api.Error_PAST_TAIL, "position is past the tail")
 	// ErrWrongTail means that the tail, which is the Value, was not the one expected.
 	ErrWrongTail error = api.Errorf(api.Error_WRONG_TAIL, "not the expected tail")
-	// ErrFenced means that the log's fence, which is the Value, is above the batch's.
+	// ErrFenced means that the log's fence, which is the Value, is above the batch's, or of another generation.
 	ErrFenced error = api.Errorf(api.Error_FENCED, "fenced")
+	// ErrStopped means that an earlier batch of the same [Writer] failed.
+	ErrStopped error = api.Errorf(api.Error_STOPPED, "stopped")
 	// ErrTokenReused means that a named writer used a token again for another batch.
 	ErrTokenReused error = api.Errorf(api.Error_TOKEN_REUSED, "token reused")
 	// ErrOutOfSequence means that a named writer skipped its next sequence number, which is the Value.

@@ -46,6 +46,7 @@ type fakeCluster struct {
 	fence     uint64
 	answers   map[string][]fakeAnswer // by writer, then by sequence
 	forgotten map[string]bool
+	window    time.Duration // that tail checks tell of
 	sequencer string
 	standby   string
 	requests  []*api.AppendStreamRequest
@@ -212,7 +213,7 @@ func (f *fakeCluster) forgetWriters() {
 	})
 }
 
-func (f *fakeCluster) append(writer string, b *api.Batch) *api.Outcome {
+func (f *fakeCluster) append(writer string, pipelineStart uint64, b *api.Batch) *api.Outcome {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	answers, tail := f.answers[writer], uint64(len(f.entries))
@@ -220,6 +221,8 @@ func (f *fakeCluster) append(writer string, b *api.Batch) *api.Outcome {
 	switch next := uint64(len(answers)); {
 	case f.forgotten[writer]:
 		return &api.Outcome{Error: api.Errorf(api.Error_EXPIRED, "expired").With(1)}
+	case slices.ContainsFunc(answers[min(pipelineStart, b.Sequence, next):min(b.Sequence, next)], func(a fakeAnswer) bool { return a.outcome.Error != nil }):
+		return &api.Outcome{Error: api.Errorf(api.Error_STOPPED, "stopped")}
 	case b.Sequence > next:
 		return &api.Outcome{Error: api.Errorf(api.Error_OUT_OF_SEQUENCE, "out of sequence").With(next)}
 	case b.Sequence < next:
@@ -237,6 +240,14 @@ func (f *fakeCluster) append(writer string, b *api.Batch) *api.Outcome {
 	}
 	f.answers[writer] = append(answers, fakeAnswer{b.Entries, outcome})
 	return outcome
+}
+
+func (n *fakeNode) Append(_ context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
+	outcome := n.cluster.append(request.Writer.Name, request.Batch.Sequence, request.Batch)
+	if outcome.Error != nil {
+		return nil, outcome.Error
+	}
+	return &api.AppendResponse{Position: outcome.Position}, nil
 }
 
 func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
@@ -285,7 +296,11 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 				}
 			}
 			for _, b := range waiting[0].Batches {
-				outcome := f.append(writer, b)
+				pipelineStart := waiting[0].PipelineStart
+				if waiting[0].Independent {
+					pipelineStart = b.Sequence
+				}
+				outcome := f.append(writer, pipelineStart, b)
 				if !n.mute.Load() {
 					response.Outcomes = append(response.Outcomes, outcome)
 				}
@@ -343,7 +358,7 @@ func (n *fakeNode) Tail(_ context.Context, request *api.TailRequest) (*api.TailR
 	if request.Log != "log" {
 		return nil, api.Errorf(api.Error_NO_SUCH_LOG, "no such log")
 	}
-	response := &api.TailResponse{}
+	response := &api.TailResponse{DedupWindowMs: uint64(n.cluster.window.Milliseconds())}
 	n.cluster.locked(func() { response.Tail = uint64(len(n.cluster.entries)) })
 	n.tails.Add(1)
 	if n.onTail != nil {

@@ -20,8 +20,8 @@ type Log struct {
 func (l *Log) Name() string { return l.name }
 
 // Append appends the entries as one atomic batch, and returns the position of
-// the first once they are durable. It is [Writer.Append] on a writer that all
-// callers share, so concurrent appends travel together.
+// the first once they are durable. It is [Writer.Append] on an [Independent] writer
+// that all callers share, so concurrent appends travel together.
 func (l *Log) Append(ctx context.Context, entries ...[]byte) (uint64, error) {
 	return l.shared().Append(ctx, Batch{Entries: entries})
 }
@@ -45,6 +45,16 @@ func (l *Log) Trim(ctx context.Context, before uint64) (trimPoint uint64, err er
 		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, LogId: id, Before: before})
 	})
 	return response.GetTrimPoint(), err
+}
+
+// ResetFence ends a generation of the log's fence, unless that has ended already, and returns
+// the generation that the log is in. The next one starts at the given fence, and shuts out
+// every batch of the earlier ones. It is the way back from a fence that was raised by mistake.
+func (l *Log) ResetFence(ctx context.Context, generation, fence uint64) (uint64, error) {
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.ResetFenceResponse, error) {
+		return api.NewLogClient(to).ResetFence(ctx, &api.ResetFenceRequest{Log: l.name, LogId: id, Generation: generation, Fence: fence})
+	})
+	return response.GetGeneration(), err
 }
 
 // SetCursor creates or moves a named cursor. No trim passes it.

@@ -30,17 +30,22 @@ const (
 // A batch is one token's worth of Sends. Once sent it never changes, for a token
 // must always carry the same bytes.
 type batch struct {
-	encoded     *[]byte    // the entries, as fields of an api.Batch
-	shared      mem.Buffer // owns encoded from the first attempt on
-	bytes       int        // len(*encoded)
-	entries     int
-	fence       uint64
-	conditional bool
-	expectTail  uint64
-	sends       []send
+	encoded           *[]byte    // the entries, as fields of an api.Batch
+	shared            mem.Buffer // owns encoded from the first attempt on
+	bytes             int        // len(*encoded)
+	entries           int
+	fence, generation uint64
+	conditional       bool
+	expectTail        uint64
+	sends             []send
 
 	attempts    int
+	firstSent   time.Time
 	endsRequest bool
+
+	// The answer, once the batch has left the queue.
+	position uint64
+	err      error
 }
 
 type send struct {
@@ -59,17 +64,17 @@ func (b *batch) share() mem.Buffer {
 }
 
 // finish gives each Send its answer.
-func (b *batch) finish(position uint64, err error) {
+func (b *batch) finish() {
 	if b.shared != nil {
 		b.shared.Free()
 	}
 	for _, s := range b.sends {
 		switch {
 		case s.done == nil:
-		case err != nil:
-			s.done(0, err)
+		case b.err != nil:
+			s.done(0, b.err)
 		default:
-			s.done(position+uint64(s.offset), nil)
+			s.done(b.position+uint64(s.offset), nil)
 		}
 	}
 }
@@ -83,6 +88,12 @@ type queue struct {
 	sequence uint64 // of batches[0]
 	bytes    int
 	sends    int
+
+	pipelineStart uint64
+	generation    *uint64 // of the batches that name none; nil if any will do
+	// An earlier run of a named writer used the tokens below replayEnd. No later batch is sent
+	// until those are answered, so that none lands behind one that turns out to have other bytes.
+	replayEnd uint64
 
 	// What the current stream has been sent: always a prefix.
 	sent, sentBytes, requests int
@@ -98,7 +109,7 @@ func (q *queue) push(in Batch, done func(uint64, error)) {
 	size := encodedSize(in.Entries)
 	b := q.joinable(in, size)
 	if b == nil {
-		b = &batch{fence: in.Fence, conditional: in.ExpectTail != nil}
+		b = &batch{fence: in.Fence, generation: in.Generation, conditional: in.ExpectTail != nil}
 		if b.conditional {
 			b.expectTail = *in.ExpectTail
 		}
@@ -138,7 +149,7 @@ func (q *queue) joinable(in Batch, size int) *batch {
 		return nil
 	}
 	b := q.batches[len(q.batches)-1]
-	if b.shared != nil || b.conditional || in.ExpectTail != nil || b.fence != in.Fence ||
+	if b.shared != nil || b.conditional || in.ExpectTail != nil || b.fence != in.Fence || b.generation != in.Generation ||
 		b.bytes+size > api.StepBytes || b.entries+len(in.Entries) > api.MaxBatchEntries {
 		return nil
 	}
@@ -148,7 +159,7 @@ func (q *queue) joinable(in Batch, size int) *batch {
 // ready reports whether a request should go now.
 func (q *queue) ready() bool {
 	waiting := len(q.batches) - q.sent
-	if waiting == 0 || q.sent >= api.MaxUnanswered || q.sentBytes >= maxSentBytes {
+	if waiting == 0 || q.sent >= q.mostUnanswered() || q.sentBytes >= maxSentBytes {
 		return false
 	}
 	if q.quiet && q.join && q.requests > 0 && q.bytes-q.sentBytes < api.StepBytes {
@@ -158,14 +169,24 @@ func (q *queue) ready() bool {
 		waiting >= fullBatches || q.bytes-q.sentBytes >= api.StepBytes
 }
 
+func (q *queue) mostUnanswered() int {
+	if q.sequence < q.replayEnd {
+		return int(min(q.replayEnd-q.sequence, api.MaxUnanswered))
+	}
+	return api.MaxUnanswered
+}
+
 // take returns the batches of the next request, and the first one's number.
 func (q *queue) take() ([]*batch, uint64) {
 	from, size := q.sent, 0
-	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, api.MaxUnanswered)] {
+	q.lastTaken = time.Now()
+	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, q.mostUnanswered())] {
 		if q.sent > from && size+b.bytes > api.StepBytes {
 			break
 		}
-		b.attempts++
+		if b.attempts++; b.attempts == 1 {
+			b.firstSent = q.lastTaken
+		}
 		b.endsRequest = false
 		size += b.bytes
 		q.sent++
@@ -173,7 +194,6 @@ func (q *queue) take() ([]*batch, uint64) {
 	q.batches[q.sent-1].endsRequest = true
 	q.sentBytes += size
 	q.requests++
-	q.lastTaken = time.Now()
 	return q.batches[from:q.sent], q.sequence + uint64(from)
 }
 

@@ -14,8 +14,9 @@ import (
 
 // The reasons for ending a stream that are no fault of the node.
 var (
-	errMoving = errors.New("moving to the sequencer's node")
-	errSpent  = errors.New("the writer needs a new identity")
+	errMoving  = errors.New("moving to the sequencer's node")
+	errSpent   = errors.New("the writer needs a new identity")
+	errRestart = errors.New("the writer starts afresh")
 )
 
 // A writer that has heavyBytes answered within heavyWindow is worth moving to
@@ -132,10 +133,15 @@ func (s *appendStream) patience() time.Duration {
 // send returns when nothing is ready, or for good at the first failure, whose cause the receiver learns.
 func (s *appendStream) send() {
 	w := s.w
-	for s.ctx.Err() == nil {
+	for {
 		w.mu.Lock()
-		if !w.queue.ready() || s.spent && w.queue.batches[w.queue.sent].attempts == 0 {
+		if s.ctx.Err() != nil || !w.queue.ready() || s.spent && w.queue.batches[w.queue.sent].attempts == 0 {
 			s.sending = false
+			w.mu.Unlock()
+			return
+		}
+		if w.stale() {
+			s.cancel(errRestart)
 			w.mu.Unlock()
 			return
 		}
@@ -149,12 +155,11 @@ func (s *appendStream) send() {
 			s.fromIdle = true
 			s.watch()
 		}
-		var settled uint64
-		if !w.named {
-			settled = w.queue.sequence
-		}
 		batches, sequence := w.queue.take()
-		request := encodeRequest(s.greeting, batches, sequence, settled, s.patient)
+		request := encodeRequest(s.greeting, batches, sequence, terms{
+			settled: w.queue.sequence, pipelineStart: w.queue.pipelineStart, generation: w.queue.generation,
+			independent: w.independent, patient: s.patient,
+		})
 		w.mu.Unlock()
 
 		if s.stream.SendMsg(request) != nil {
@@ -185,14 +190,8 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	w.wakeIfReady()
 	w.mu.Unlock()
 
-	sends := 0
-	for i, b := range s.answered {
-		if outcome := response.Outcomes[i]; outcome.Error != nil {
-			b.finish(0, outcome.Error)
-		} else {
-			b.finish(outcome.Position, nil)
-		}
-		sends += len(b.sends)
+	for _, b := range s.answered {
+		b.finish()
 		s.windowBytes += b.bytes
 	}
 
@@ -200,7 +199,7 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	defer w.mu.Unlock()
 	s.delivering = false
 	if len(s.answered) > 0 {
-		w.finish(sends)
+		w.finish(s.answered)
 		clear(s.answered)
 		s.answered = s.answered[:0]
 		*s.retry, s.timeouts, s.waitingSince = retrier{}, 0, time.Time{}
@@ -216,23 +215,39 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 
 // match moves the batches that the outcomes settle from the queue to s.answered.
 func (s *appendStream) match(outcomes []*api.Outcome) error {
-	q := &s.w.queue
+	w, q := s.w, &s.w.queue
 	if len(outcomes) > q.sent {
 		return errors.New("the node answered batches that it was not sent")
 	}
 	for _, outcome := range outcomes {
-		switch e := outcome.Error; {
-		case e == nil:
-		case e.Retryable():
+		e := outcome.Error
+		if e.Retryable() {
 			return e
-		case s.w.named:
-		case e.Code == api.Error_EXPIRED && e.Value == 1 && q.batches[0].attempts == 1:
-			// This batch never landed, so none behind it did: all can take new tokens.
-			return errSpent
-		case e.Code == api.Error_EXPIRED || e.Code == api.Error_OUT_OF_SEQUENCE:
+		}
+		if e.GetCode() == api.Error_EXPIRED && e.Value == 1 && q.batches[0].attempts == 1 && !w.named {
+			return errSpent // This batch never landed, so none behind it did: all can take new tokens.
+		}
+		b := q.pop()
+		s.answered = append(s.answered, b)
+		if b.firstSent.After(w.lastUse) {
+			w.lastUse = b.firstSent
+		}
+		if e == nil {
+			b.position = outcome.Position
+			continue
+		}
+		switch b.err = e; {
+		case e.Code == api.Error_ALREADY_LANDED:
+		case !w.independent:
+			answersDue := q.sent > 0
+			if s.answered = append(s.answered, w.stopAfter(e)...); answersDue || w.identity == nil {
+				s.cancel(errRestart) // At once, so that no batch of the next pipeline goes on this stream.
+				return errRestart
+			}
+			return nil
+		case e.Code == api.Error_EXPIRED || e.Code == api.Error_OUT_OF_SEQUENCE && !w.named:
 			s.spent = true
 		}
-		s.answered = append(s.answered, q.pop())
 	}
 	if s.spent && (len(q.batches) == 0 || q.batches[0].attempts == 0) {
 		return errSpent // nothing is in doubt under the old identity any more

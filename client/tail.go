@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/switchyard-log/switchyard/api"
 )
 
@@ -39,13 +41,13 @@ func (l *Log) Tail(ctx context.Context) (uint64, error) {
 	return response.GetTail(), err
 }
 
-// Bounds is [Log.Tail] with the trim point and the fence as well.
+// Bounds is [Log.Tail] with the trim point, the fence and a birth for [Born] as well.
 func (l *Log) Bounds(ctx context.Context) (*api.TailResponse, error) {
 	shared, err := l.checkTail(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return &api.TailResponse{Tail: shared.Tail, TrimPoint: shared.TrimPoint, Fence: shared.Fence}, nil
+	return proto.CloneOf(shared), nil
 }
 
 // SendTail is [Log.Tail] without a goroutine to wait in, for a caller with tens of

@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +18,12 @@ type Batch struct {
 	ExpectTail *uint64
 	// Fence fails the batch with [ErrFenced] if it is below the log's fence, and
 	// otherwise raises the log's fence to it.
+	// Raising it takes the fence grant, or the batch fails with [ErrForbidden].
 	Fence uint64
+	// Generation is the one that Fence belongs to, which [Log.Bounds] gives. It is 0
+	// until [Log.ResetFence] is called, and a batch of any other fails with [ErrFenced].
+	// A batch with neither is of the generation in which its pipelined writer began.
+	Generation uint64
 }
 
 // A Writer appends to one log, in order and at most once, with many appends in
@@ -26,20 +31,27 @@ type Batch struct {
 // nodes, for as long as that takes: only Close makes it give up.
 //
 // Batches land in the order in which their Sends returned, perhaps with other
-// writers' between them. One that fails does not stop those behind it.
+// writers' between them. A writer is a pipeline, which stops at its first failure:
+// the batches behind that one fail with [ErrStopped], and so does every later Send,
+// until the caller has waited for the failure in [Writer.Append] or [Writer.Flush].
+// So batches that each expect the tail which the last one leaves make a write-ahead
+// log without holes. See [Independent] for the alternative.
 type Writer struct {
-	log   *Log
-	named bool
-	limit int
+	log                *Log
+	name               string
+	named, independent bool
+	birth              *uint64 // if the caller chose it
+	limit              int
 
-	ctx     context.Context // ends at Close
-	cancel  context.CancelFunc
-	wake    chan struct{} // there may be something to open a stream for
-	stopped chan struct{}
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+	wake   chan struct{} // there may be something to open a stream for
+	exited chan struct{}
 
-	// Who the log knows this writer as; nil until an unnamed writer is born.
-	// Only the writer's own goroutine touches it.
+	// Who the log knows this writer as, and which log that is; nil while it needs a birth.
+	// Only the writer's own goroutine touches these.
 	identity *api.Writer
+	logID    uint64
 
 	mu     sync.Mutex
 	queue  queue
@@ -49,23 +61,48 @@ type Writer struct {
 	activity           activity
 	// Closed when either of queue.memory and finished moves; nil if nobody waits.
 	progress chan struct{}
+	// The log remembers the writer for at least window after lastUse.
+	lastUse time.Time
+	window  time.Duration
+	// stopped is what Sends fail with once the pipeline has failed, and pipeline counts the earlier ones.
+	stopped  error
+	pipeline uint64
+	// unreported is the first failure since the last Flush of a Send that had no done.
+	unreported error
 }
 
 // A WriterOption configures a [Writer].
 type WriterOption func(*Writer)
 
 // Named gives the writer's Sends the tokens (name, firstSequence), (name,
-// firstSequence+1) and so on. A Send that returns an error uses none.
+// firstSequence+1) and so on. A Send that returns an error uses none, and nor does
+// one that is stopped by a failed condition.
 //
-// A program that restarts can then send the same batches again: those that
-// landed get their old positions. A name starts at sequence 0, and must have
-// one writer at a time. Without this option a writer makes its own tokens,
-// which last as long as it does, and costs the cluster less.
+// A program that restarts can then send the same batches again: those that landed
+// get their old positions, or [ErrAlreadyLanded] if the log no longer keeps those.
+// That holds for the log's deduplication window after the writer's last append; see
+// [Born] for longer. A name starts at sequence 0, and must have one writer at a time.
+// Without this option a writer makes its own tokens, which last as long as it does,
+// and costs the cluster less.
 func Named(name string, firstSequence uint64) WriterOption {
 	return func(w *Writer) {
-		w.named, w.identity = true, &api.Writer{Name: name}
-		w.queue.join, w.queue.sequence = false, firstSequence
+		w.named, w.name = true, name
+		w.queue.join, w.queue.sequence, w.queue.pipelineStart = false, firstSequence, firstSequence
 	}
+}
+
+// Born gives a [Named] writer a birth, which the program took from [Log.Bounds] before
+// the name's first append and has kept across its restarts. No batch then lands twice,
+// however late it is sent again: once the log has forgotten the writer, every batch
+// fails with [ErrExpired], and the program must read the log and take a new name.
+func Born(birth uint64) WriterOption {
+	return func(w *Writer) { w.birth = &birth }
+}
+
+// Independent makes each batch land or fail by itself, for a writer that unrelated
+// callers share. Such a writer also goes on to a later log of the same name.
+func Independent() WriterOption {
+	return func(w *Writer) { w.independent = true }
 }
 
 // BufferBytes sets how much the writer holds unanswered before Send blocks, by
@@ -78,14 +115,17 @@ func BufferBytes(n int) WriterOption {
 func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 	w := &Writer{
 		log: l, limit: 64 << 20, queue: queue{join: true},
-		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		wake: make(chan struct{}, 1), exited: make(chan struct{}),
 	}
 	for _, opt := range opts {
 		opt(w)
 	}
+	if !w.named {
+		w.birth = nil
+	}
 	w.ctx, w.cancel = context.WithCancel(l.client.ctx)
 	if !l.client.spawn(w.run) {
-		close(w.stopped)
+		close(w.exited)
 	}
 	return w
 }
@@ -149,6 +189,9 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 	if w.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
+	if w.stopped != nil {
+		return nil, w.stopped
+	}
 	if w.queue.memory() >= w.limit {
 		return w.nextProgress(), nil
 	}
@@ -162,8 +205,19 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 }
 
 // Append sends a batch and waits for its answer. If ctx ends after the batch is
-// queued, it fails with [ErrUnknown], and the writer goes on trying.
-func (w *Writer) Append(ctx context.Context, b Batch) (uint64, error) {
+// queued, it fails with [ErrUnknown], and the writer goes on trying. If it returns
+// a failure that stopped the pipeline, or [ErrStopped], the next batch starts a new one.
+func (w *Writer) Append(ctx context.Context, b Batch) (position uint64, err error) {
+	w.mu.Lock()
+	pipeline := w.pipeline
+	w.mu.Unlock()
+	defer func() {
+		if err != nil && !errors.Is(err, ctx.Err()) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.resume(pipeline)
+		}
+	}()
 	type answer struct {
 		position uint64
 		err      error
@@ -180,11 +234,13 @@ func (w *Writer) Append(ctx context.Context, b Batch) (uint64, error) {
 	}
 }
 
-// Flush waits until every batch sent before the call has had its done called.
-// It fails only if ctx ends first: a batch's own error goes to its done.
+// Flush waits until every batch sent before the call has had its done called. If the
+// pipeline stopped among them, the next batch starts a new one. A batch's own error goes
+// to its done, so Flush fails only for a batch that had none, or if ctx ends first.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mu.Lock()
-	for goal := w.accepted; w.finished < goal; w.mu.Lock() {
+	goal, pipeline := w.accepted, w.pipeline
+	for ; w.finished < goal; w.mu.Lock() {
 		progress := w.nextProgress()
 		w.mu.Unlock()
 		select {
@@ -193,15 +249,20 @@ func (w *Writer) Flush(ctx context.Context) error {
 			return w.log.client.gaveUp(ctx)
 		}
 	}
-	w.mu.Unlock()
-	return nil
+	defer w.mu.Unlock()
+	if w.accepted == goal { // Otherwise the failure may be a later batch's, which the caller has not seen.
+		w.resume(pipeline)
+	}
+	err := w.unreported
+	w.unreported = nil
+	return err
 }
 
 // Close stops the writer without waiting for answers; call Flush first for that.
 // What is unanswered fails with [ErrUnknown] before Close returns.
 func (w *Writer) Close() error {
 	w.cancel()
-	<-w.stopped
+	<-w.exited
 	return nil
 }
 
@@ -226,9 +287,14 @@ func (w *Writer) wakeIfReady() {
 	}
 }
 
-// finish records that n more Sends have had their done called. The lock is held.
-func (w *Writer) finish(n int) {
-	w.finished += uint64(n)
+// finish records that the Sends of these batches have had their done called. The lock is held.
+func (w *Writer) finish(batches []*batch) {
+	for _, b := range batches {
+		w.finished += uint64(len(b.sends))
+		if b.err != nil && w.unreported == nil && slices.ContainsFunc(b.sends, func(s send) bool { return s.done == nil }) {
+			w.unreported = b.err
+		}
+	}
 	if w.progress != nil {
 		close(w.progress)
 		w.progress = nil
@@ -238,7 +304,7 @@ func (w *Writer) finish(n int) {
 // run is the writer's goroutine. It runs one stream after another, and makes
 // every call of a done.
 func (w *Writer) run() {
-	defer close(w.stopped)
+	defer close(w.exited)
 	defer w.failAll(func(*batch) error { return inDoubt(ErrClosed) })
 	var (
 		retry  retrier
@@ -286,28 +352,9 @@ func (w *Writer) awaitWork() bool {
 	return false
 }
 
-// ensureBorn gives the writer a fresh identity if it has none.
-func (w *Writer) ensureBorn() error {
-	if w.identity != nil {
-		return nil
-	}
-	birth, err := w.log.Tail(w.ctx)
-	if err != nil {
-		return err
-	}
-	w.identity = &api.Writer{Name: rand.Text(), Birth: &birth}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.queue.sequence = 0
-	for _, b := range w.queue.batches {
-		b.attempts = 0
-	}
-	return nil
-}
-
 // afterStream acts on why a stream ended, and returns how long to wait before the next.
 func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
-	if w.ctx.Err() != nil || errors.Is(why, errMoving) {
+	if w.ctx.Err() != nil || errors.Is(why, errMoving) || errors.Is(why, errRestart) {
 		return 0
 	}
 	if errors.Is(why, errSpent) {
@@ -322,6 +369,10 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 		}
 		return s.retry.failed(s.conn, why)
 	}
+	if e.Code == api.Error_NO_SUCH_LOG && w.independent && !w.named {
+		// No batch can reach a later log of the name under the old identity, so all can go there under a new one.
+		return w.afterStream(s, errSpent)
+	}
 	// The error speaks for a batch only if the stream was turned away at the
 	// door, and no earlier one carried that batch.
 	w.failAll(func(b *batch) error {
@@ -330,25 +381,30 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 		}
 		return e
 	})
-	if !w.named {
-		w.identity = nil // its sequence now has a gap
+	w.identity = nil // Its sequence now has a gap.
+	if e.Code == api.Error_NO_SUCH_LOG {
+		w.logID = 0
 	}
 	return 0
 }
 
-// failAll fails every batch in the queue. No stream is running.
+// failAll fails every batch in the queue, which stops a pipeline. No stream is running.
 func (w *Writer) failAll(why func(*batch) error) {
 	w.mu.Lock()
 	var failed []*batch
-	sends := w.queue.sends
 	for len(w.queue.batches) > 0 {
-		failed = append(failed, w.queue.pop())
+		b := w.queue.pop()
+		b.err = why(b)
+		failed = append(failed, b)
+	}
+	if len(failed) > 0 && !w.independent {
+		w.stopped, w.queue.pipelineStart = stoppedBy(failed[0].err), w.queue.sequence
 	}
 	w.mu.Unlock()
 	for _, b := range failed {
-		b.finish(0, why(b))
+		b.finish()
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.finish(sends)
+	w.finish(failed)
 }

@@ -97,9 +97,9 @@ func TestSendsThatPileUpShareAToken(t *testing.T) {
 	}
 }
 
-func TestConditionsAreJudgedOneByOne(t *testing.T) {
+func TestIndependentConditionsAreJudgedOneByOne(t *testing.T) {
 	f := startFake(t, 1)
-	l := newLedger(t, f.dial(t))
+	l := newLedger(t, f.dial(t), Independent())
 	f.nodes[0].holding.shut()
 	l.send(20)
 	for _, b := range []Batch{
@@ -138,7 +138,7 @@ func TestNamedWriterCanReplay(t *testing.T) {
 	again.send(len(first.sent) + 10)
 	again.wantAllLanded(f)
 	for _, request := range f.received() {
-		if request.Settled != 0 || request.Writer != nil && request.Writer.Birth != nil {
+		if request.Writer != nil && !request.Writer.Replays {
 			t.Fatal("a named writer let the log forget it")
 		}
 	}
@@ -390,4 +390,73 @@ func TestBusyWriterGoesFromALostSequencerToTheStandby(t *testing.T) {
 	if f.nodes[1].streams.Load() != 0 {
 		t.Fatal("it went by way of another node")
 	}
+}
+
+func TestAPipelineStaysStoppedUntilItsCallerHasWaited(t *testing.T) {
+	for _, opts := range [][]WriterOption{nil, {Named("w", 0)}} {
+		f := startFake(t, 1)
+		l := newLedger(t, f.dial(t), opts...)
+		l.send(1)
+		l.flush()
+		f.nodes[0].holding.shut()
+		failed := make(chan error, 1)
+		must(t, l.w.TrySend(Batch{ExpectTail: new(uint64(0))}, func(_ uint64, err error) { failed <- err }))
+		l.send(3 * api.MaxUnanswered) // Some are sent before the failure is known, and some are not.
+		f.nodes[0].holding.open()
+		wantError(t, <-failed, ErrWrongTail)
+		wantError(t, l.w.TrySend(one("unaware"), nil), ErrStopped)
+		l.flush()
+		for _, err := range l.errs[1:] {
+			if wantError(t, err, ErrStopped); errors.Is(err, ErrUnknown) {
+				t.Fatal("a stopped batch is said to be in doubt")
+			}
+		}
+
+		_, err := l.w.Append(bounded(t), Batch{ExpectTail: new(uint64(9))})
+		wantError(t, err, ErrWrongTail)
+		_, err = l.w.Append(bounded(t), one("aware"))
+		must(t, err)
+		if got := f.contents(); !slices.Equal(got, []string{"entry 0", "aware"}) {
+			t.Fatalf("the log holds %q", got)
+		}
+
+		must(t, l.w.TrySend(Batch{ExpectTail: new(uint64(0))}, nil))
+		wantError(t, l.w.Flush(bounded(t)), ErrWrongTail) // Nobody else has been told.
+		l.flush()
+	}
+}
+
+func TestNothingLandsBehindAReplayOfOtherBytes(t *testing.T) {
+	f := startFake(t, 1)
+	c := f.dial(t)
+	first := newLedger(t, c, Named("w", 0))
+	first.send(3)
+	first.wantAllLanded(f)
+
+	again := newLedger(t, c, Named("w", 0))
+	f.nodes[0].holding.shut()
+	again.sendBatch(one("changed"))
+	again.send(5)
+	eventually(t, "the replay is sent", func() bool { return len(f.received()) > 0 && f.nodes[0].streams.Load() == 2 })
+	f.nodes[0].holding.open()
+	again.flush()
+	wantError(t, again.errs[0], ErrTokenReused)
+	wantError(t, again.errs[5], ErrStopped)
+	first.wantAllLanded(f)
+}
+
+func TestAnIdleWriterRenewsItsBirthBeforeAnythingIsInDoubt(t *testing.T) {
+	const window = 20 * time.Millisecond
+	f := startFake(t, 2, func(f *fakeCluster) { f.window = window })
+	l := newLedger(t, f.dial(t))
+	l.send(1)
+	l.wantAllLanded(f)
+	time.Sleep(window)
+	f.forgetWriters()
+
+	f.nodes[0].mute.Store(true) // The next append will be sent twice.
+	l.send(1)
+	eventually(t, "the first attempt is judged", func() bool { return f.nodes[0].landed.Load() == 2 })
+	f.nodes[0].stop()
+	l.wantAllLanded(f)
 }

@@ -46,7 +46,7 @@ var admitted = map[string]string{
 	"Append": "append:a admin:a", "AppendStream": "append:a admin:a",
 	"Read": "read:a admin:a", "GetChain": "read:a admin:a", "Tail": "read:a append:a admin:a", "Identify": "read:a append:a admin:a",
 	"SetCursor": "admin:a", "DeleteCursor": "admin:a", // of a cursor that is not the caller's
-	"Trim": "admin:a", "CreateLog": "admin:a", "DeleteLog": "admin:a", "Swap": "admin:a", "MirrorAccessTokens": "admin:a",
+	"Trim": "admin:a", "ResetFence": "admin:a", "CreateLog": "admin:a", "DeleteLog": "admin:a", "Swap": "admin:a", "MirrorAccessTokens": "admin:a",
 	"MoveSegments": "admin:a", "SetPolicy": "admin:a", "GetProgress": "admin:a",
 	"ListLogs": anyGrant, "Status": anyGrant, "Check": anyGrant, "Watch": anyGrant, "ServerReflectionInfo": anyGrant,
 }

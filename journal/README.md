@@ -13,6 +13,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Older parts](older-parts.md) | A part of a data directory put back alone, and a rollback that restarts hide |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
 | [Zones](zones.md) | Zones rank above penalties, and an old suspicion needs other nodes' agreement |
+| [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
 
 | Storage | |

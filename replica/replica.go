@@ -138,7 +138,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("log", config.Log.Name(), "replica", config.Name)
 
 	r := &Replica[R]{
-		config: config, machine: machine, writer: config.Log.NewWriter(), messages: config.Log.NewWriter(),
+		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{},
 	}
 	r.proposals.init()

@@ -17,9 +17,9 @@ import (
 
 // A leader numbers invoices from memory, which is right only while nobody else writes.
 type leader struct {
-	writer *client.Writer
-	term   uint64
-	issued int
+	writer           *client.Writer
+	term, generation uint64
+	issued           int
 }
 
 // takeOver raises the log's fence, which shuts out every earlier leader, and then
@@ -30,11 +30,11 @@ func takeOver(ctx context.Context, ledger *client.Log) (*leader, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &leader{writer: ledger.NewWriter()}
+	l := &leader{writer: ledger.NewWriter(), generation: bounds.Generation}
 	// This fails with client.ErrFenced if another candidate has won meanwhile.
-	position, err := l.writer.Append(ctx, client.Batch{Entries: [][]byte{[]byte("candidate")}, Fence: bounds.Fence})
+	position, err := l.writer.Append(ctx, client.Batch{Entries: [][]byte{[]byte("candidate")}, Fence: bounds.Fence, Generation: l.generation})
 	if l.term = position + 1; err == nil {
-		_, err = l.writer.Append(ctx, client.Batch{Fence: l.term})
+		_, err = l.writer.Append(ctx, client.Batch{Fence: l.term, Generation: l.generation})
 	}
 	if err == nil {
 		err = l.catchUp(ctx, ledger)
@@ -60,7 +60,7 @@ func (l *leader) catchUp(ctx context.Context, ledger *client.Log) error {
 // this one has slept. After any error, the leader must take over again.
 func (l *leader) issue(ctx context.Context) (invoice int, err error) {
 	l.issued++
-	_, err = l.writer.Append(ctx, client.Batch{Entries: [][]byte{fmt.Append(nil, "invoice ", l.issued)}, Fence: l.term})
+	_, err = l.writer.Append(ctx, client.Batch{Entries: [][]byte{fmt.Append(nil, "invoice ", l.issued)}, Fence: l.term, Generation: l.generation})
 	return l.issued, err
 }
 

@@ -44,7 +44,7 @@ func (c *Caller) Require(need Need, log string) error {
 	}
 	missing := map[Need]string{
 		Cluster: "cluster", Metrics: "metrics", Look: "read:LOG or append:LOG",
-		Read: "read:LOG", Append: "append:LOG", Admin: "admin:LOG",
+		Read: "read:LOG", Append: "append:LOG", Fence: "fence:LOG", Admin: "admin:LOG",
 		DBRead: "db-read:LOG", DBWrite: "db-write:LOG", DBAdmin: "db-admin:LOG",
 	}[need]
 	return api.Errorf(api.Error_FORBIDDEN, "%s may not do this: it takes an access token that grants %.300s", c.principal, strings.ReplaceAll(missing, "LOG", log))

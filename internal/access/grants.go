@@ -27,6 +27,8 @@ const (
 	Look
 	Read
 	Append
+	// Fence is for raising the fence, which shuts every other writer out.
+	Fence
 	Admin
 	// These are about the database that is built on the log. Their own grants give
 	// nothing on the log itself, where one bad entry would stop every replica.
@@ -39,7 +41,7 @@ const (
 type Grants []string
 
 var (
-	grantPattern     = regexp.MustCompile(`^(cluster|metrics|(read|append|admin|db-read|db-write|db-admin):(\*|[A-Za-z0-9._-]{1,128}\*?))$`)
+	grantPattern     = regexp.MustCompile(`^(cluster|metrics|(read|append|fence|admin|db-read|db-write|db-admin):(\*|[A-Za-z0-9._-]{1,128}\*?))$`)
 	principalPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 )
 
@@ -55,7 +57,7 @@ func Check(principal string, grants Grants) error {
 	}
 	for _, grant := range grants {
 		if !grantPattern.MatchString(grant) {
-			return api.Errorf(api.Error_INVALID, "%.200q is not a grant: use read:LOGS, append:LOGS, admin:LOGS, db-read:LOGS, db-write:LOGS, db-admin:LOGS, metrics or cluster, where LOGS is a name or PREFIX*", grant)
+			return api.Errorf(api.Error_INVALID, "%.200q is not a grant: use read:LOGS, append:LOGS, fence:LOGS, admin:LOGS, db-read:LOGS, db-write:LOGS, db-admin:LOGS, metrics or cluster, where LOGS is a name or PREFIX*", grant)
 		}
 	}
 	return nil
@@ -79,7 +81,9 @@ func (g Grants) Meet(need Need, log string) bool {
 	case Read:
 		return g.has("read", log) || g.has("admin", log)
 	case Append:
-		return g.has("append", log) || g.has("admin", log)
+		return g.has("append", log) || g.Meet(Fence, log)
+	case Fence:
+		return g.has("fence", log) || g.has("admin", log)
 	case Admin:
 		return g.has("admin", log)
 	case DBRead:
@@ -94,7 +98,7 @@ func (g Grants) Meet(need Need, log string) bool {
 
 // On returns as much of the grants as bears on one log.
 func (g Grants) On(log string) (narrowed Grants) {
-	for _, right := range []string{"read", "append", "admin", "db-read", "db-write", "db-admin"} {
+	for _, right := range []string{"read", "append", "fence", "admin", "db-read", "db-write", "db-admin"} {
 		if g.has(right, log) || slices.Contains(g, "cluster") {
 			narrowed = append(narrowed, right+":"+log)
 		}

@@ -39,7 +39,7 @@ const (
 )
 
 const (
-	version    = 1
+	version    = 2
 	headerSize = 56
 
 	// MaxBody is the size of the largest body.

@@ -11,15 +11,23 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// A WriterID stands for a writer's name.
+// A WriterID stands for a writer's name. It begins with its [PrincipalID].
 type WriterID [16]byte
+
+// A PrincipalID stands for whoever uses a writer. Two principals that share one share a quota, and nothing else.
+type PrincipalID [4]byte
 
 // NameWriter derives an identity from a writer's name and from who uses it, so
 // that nobody can spend another's tokens.
 func NameWriter(principal, name string) WriterID {
-	sum := sha256.Sum256(append(protowire.AppendString(nil, principal), name...))
+	owner := protowire.AppendString(nil, principal)
+	prefix, sum := sha256.Sum256(owner), sha256.Sum256(append(owner, name...))
+	copy(sum[:len(PrincipalID{})], prefix[:])
 	return WriterID(sum[:16])
 }
+
+// Principal says whose writer it is.
+func (id WriterID) Principal() PrincipalID { return PrincipalID(id[:]) }
 
 // A Verdict is what became of a token.
 type Verdict uint8
@@ -29,6 +37,9 @@ const (
 	Landed Verdict = iota
 	WrongTail
 	Fenced
+	Forbidden
+	// Tick marks a record that is no append, but the sequencer's word on the time. Package writers reads it.
+	Tick
 )
 
 // A Record is one atomic append: as a gateway submits it, and with its verdict
@@ -36,16 +47,26 @@ const (
 type Record struct {
 	Writer   WriterID
 	Sequence uint64
-	// Birth is a tail that the writer saw before it first wrote, if it is Born.
-	Birth Position
+	// Birth is an age of the log that the writer saw before it first sent this record, if it is Born.
+	Birth uint64
 	Born  bool
-	// Settled is the lowest sequence number that the writer may still retry.
+	// Named is set if the writer may come back after a restart, and send settled appends again.
+	Named bool
+	// Settled is the lowest sequence number whose answer the writer lacks.
 	Settled uint64
+	// The record is stopped if one of the writer's from PipelineStart on has failed its condition.
+	PipelineStart uint64
 
 	// ExpectTail must be the tail, if the record is Conditional.
 	ExpectTail  Position
 	Conditional bool
+	// Fence must not be below the log's, nor above it if MayNotRaise is set.
 	Fence       uint64
+	MayNotRaise bool
+	// Generation must be that of the log's fence, if the record HasGeneration.
+	// One that EndsGeneration begins the next, with its own fence, however low.
+	Generation                    uint64
+	HasGeneration, EndsGeneration bool
 
 	// Digest tells a retry from another append that reuses its token.
 	Digest  uint32
@@ -55,13 +76,14 @@ type Record struct {
 }
 
 const (
-	flagBorn = 1 << iota
-	flagConditional
-	verdictShift = iota
-
-	fixedHead = 16 + 4 + 1
-	maxHead   = fixedHead + 7*binary.MaxVarintLen64
+	fixedHead = 16 + 4 + 1 + 1
+	maxHead   = fixedHead + 9*binary.MaxVarintLen64
 )
+
+// flags lists the record's booleans in the order of their bits.
+func (r *Record) flags() [6]*bool {
+	return [...]*bool{&r.Born, &r.Named, &r.Conditional, &r.MayNotRaise, &r.HasGeneration, &r.EndsGeneration}
+}
 
 // Sign sets the digest from the entries and the conditions.
 func (r *Record) Sign() {
@@ -77,18 +99,18 @@ func (r *Record) MaxSize() int { return maxHead + len(r.Entries) }
 
 // AppendHead encodes all of the record but its entries:
 //
-//	| writer (16) | digest (4) | flags (1) | varints: sequence, birth, settled, expected tail, fence, count, size |
+//	| writer (16) | digest (4) | verdict (1) | flags (1) | varints |
+//	varints: sequence, birth, settled, pipeline start, expected tail, fence, generation, count, size
 func (r *Record) AppendHead(b []byte) []byte {
-	flags := byte(r.Verdict) << verdictShift
-	if r.Born {
-		flags |= flagBorn
+	var flags byte
+	for bit, set := range r.flags() {
+		if *set {
+			flags |= 1 << bit
+		}
 	}
-	if r.Conditional {
-		flags |= flagConditional
-	}
-	b = append(le.AppendUint32(append(b, r.Writer[:]...), r.Digest), flags)
+	b = append(le.AppendUint32(append(b, r.Writer[:]...), r.Digest), byte(r.Verdict), flags)
 	for _, v := range [...]uint64{
-		r.Sequence, uint64(r.Birth), r.Settled, uint64(r.ExpectTail), r.Fence, uint64(r.Count), uint64(len(r.Entries)),
+		r.Sequence, r.Birth, r.Settled, r.PipelineStart, uint64(r.ExpectTail), r.Fence, r.Generation, uint64(r.Count), uint64(len(r.Entries)),
 	} {
 		b = binary.AppendUvarint(b, v)
 	}
@@ -103,8 +125,8 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 	if len(b) < fixedHead {
 		return 0, nil, ErrMalformed
 	}
-	flags, rest := b[20], b[fixedHead:]
-	var v [7]uint64
+	verdict, flags, rest := Verdict(b[20]), b[21], b[fixedHead:]
+	var v [9]uint64
 	for i := range v {
 		var n int
 		if v[i], n = binary.Uvarint(rest); n <= 0 {
@@ -112,15 +134,17 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 		}
 		rest = rest[n:]
 	}
-	if v[5] > v[6] || v[6] > MaxBody-maxHead || Verdict(flags>>verdictShift) > Fenced {
+	if v[7] > v[8] || v[8] > MaxBody-maxHead || verdict > Tick {
 		return 0, nil, ErrMalformed
 	}
 	*r = Record{
-		Writer: WriterID(b), Digest: le.Uint32(b[16:]), Verdict: Verdict(flags >> verdictShift),
-		Born: flags&flagBorn != 0, Conditional: flags&flagConditional != 0,
-		Sequence: v[0], Birth: Position(v[1]), Settled: v[2], ExpectTail: Position(v[3]), Fence: v[4], Count: int(v[5]),
+		Writer: WriterID(b), Digest: le.Uint32(b[16:]), Verdict: verdict, Sequence: v[0], Birth: v[1], Settled: v[2],
+		PipelineStart: v[3], ExpectTail: Position(v[4]), Fence: v[5], Generation: v[6], Count: int(v[7]),
 	}
-	return int(v[6]), rest, nil
+	for bit, set := range r.flags() {
+		*set = flags&(1<<bit) != 0
+	}
+	return int(v[8]), rest, nil
 }
 
 // Records yields the batch's records, in one reused value. A checkpoint has none.

@@ -17,6 +17,9 @@ type Policy struct {
 	// Segments move to the Archive, if there is one, once sealed for ArchiveAfter.
 	Archive      Destination   `json:"archive,omitzero"`
 	ArchiveAfter time.Duration `json:"archive_after,omitempty"`
+	// DedupWindow and DedupBytes replace the default limits of the writers' table.
+	DedupWindow time.Duration `json:"dedup_window,omitempty"`
+	DedupBytes  uint64        `json:"dedup_bytes,omitempty"`
 }
 
 // A Limit is an amount of history. A segment is beyond it if Bytes have been
@@ -30,6 +33,12 @@ type Limit struct {
 func (p Policy) Check() error {
 	if min(p.Retain.Age, p.Cursors.Age, p.ArchiveAfter) < 0 {
 		return api.Errorf(api.Error_INVALID, "an age cannot be negative")
+	}
+	if w := p.DedupWindow; w != 0 && (w < time.Second || w > 30*24*time.Hour) {
+		return api.Errorf(api.Error_INVALID, "the deduplication window is from one second to 30 days")
+	}
+	if b := p.DedupBytes; b != 0 && (b < 16<<10 || b > api.MaxDedupBytes) {
+		return api.Errorf(api.Error_INVALID, "the deduplication table has from 16 KiB to 64 MiB")
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ func newAccessCreateCommand() *cobra.Command {
 
   read:LOGS     read, and keep cursors that are named after the principal
   append:LOGS   append
+  fence:LOGS    append, and raise the fence
   admin:LOGS    both, and create, delete, trim and swap
   db-read:LOGS, db-write:LOGS, db-admin:LOGS
                 use the config database on a log, but not the log itself

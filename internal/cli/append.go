@@ -20,13 +20,14 @@ func newAppendCommand() *cobra.Command {
 		Short: "Append each line of standard input",
 		Long: `Append each line of standard input as one entry of up to 1 MiB, pipelined and in
 order, and print each one's position as it is acknowledged. The command stops at
-the first line that fails; lines that were in flight behind it may still land.
+the first line that fails, and after a failed condition no later line lands.
 
 With --writer, the same command can safely be run again after any failure: a line
 that has landed gets its old position, or a dash if the log has forgotten that.
+This holds for the log's deduplication window, and with --birth for ever: a run
+that comes too late then fails instead of appending the lines a second time.
 
-With --expect-tail, each line must land right after the one before, so lines are
-sent one at a time. Add --atomic to send them together.`,
+With --expect-tail, each line must land right after the one before.`,
 		Example: `  echo hello | switchyard append orders
   switchyard append orders --writer import-7 < orders.txt
   printf 'debit\ncredit\n' | switchyard append ledger --atomic --expect-tail 42
@@ -36,6 +37,8 @@ sent one at a time. Add --atomic to send them together.`,
 	var a appender
 	name := cmd.Flags().String("writer", "", "give the lines tokens under this `name`, so that none lands twice")
 	sequence := cmd.Flags().Uint64("sequence", 0, "the `number` of the first token; a writer's tokens count from 0")
+	birth := cmd.Flags().Uint64("birth", 0, "the writer's birth: the `number` that \"tail --json\" gave before its first run")
+	cmd.Flags().Uint64Var(&a.generation, "generation", 0, "the `number` of the generation that --fence belongs to")
 	expectTail := cmd.Flags().Uint64("expect-tail", 0, "append only if the tail is this `position`")
 	cmd.Flags().Uint64Var(&a.fence, "fence", 0, "append only if the log's fence is at most this `value`, and raise it to that")
 	cmd.Flags().BoolVar(&a.atomic, "atomic", false, "append all the lines or none, as one batch of up to 1 MiB with one token")
@@ -46,6 +49,11 @@ sent one at a time. Add --atomic to send them together.`,
 			options = append(options, client.Named(*name, *sequence))
 		} else if cmd.Flags().Changed("sequence") {
 			return withHelpHint(cmd, errors.New("--sequence needs --writer"))
+		} else if cmd.Flags().Changed("birth") {
+			return withHelpHint(cmd, errors.New("--birth needs --writer"))
+		}
+		if cmd.Flags().Changed("birth") {
+			options = append(options, client.Born(*birth))
 		}
 		if cmd.Flags().Changed("expect-tail") {
 			a.expectTail = expectTail
@@ -63,11 +71,11 @@ sent one at a time. Add --atomic to send them together.`,
 }
 
 type appender struct {
-	flags      *clientFlags
-	writer     *client.Writer
-	expectTail *uint64 // of the first line
-	fence      uint64
-	atomic     bool
+	flags             *clientFlags
+	writer            *client.Writer
+	expectTail        *uint64 // of the first line
+	fence, generation uint64
+	atomic            bool
 }
 
 // A receipt is the answer to one batch, once done is closed.
@@ -151,7 +159,7 @@ func (a *appender) send(ctx context.Context, stdin io.Reader, receipts chan<- *r
 		if err != nil {
 			return err
 		}
-		batch := client.Batch{Entries: entries, Fence: a.fence}
+		batch := client.Batch{Entries: entries, Fence: a.fence, Generation: a.generation}
 		if a.expectTail != nil {
 			batch.ExpectTail = new(*a.expectTail + sent)
 		}
@@ -166,13 +174,6 @@ func (a *appender) send(ctx context.Context, stdin io.Reader, receipts chan<- *r
 		if err := a.writer.Send(ctx, batch, r.answer); err != nil {
 			r.answer(0, err)
 			return err
-		}
-		if a.expectTail != nil {
-			// Were the next line sent now, it would land in just the case that must
-			// stop it: when another writer has taken this line's position.
-			if <-r.done; r.err != nil {
-				return r.err
-			}
 		}
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 
 func newLogCommand() *cobra.Command {
 	return newGroup("log", "Create, list, configure and delete logs",
-		newLogCreateCommand(), newLogListCommand(), newLogPolicyCommand(), newLogDeleteCommand(), newAcceptLossCommand())
+		newLogCreateCommand(), newLogListCommand(), newLogPolicyCommand(), newLogResetFenceCommand(), newLogDeleteCommand(), newAcceptLossCommand())
 }
 
 func newLogCreateCommand() *cobra.Command {

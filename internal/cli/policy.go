@@ -53,6 +53,8 @@ and changes nothing without --yes.`,
 	size("cursor-bytes", "no cursor holds entries once this much follows them", func(p *api.Policy) *uint64 { return &p.CursorBytes })
 	age("cursor-age", "no cursor holds entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.CursorAge })
 	age("archive-after", "archive segments once they have been sealed this long", func(p *api.Policy) **durationpb.Duration { return &p.ArchiveAfter })
+	age("dedup-window", "remember an idle writer or an idempotency key this long (default 10m)", func(p *api.Policy) **durationpb.Duration { return &p.DedupWindow })
+	size("dedup-bytes", "the size of the deduplication table (default and most 64MiB)", func(p *api.Policy) *uint64 { return &p.DedupBytes })
 	archive := cmd.Flags().String("archive-to", "", "the s3:// or file:// `URL` to archive to; empty for none")
 	given("archive-to", func(p *api.Policy) {
 		if p.ArchiveTo = *archive; *archive == "" {
@@ -108,4 +110,10 @@ func printPolicy(w io.Writer, p *api.Policy) {
 	row(w, "retain:", limit(p.RetainBytes, p.RetainAge.AsDuration()))
 	row(w, "cursors may hold:", limit(p.CursorBytes, p.CursorAge.AsDuration()))
 	row(w, "archive:", archive)
+	if window := p.DedupWindow.AsDuration(); window > 0 {
+		row(w, "dedup window:", window)
+	}
+	if p.DedupBytes > 0 {
+		row(w, "dedup table:", humanize.IBytes(p.DedupBytes))
+	}
 }

@@ -23,7 +23,7 @@ func (s sending) weight() int {
 	switch {
 	case s.decided():
 		return 3
-	case s.used():
+	case s.used(), s.Code == stopped:
 		return 2
 	case s.mayHaveLanded():
 		return 1
@@ -77,7 +77,7 @@ func (c *checker) settleRetries() {
 
 func (c *checker) checkAppendCode(id AppendID, s sending) {
 	switch s.Code {
-	case ok, wrongTail, fenced, alreadyLanded, outOfSequence, expired, refused, unknown:
+	case ok, wrongTail, fenced, alreadyLanded, outOfSequence, expired, stopped, refused, unknown:
 	default:
 		c.fail(HonestErrors, s.Ended, "append %d, which was well formed, failed with %v", id, s.Code)
 	}
@@ -98,6 +98,8 @@ func (c *checker) checkAppends() {
 			c.report.Appends++
 		case a.failedCondition():
 			c.report.FailedConditions++
+		case a.Code == stopped:
+			c.report.Stopped++
 		case a.Code == unknown:
 			c.report.Unknown++
 		case a.Code == alreadyLanded && a.Entries > 0 && start == nowhere && c.complete && c.unconditional(id):
@@ -121,6 +123,8 @@ func (c *checker) checkWriters() {
 		last, end uint64        // the last append that landed, and where it ends
 		missing   []AppendID    // the appends since then, which the log must take first
 		turn      time.Duration // when the previous token was known to be used
+		// Whether the pipeline has stopped: for certain, and as far as the answers leave open.
+		stopped, mayBeStopped bool
 	}
 	writers := map[uint32]*writer{}
 	for id, a := range c.answers() {
@@ -139,8 +143,17 @@ func (c *checker) checkWriters() {
 			w.turn = a.Ended
 		}
 		start := c.starts[id]
+		w.stopped, w.mayBeStopped = w.stopped && a.Pipelined, w.mayBeStopped && a.Pipelined
+		if w.stopped && (start != nowhere || a.decided()) {
+			c.fail(PipelineStops, a.Began, "append %d of writer %d was considered, though an earlier one of its pipeline had failed", id, a.Writer)
+		} else if a.Code == stopped && !w.mayBeStopped {
+			c.fail(HonestErrors, a.Ended, "append %d of writer %d was stopped, though nothing in its pipeline had failed", id, a.Writer)
+		}
+		stoppedAlready := w.mayBeStopped
+		w.stopped = w.stopped || a.failedCondition()
+		w.mayBeStopped = w.mayBeStopped || a.Code != ok && start == nowhere && !c.unconditional(id)
 		if start == nowhere {
-			if a.Entries > 0 && !a.used() && c.complete && c.unconditional(id) {
+			if a.Entries > 0 && !a.used() && !stoppedAlready && c.complete && c.unconditional(id) {
 				w.missing = append(w.missing, id)
 			}
 			continue

@@ -25,6 +25,7 @@ const (
 	NoGhost        Promise = "no ghost after a seal"
 	HonestErrors   Promise = "honest errors"
 	ConditionsHold Promise = "conditions hold"
+	PipelineStops  Promise = "pipeline stops"
 	Linearizable   Promise = "linearizable"
 	ServiceResumes Promise = "service resumes"
 )
@@ -32,7 +33,7 @@ const (
 // Promises lists them all.
 var Promises = []Promise{
 	FixedPosition, StaysReadable, ReadersAgree, NoGaps, AtMostOnce, TailCovers, ReadsFinish, NoSilentDrop,
-	WholeEntries, Order, NoGhost, HonestErrors, ConditionsHold, Linearizable, ServiceResumes,
+	WholeEntries, Order, NoGhost, HonestErrors, ConditionsHold, PipelineStops, Linearizable, ServiceResumes,
 }
 
 // maxExamples bounds the examples of one promise, since one bug can break it a million times.
@@ -65,6 +66,7 @@ type Report struct {
 	Appends          int `json:"appends"`
 	Unknown          int `json:"unknown_appends"`
 	FailedConditions int `json:"failed_conditions"`
+	Stopped          int `json:"stopped_appends"`
 	// Retries and TailChecks count those that were answered.
 	Retries     int    `json:"retries"`
 	TailChecks  int    `json:"tail_checks"`

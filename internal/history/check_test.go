@@ -248,6 +248,14 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 			s.failed(Batch{Entries: 1, Fence: 1}, api.Error_FENCED, 2)
 			s.read(0, s.entries(s.acked(Batch{Entries: 1, Fence: 1}, 0)))
 		}},
+		{"a pipeline goes on after a failure", PipelineStops, func(s *story) {
+			s.failed(Batch{Writer: 1, Entries: 1, ExpectTail: new(uint64(1))}, api.Error_WRONG_TAIL, 0)
+			s.read(0, s.entries(s.lost(Batch{Writer: 1, Entries: 1, Pipelined: true})))
+		}},
+		{"a pipeline stops for no reason", HonestErrors, func(s *story) {
+			s.read(0, s.entries(s.acked(writer, 0)))
+			s.failed(Batch{Writer: 1, Entries: 1, Pipelined: true}, api.Error_STOPPED, 0)
+		}},
 		{"a node crashes", ServiceResumes, func(s *story) { s.history.Violate(ServiceResumes, s.now(), "n1 exited") }},
 	}
 	caught := map[Promise]bool{}

@@ -53,6 +53,9 @@ type Batch struct {
 	Entries    int
 	ExpectTail *uint64
 	Fence      uint64
+	// Pipelined is set if the append was sent before its writer had learned what became of
+	// the one before it, and must therefore be stopped if that one fails or is stopped.
+	Pipelined bool
 }
 
 // A code is an api.Error_Code in one byte.
@@ -68,6 +71,7 @@ const (
 	outOfSequence      = code(api.Error_OUT_OF_SEQUENCE)
 	alreadyLanded      = code(api.Error_ALREADY_LANDED)
 	expired            = code(api.Error_EXPIRED)
+	stopped            = code(api.Error_STOPPED)
 	refused            = code(api.Error_REFUSED)
 	unknown            = code(api.Error_UNKNOWN)
 )
@@ -95,6 +99,7 @@ type sending struct {
 	Writer       uint32
 	Entries      uint16
 	Code         code
+	Pipelined    bool
 }
 
 type condition struct {
@@ -151,7 +156,7 @@ type segment struct {
 func (l *Log) BeginAppend(now time.Duration, b Batch) AppendID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	id := AppendID(l.appends.add(sending{Began: now, Ended: never, Code: unknown, Writer: b.Writer, Entries: uint16(b.Entries)}))
+	id := AppendID(l.appends.add(sending{Began: now, Ended: never, Code: unknown, Writer: b.Writer, Entries: uint16(b.Entries), Pipelined: b.Pipelined}))
 	l.EntriesSent += uint64(b.Entries)
 	if b.ExpectTail != nil {
 		l.Conditions[id] = condition{Expects: true, Tail: *b.ExpectTail, Fence: b.Fence}

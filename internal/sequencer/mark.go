@@ -50,8 +50,11 @@ func (s *Sequencer) publish() {
 
 // A Tail is the answer to a tail check.
 type Tail struct {
-	Mark  batch.Edge
-	Fence uint64
+	Mark batch.Edge
+	// The fence, and the birth for a new writer, as of the mark.
+	Fence, Generation, Birth uint64
+	// Window is how long the log remembers an idle writer.
+	Window time.Duration
 }
 
 // checkTail answers with the mark, once a round that began after the question
@@ -88,7 +91,8 @@ func (s *Sequencer) check() {
 func (s *Sequencer) answer(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
-		tail = &Tail{s.mark, s.ledger.table.Fence}
+		table := s.ledger.table
+		tail = &Tail{s.mark, table.Fence, table.Generation, table.Age, s.limits().Window}
 	}
 	for _, reply := range checks {
 		reply(tail, err)

@@ -6,6 +6,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -55,6 +56,7 @@ type Sequencer struct {
 	queuedBytes int
 	cutting     bool
 	lastCut     time.Time
+	lastTick    time.Time
 	records     []batch.Record // scratch
 
 	// The batches from mark to next are out with the loglet.
@@ -94,6 +96,7 @@ type submission struct {
 // start opens the loglet, and appends the segment's description and the checkpoint.
 func (s *Sequencer) start(l *ledger) {
 	s.ledger, s.draft, s.Replayed = l, writers.NewDraft(l.table), s.host.Now()
+	s.lastTick = s.Replayed
 	s.appender = s.protocol.Open(s.Segment.Placement)
 	description := s.log.Chain.Describe(s.Segment).Encode()
 	for _, b := range batch.Checkpoint(s.Segment.ID, s.Segment.Start, s.host.Now(), description, l.table.Checkpoint()) {
@@ -149,6 +152,11 @@ func (s *Sequencer) mayCut() bool {
 	if s.Err != nil || s.appender == nil || len(s.queue) == 0 || s.window.Full(s.out, windowBytes) {
 		return false
 	}
+	// If the last segment committed nothing, its batches may still be queued on a saturated
+	// link. Another window of them would make this one stall too, and so on for ever.
+	if last := s.log.Chain.Segment(s.Segment.Number - 1); s.Started.IsZero() && last != nil && last.Empty() {
+		return false
+	}
 	out := len(s.flights)
 	return out < fewFlights || s.queuedBytes >= api.StepBytes || out < slowFlights && s.host.Since(s.lastCut) >= slowGap
 }
@@ -158,6 +166,9 @@ func (s *Sequencer) mayCut() bool {
 // duplicate", to be those of a sequencer that has not been deposed.
 func (s *Sequencer) cut() {
 	s.lastCut = s.host.Now()
+	if elapsed := s.lastCut.Sub(s.lastTick).Truncate(writers.TickEvery); elapsed != 0 {
+		s.records, s.lastTick = append(s.records, writers.Tick(max(elapsed, 0), s.limits())), s.lastTick.Add(elapsed)
+	}
 	used, whole := 0, 0
 	for _, sub := range s.queue {
 		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= api.StepBytes); sub.records = sub.records[1:] {
@@ -178,6 +189,14 @@ func (s *Sequencer) cut() {
 	s.send(batch.Encode(s.Segment.ID, s.next, s.host.Now(), s.records), slices.Clone(s.queue[:whole]))
 	clear(s.records)
 	s.records, s.queue = s.records[:0], slices.Delete(s.queue, 0, whole)
+}
+
+// limits are those that the writers' table should have, by the log's policy.
+func (s *Sequencer) limits() writers.Limits {
+	limits, policy := s.ledger.table.Limits(), s.log.Chain.Policy
+	limits.Window = cmp.Or(policy.DedupWindow, s.host.limits.Window)
+	limits.Bytes = cmp.Or(int(policy.DedupBytes), s.host.limits.Bytes)
+	return limits
 }
 
 func (s *Sequencer) send(b batch.Batch, completes []*submission) {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
@@ -26,38 +27,77 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 	if err != nil {
 		return nil, err
 	}
-	log, err := call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) { return s.find(t, req.Log) })
+	log, err := s.findFor(ctx, req.Log, req.Writer)
 	if err != nil {
 		return nil, err
 	}
+	position, err := s.appendRecord(ctx, log, req, record, share)
+	if err != nil {
+		return nil, err
+	}
+	return &api.AppendResponse{Position: position}, nil
+}
+
+// ResetFence implements [api.LogServer].
+func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*api.ResetFenceResponse, error) {
+	share, err := s.budget.share(ctx, requestOverhead)
+	if err != nil {
+		return nil, err
+	}
+	defer share.drop()
+	log, err := s.findFor(ctx, req.Log, &api.Writer{LogId: req.LogId})
+	if err != nil {
+		return nil, err
+	}
+	record := batch.Record{Fence: req.Fence, Generation: req.Generation, HasGeneration: true, EndsGeneration: true}
+	record.Sign()
+	_, err = s.appendRecord(ctx, log, &api.AppendRequest{Log: req.Log}, record, share)
+	if err != nil && api.AsError(err).Code != api.Error_FENCED { // It is fenced if it is a retry.
+		return nil, err
+	}
+	now, err := s.Tail(ctx, &api.TailRequest{Log: req.Log})
+	if err != nil {
+		return nil, err
+	} else if now.Generation <= req.Generation {
+		return nil, api.Errorf(api.Error_INVALID, "the fence is in generation %d, not %d", now.Generation, req.Generation)
+	}
+	return &api.ResetFenceResponse{Generation: now.Generation}, nil
+}
+
+// appendRecord appends a record under the request's token or, if it has none, one of the node's own.
+func (s *Server) appendRecord(ctx context.Context, log *virtuallog.Log, req *api.AppendRequest, record batch.Record, share *share) (position uint64, err error) {
+	terms := terms{
+		settled: req.Settled, pipelineStart: req.GetPipelineStart(), independent: req.PipelineStart == nil,
+		mayRaiseFence: access.From(ctx).May(access.Fence, req.Log),
+	}
 	var w *writer
-	var settled uint64
 	if req.Writer != nil {
 		w, err = callersWriter(ctx, req.Writer)
-	} else if w = s.writers.take(log); w != nil {
-		settled = w.next
-	} else {
+	} else if w = s.writers.take(log); w == nil {
 		w, err = s.newOwnWriter(ctx, log)
 		for worthWaiting(ctx, err) {
 			w, err = s.newOwnWriter(ctx, log)
 		}
 	}
 	if err != nil {
-		return nil, s.unlessReplaced(ctx, log, err)
+		return 0, s.unlessReplaced(ctx, log, err)
 	}
-	w.stamp(&record, settled)
+	if w.own { // Its callers share it unknowingly, so none may stop another.
+		terms.settled, terms.independent = w.next, true
+	}
+	w.stamp(&record, terms)
 	answer, err := s.appendOne(ctx, log, record, share)
 	if err != nil {
-		return nil, s.unlessReplaced(ctx, log, err)
+		return 0, s.unlessReplaced(ctx, log, err)
 	}
 	failure := w.explain(answer.Err())
 	if w.own && !failure.Retryable() {
 		s.writers.put(log, w)
 	}
 	if failure != nil {
-		return nil, failure
+		return 0, failure
 	}
-	return &api.AppendResponse{Position: answer.Value}, nil
+	return answer.Value, nil
 }
 
 // appendOne sends a record until it is answered or ctx ends.

@@ -135,6 +135,7 @@ func newRecord(entries batch.Entries, count, size int, b *api.Batch) (batch.Reco
 	r := batch.Record{
 		Sequence: b.GetSequence(), Fence: b.GetFence(), Count: count, Entries: entries.Append(b.GetEntries()...),
 		ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b != nil && b.ExpectTail != nil,
+		Generation: b.GetGeneration(), HasGeneration: b.GetFence() > 0 || b != nil && b.Generation != nil,
 	}
 	r.Sign()
 	return r, nil

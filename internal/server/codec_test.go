@@ -48,6 +48,7 @@ func FuzzAppendRequest(f *testing.F) {
 		for i, b := range want.Batches {
 			r := batch.Record{
 				Sequence: b.Sequence, Fence: b.Fence, ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b.ExpectTail != nil,
+				Generation: b.GetGeneration(), HasGeneration: b.Fence > 0 || b.Generation != nil,
 				Count: len(b.Entries), Entries: batch.PackEntries(b.Entries),
 			}
 			r.Sign()

@@ -65,13 +65,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 }
 
 func (s *Server) read(t *loop.Task, req *api.ReadRequest, client string, deliver func(gateway.Chunk)) error {
-	log, err := s.find(t, req.Log)
-	if err == nil && ref(req).Check(log) != nil {
-		log, err = s.Engine.Logs.Latest(t, req.Log) // It may be this node that is behind.
-	}
-	if err == nil {
-		err = ref(req).Check(log)
-	}
+	log, err := s.findPinned(t, ref(req))
 	if err != nil {
 		return err
 	}
@@ -104,7 +98,10 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 				return nil, err
 			}
 			trim := min(log.Chain.Trim, tail.Mark.Position)
-			return &api.TailResponse{Tail: uint64(tail.Mark.Position), TrimPoint: uint64(trim), Fence: tail.Fence}, nil
+			return &api.TailResponse{
+				Tail: uint64(tail.Mark.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
+				Birth: tail.Birth, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()),
+			}, nil
 		}
 	})
 }

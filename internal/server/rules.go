@@ -21,6 +21,7 @@ var Rules = map[string]access.Need{
 	api.Log_Read_FullMethodName:         access.Read,
 	api.Log_Tail_FullMethodName:         access.Look,
 	api.Log_Identify_FullMethodName:     access.Look,
+	api.Log_ResetFence_FullMethodName:   access.Admin,
 	api.Log_Trim_FullMethodName:         access.Admin,
 	api.Log_SetCursor_FullMethodName:    access.Read, // and see ownCursor
 	api.Log_DeleteCursor_FullMethodName: access.Read,

@@ -112,6 +112,21 @@ func (s *Server) find(t *loop.Task, name string) (*virtuallog.Log, error) {
 	return s.Engine.Logs.Find(t, name)
 }
 
+// findPinned is find for a request that may say which log of the name it means.
+func (s *Server) findPinned(t *loop.Task, ref engine.Ref) (*virtuallog.Log, error) {
+	log, err := s.find(t, ref.Name)
+	if err == nil && ref.Check(log) != nil {
+		log, err = s.Engine.Logs.Latest(t, ref.Name) // It may be this node that is behind.
+	}
+	if err == nil {
+		err = ref.Check(log)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return log, nil
+}
+
 // A pinned request may say which log of a name it means.
 type pinned interface {
 	GetLog() string

@@ -133,16 +133,30 @@ func batch(sequence uint64, entries ...string) *api.Batch {
 	return b
 }
 
-func TestAStreamAnswersEachBatchInOrderAndGoesOnAfterAFailedOne(t *testing.T) {
+func TestAnIndependentStreamAnswersEachBatchInOrderAndGoesOnAfterAFailedOne(t *testing.T) {
 	byEither(t, func(t *testing.T, d *door) {
 		conditional := batch(1, "no")
 		conditional.ExpectTail = new(uint64(0))
 		fence := &api.Batch{Sequence: 3, Fence: 2}
 		batches := []*api.Batch{batch(0, "a", ""), conditional, batch(9, "no"), batch(2, "c"), batch(2, "no"), fence, batch(4, "no")}
 		for range 2 {
-			d.expect(d.send("w", batches...), 0, "0", "WRONG_TAIL", "OUT_OF_SEQUENCE", "2", "TOKEN_REUSED", "3", "FENCED")
+			stream := d.send("w")
+			require.NoError(t, stream.Send(&api.AppendStreamRequest{Batches: batches, Independent: true}))
+			d.expect(stream, 0, "0", "WRONG_TAIL", "OUT_OF_SEQUENCE", "2", "TOKEN_REUSED", "3", "FENCED")
 		}
 		require.Equal(t, []string{"a", "", "c"}, d.readAll())
+	})
+}
+
+func TestAStreamWithoutTokensStopsAtAFailureUntilItStartsANewPipeline(t *testing.T) {
+	byEither(t, func(t *testing.T, d *door) {
+		conditional := batch(0, "no")
+		conditional.ExpectTail = new(uint64(7))
+		stream := d.send("", batch(0, "a"), conditional, batch(0, "no"))
+		require.NoError(t, stream.Send(&api.AppendStreamRequest{Batches: []*api.Batch{batch(0, "no")}}))
+		require.NoError(t, stream.Send(&api.AppendStreamRequest{Batches: []*api.Batch{batch(0, "b")}, PipelineStart: 1}))
+		d.expect(stream, 0, "0", "WRONG_TAIL", "STOPPED", "STOPPED", "1")
+		require.Equal(t, []string{"a", "b"}, d.readAll())
 	})
 }
 

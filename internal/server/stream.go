@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/line"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
-	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A client whose appends are held hears this often that the node is alive.
@@ -29,6 +29,10 @@ type appendStream struct {
 	stream api.Log_AppendStreamServer
 	log    *virtuallog.Log
 	writer *writer
+	// mayRaiseFence is set if the caller has the grant for that.
+	mayRaiseFence bool
+	// pipeline is the caller's last pipeline_start, if the writer is the node's own.
+	pipeline uint64
 
 	sequencer, standby string // the nodes that the client was last told of; used on the loop
 
@@ -49,6 +53,8 @@ type appendStream struct {
 	beating, beatDue          bool
 	// closing ends the stream once all before it is answered, and failure at once.
 	closing, failure error
+	// stopped is the last writer whose pipeline was seen to fail.
+	stopped *writer
 	// unproven is the log, until an answer shows that it was not deleted before the stream began.
 	unproven *virtuallog.Log
 }
@@ -145,7 +151,8 @@ func (a *appendStream) pace(sent bool) {
 }
 
 func (a *appendStream) open(ctx context.Context, req *appendRequest) (err error) {
-	a.log, err = call(ctx, a.Server, func(t *loop.Task) (*virtuallog.Log, error) { return a.find(t, req.Log) })
+	a.log, err = a.findFor(ctx, req.Log, req.Writer)
+	a.mayRaiseFence = access.From(ctx).May(access.Fence, req.Log)
 	a.mu.Lock()
 	a.unproven = a.log
 	a.mu.Unlock()
@@ -162,19 +169,20 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 		return req.invalid
 	}
 	held, err := a.awaitRoom(ctx, len(records))
-	if err == nil && (a.writer == nil || held == 0 && a.writer.stale()) {
+	if err == nil && a.needsOwnWriter(req, held) {
+		a.pipeline = req.PipelineStart
 		a.writer, err = a.newOwnWriter(ctx, a.log)
 	}
 	if err != nil {
 		return err
 	}
-	w, settled := a.writer, req.Settled
+	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
 	if w.own {
-		settled = w.next - uint64(held)
+		terms.settled, terms.pipelineStart = w.next-min(uint64(held), w.next), 0
 	}
 	cost := 0
 	for i := range records {
-		w.stamp(&records[i], settled)
+		w.stamp(&records[i], terms)
 		cost += len(records[i].Entries) + requestOverhead
 	}
 	if err := a.budget.acquire(ctx, int64(cost)); err != nil {
@@ -190,6 +198,16 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 		})
 	})
 	return req.invalid
+}
+
+// needsOwnWriter reports whether a caller that sends no tokens is due a new writer.
+// Each of its pipelines has its own. One that has stopped keeps its writer, however
+// long it is idle, since a new writer would let it go on.
+func (a *appendStream) needsOwnWriter(req *appendRequest, held int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	w := a.writer
+	return w == nil || w.own && (req.PipelineStart != a.pipeline || held == 0 && w.stale() && (req.Independent || a.stopped != w))
 }
 
 // awaitRoom stops reading while the stream has its share in hand, which pushes back on the client.
@@ -228,6 +246,9 @@ func (a *appendStream) answer(w *writer, cost int, answers []writers.Answer, err
 			if failure.Retryable() {
 				a.failure = failure
 				break
+			}
+			if failure.FailedCondition() {
+				a.stopped = w
 			}
 			if outcomes[i].Error = failure; failure == nil {
 				outcomes[i].Position = answer.Value

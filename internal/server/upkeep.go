@@ -58,6 +58,8 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 	policy := chain.Policy{
 		Retain:  chain.Limit{Bytes: p.GetRetainBytes(), Age: p.GetRetainAge().AsDuration()},
 		Cursors: chain.Limit{Bytes: p.GetCursorBytes(), Age: p.GetCursorAge().AsDuration()},
+
+		DedupWindow: p.GetDedupWindow().AsDuration(), DedupBytes: p.GetDedupBytes(),
 	}
 	if p.GetArchiveTo() != "" || p.GetArchiveMirror() != "" {
 		policy.Archive = chain.Destination{Protocol: api.ArchiveProtocol, Location: p.ArchiveTo, Mirror: p.ArchiveMirror}
@@ -84,6 +86,7 @@ func describePolicy(p chain.Policy) *api.Policy {
 		RetainBytes: p.Retain.Bytes, RetainAge: durationpb.New(p.Retain.Age),
 		CursorBytes: p.Cursors.Bytes, CursorAge: durationpb.New(p.Cursors.Age),
 		ArchiveTo: p.Archive.Location, ArchiveMirror: p.Archive.Mirror, ArchiveAfter: durationpb.New(p.ArchiveAfter),
+		DedupWindow: durationpb.New(p.DedupWindow), DedupBytes: p.DedupBytes,
 	}
 }
 

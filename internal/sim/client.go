@@ -30,6 +30,9 @@ type client struct {
 	tail    batch.Position
 	fence   uint64
 	writers uint32
+	// birth is the highest that a tail check has given, and birthTime when that check began.
+	birth     uint64
+	birthTime time.Duration
 }
 
 func (w *world) newClient(name string) *client {
@@ -75,18 +78,21 @@ func (c *client) create(t *loop.Task, m *machine, wish chain.Wish) error {
 }
 
 func (c *client) checkTail(t *loop.Task, m *machine, patience time.Duration) (batch.Position, error) {
-	id := c.record.BeginTail(c.now)
+	id, began := c.record.BeginTail(c.now), c.now
 	answer, err := askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (*api.TailResponse, error) {
 		tail, err := owe(t, n, n.engine.Gateway.CheckTail, log)
 		if err != nil {
 			return nil, err
 		}
-		return &api.TailResponse{Tail: uint64(tail.Mark.Position), TrimPoint: uint64(min(log.Chain.Trim, tail.Mark.Position)), Fence: tail.Fence}, nil
+		return &api.TailResponse{Tail: uint64(tail.Mark.Position), TrimPoint: uint64(min(log.Chain.Trim, tail.Mark.Position)), Fence: tail.Fence, Birth: tail.Birth}, nil
 	})
 	c.record.EndTail(id, c.now, answer, err)
 	c.tracef(Calls, c.name, "tail check at %s: %d, error %v", m.name, answer.GetTail(), err)
 	tail := batch.Position(answer.GetTail())
 	c.tail, c.fence = max(c.tail, tail), max(c.fence, answer.GetFence())
+	if err == nil && answer.Birth >= c.birth {
+		c.birth, c.birthTime = answer.Birth, max(c.birthTime, began)
+	}
 	return tail, err
 }
 

@@ -50,6 +50,8 @@ var (
 	RetryAnswered = mark("a retry got the answer of an earlier attempt")
 	Forgotten     = mark("a retry came after its answer was forgotten")
 	Expired       = mark("a writer expired")
+	TableFull     = mark("a writer was refused for want of room in the table")
+	Stopped       = mark("an append was stopped by an earlier one's failure")
 	TokenReused   = mark("a token was refused for other bytes")
 	WrongTail     = mark("an expected tail was wrong")
 	Fenced        = mark("an append was fenced")

@@ -215,10 +215,13 @@ func (w *world) canDoWithout(away []string) bool {
 func (c *client) finish(t *loop.Task, machines []*machine, followers []*follower) {
 	for _, m := range machines {
 		c.within(t, "serve "+c.name+" through "+m.name, func(t *loop.Task) {
-			c.retry(t, func() error { _, err := c.checkTail(t, m, forever); return err })
-			w := c.newWriter(false)
-			for w.add(history.Batch{Entries: 1, Fence: c.fence}, 0); !w.flush(t, m, forever); {
-				t.Sleep(5 * time.Millisecond)
+			// A writer that waits for room in a small table may outlive its birth, and another then takes its place.
+			for w := (*writer)(nil); w == nil || w.expired; {
+				c.retry(t, func() error { _, err := c.checkTail(t, m, forever); return err })
+				w = c.newWriter(true)
+				for w.add(history.Batch{Entries: 1, Fence: c.fence}, 0); !w.flush(t, m, forever); {
+					t.Sleep(5 * time.Millisecond)
+				}
 			}
 		})
 	}

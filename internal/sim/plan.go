@@ -51,10 +51,7 @@ func drawPlan(random *rand.Rand) plan {
 		Replicas:     []int{3},
 		Protocols:    pick(d, []string{"quorum"}, []string{"quorum", "quorum", centralName}, []string{"quorum", "striped", centralName}),
 		SegmentBytes: pick[uint64](d, 4<<10, 16<<10, 1<<30),
-		Limits: writers.Limits{
-			Born: pick(d, 2, 6, 100), Idle: pick(d, time.Second, time.Hour), Unborn: 1 << 16,
-			Answers: pick(d, 2, 8, 64), Spare: pick(d, 4, 1000),
-		},
+		Limits:       writers.Limits{Window: time.Hour, Bytes: 1 << 20, Answers: pick(d, 2, 8, 64), Settled: pick(d, 4, 1000)},
 		Upkeep: keeper.Options{
 			RepairAfter: pick(d, 100*ms, time.Second), Rate: pick[uint64](d, 0, 0, 1<<20), ScrubEvery: pick(d, 0, 2*time.Second),
 		},
@@ -76,6 +73,9 @@ func drawPlan(random *rand.Rand) plan {
 		Aim:         pick(d, 0.2, 0.5, 0.9),
 		Vouching:    d.chance(0.6),
 		Scrutiny:    0.02,
+	}
+	if d.chance(0.5) { // Writers are forgotten, and perhaps there are more than the table holds.
+		p.Limits.Window, p.Limits.Bytes = pick(d, 200*ms, time.Second), pick(d, 2<<10, 4<<10, 1<<20)
 	}
 	if p.Nodes >= 5 {
 		p.Replicas = pick(d, []int{3}, []int{5}, []int{3, 5})

@@ -71,9 +71,10 @@ func TestATokenOutlivesItsEntry(t *testing.T) {
 
 func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 	limits := writers.DefaultLimits
-	limits.Born = 1
+	limits.Window = time.Second
 	tell(t, setting{limits: limits}, func(s *story) {
 		a := s.write(s.n2)
+		s.wait(2 * limits.Window)
 		s.write(s.n2)
 		s.swapTo("quorum", "n3")
 		s.expect(s.retry(a, s.n2).Code == api.Error_EXPIRED, "a forgotten writer was taken for a new one")

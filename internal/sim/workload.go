@@ -78,9 +78,10 @@ func (w *world) drawWish() chain.Wish {
 func (l *workload) write(t *loop.Task) {
 	var w *writer
 	for m := l.anyMachine(); !l.stopping; {
-		if w == nil || w.expired || l.chance(0.05) {
-			w = l.newWriter(l.chance(0.8))
-			w.forgetful = l.chance(0.5)
+		// A writer without a birth is safe only within the window, which a fault must then not outlast.
+		if brief := l.plan.Limits.Window < forever; w == nil || w.expired || l.chance(0.05) || brief && l.chance(0.3) {
+			w = l.newWriter(brief || l.chance(0.8))
+			w.forgetful, w.pipelined, w.token.Named = l.chance(0.5), l.chance(0.7), w.token.Named || l.chance(0.3)
 		}
 		for range 1 + l.IntN(l.plan.Window) {
 			w.add(l.drawBatch(), l.plan.EntryBytes)
@@ -192,7 +193,7 @@ func (l *workload) churn() {
 			current := l.audit.truth.Chain(name)
 			deleted := current == nil || current.ID != log.Chain.ID
 			l.reachIf(StaleLog, deleted)
-			record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), Born: true, Birth: log.Mark().Position}
+			record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), Born: true, Birth: uint64(log.Mark().Position)}
 			e.Gateway.Append(log, []batch.Record{record}, func(_ []writers.Answer, err error) {
 				if err == nil && deleted {
 					l.violate("%s answered an append that was sent after its log had been deleted", e.Name)

@@ -26,6 +26,10 @@ type writer struct {
 	// forgetful is set if the writer lets the log forget its settled answers.
 	forgetful bool
 	expired   bool
+	// pipelined is set if a failure stops the appends that were sent behind it.
+	pipelined bool
+	// remembered is a time after which the log must not forget the writer for a whole window.
+	remembered time.Duration
 }
 
 // An appending is one append, through all its attempts.
@@ -33,24 +37,27 @@ type appending struct {
 	id       history.AppendID
 	record   batch.Record
 	attempts int
+	began    time.Duration
 	// answer is set once it is final.
 	answer *writers.Answer
 }
 
-// newWriter returns one that was born at the highest tail seen so far, or that gives no birth.
+// newWriter returns one that has the latest birth seen so far, or that gives none.
 func (c *client) newWriter(born bool) *writer {
 	c.writers++
-	w := &writer{client: c, number: c.writers, token: batch.Record{Writer: batch.NameWriter("", fmt.Sprint(c.writers))}}
-	if born {
-		w.token.Birth, w.token.Born = c.tail, true
+	w := &writer{client: c, number: c.writers, token: batch.Record{Writer: batch.NameWriter(fmt.Sprint(c.writers%2), fmt.Sprint(c.writers))}}
+	if w.token.Named = !born; born {
+		w.token.Birth, w.token.Born, w.remembered = c.birth, true, c.birthTime
 	}
 	return w
 }
 
 // add makes the writer's next append, which must be sent at once.
 func (w *writer) add(b history.Batch, entryBytes int) *appending {
-	b.Writer = w.number
-	a := &appending{id: w.record.BeginAppend(w.now, b), record: w.token}
+	if b.Writer, b.Pipelined = w.number, w.pipelined && w.settled < len(w.sent); !b.Pipelined {
+		w.token.PipelineStart = w.token.Sequence
+	}
+	a := &appending{id: w.record.BeginAppend(w.now, b), record: w.token, began: w.now}
 	w.token.Sequence++
 	r := &a.record
 	r.Count, r.Entries, r.Fence = b.Entries, batch.PackEntries(w.record.Entries(a.id, b.Entries, entryBytes)), b.Fence
@@ -68,6 +75,11 @@ func (w *writer) flush(t *loop.Task, m *machine, patience time.Duration) bool {
 	for w.settled < len(w.sent) && (w.sent[w.settled].answer != nil || w.expired) {
 		w.settled++
 	}
+	if w.settled == len(w.sent) { // Stopped appends leave their sequence numbers free.
+		stopped := func(a *appending) bool { return a.answer != nil && a.answer.Code == api.Error_STOPPED }
+		w.sent = append(w.sent[:1], slices.DeleteFunc(w.sent[1:], stopped)...)
+		w.settled, w.token.Sequence = len(w.sent), uint64(len(w.sent))
+	}
 	return w.settled == len(w.sent)
 }
 
@@ -79,7 +91,7 @@ func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends 
 		records[i], first[i] = a.record, a.attempts == 0
 		a.attempts++
 		if w.forgetful {
-			records[i].Settled = uint64(w.settled)
+			records[i].Settled = min(uint64(w.settled), a.record.Sequence)
 		}
 	}
 	tailBefore := w.tail
@@ -93,6 +105,7 @@ func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends 
 		w.tracef(Calls, w.name, "append %d (writer %d, sequence %d) at %s: %d, error %v", a.id, w.number, a.record.Sequence, m.name, answer.Value, err)
 		switch api.AsError(err).GetCode() {
 		case api.Error_CODE_UNSPECIFIED:
+			w.remembered = max(w.remembered, a.began)
 			w.reachIf(RetryAnswered, a.answer == nil && batch.Position(answer.Value) < tailBefore)
 			w.tail = max(w.tail, batch.Position(answer.Value)+batch.Position(a.record.Count))
 		case api.Error_WRONG_TAIL:
@@ -100,11 +113,22 @@ func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends 
 		case api.Error_FENCED:
 			w.reach(Fenced)
 			w.fence = max(w.fence, answer.Value)
+		case api.Error_STOPPED:
+			w.reach(Stopped)
 		case api.Error_ALREADY_LANDED:
 			w.reach(Forgotten)
+			if a.answer == nil && len(w.sent)-int(a.record.Sequence) <= w.plan.Limits.Answers {
+				w.violate("append %d never learned its position, though its writer kept within its limit", a.id)
+			}
 		case api.Error_EXPIRED:
 			w.reach(Expired)
+			if idle := w.now - w.remembered; idle < w.plan.Limits.Window && w.chain().LostTo == 0 {
+				w.violate("writer %d was forgotten after %v, and the window is %v", w.number, idle, w.plan.Limits.Window)
+			}
 			w.expired = true
+		case api.Error_REFUSED:
+			w.reach(TableFull)
+			return
 		default:
 			return
 		}

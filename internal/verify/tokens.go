@@ -57,6 +57,40 @@ func (w *workload) repeatTokens(t *target, withBirth bool, rng *rand.Rand) {
 	}
 }
 
+// churnWindow is the deduplication window of the log whose table is too small.
+const churnWindow = 2 * time.Second
+
+// writeOnce is a careless client that makes a writer for one append, and sends that twice.
+// It may be refused, but within the window the others cannot take its answer away.
+func (w *workload) writeOnce(rng *rand.Rand) {
+	t, began := w.churn, w.now()
+	ctx, cancel := w.briefly(rng)
+	defer cancel()
+	bounds, err := oneOf(rng, w.gateways).Tail(ctx, &api.TailRequest{Log: t.name})
+	if err != nil {
+		return
+	}
+	number := w.writers.Add(1)
+	id := t.BeginAppend(w.now(), history.Batch{Writer: number, Entries: 1})
+	only := token{id, &api.AppendRequest{
+		Log: t.name, Writer: &api.Writer{Name: fmt.Sprint("once-", number), Birth: &bounds.Birth}, Batch: &api.Batch{Entries: t.Entries(id, 1, 0)},
+	}}
+	position, err := w.send(only.request, rng)
+	t.EndAppend(id, w.now(), position, err)
+	w.clients.Add(1)
+	pause, rng := between(rng, 0, 2*churnWindow), fork(rng)
+	go func() {
+		defer w.clients.Done()
+		if !sleep.For(w.loading, pause) {
+			return
+		}
+		code := api.AsError(w.resend(t, only, rng)).GetCode()
+		if age := w.now() - began; code == api.Error_ALREADY_LANDED || code == api.Error_EXPIRED && age < churnWindow {
+			w.violate(history.NoSilentDrop, "append %d to %s was answered %v after %v, and the window is %v", id, t.name, code, age, churnWindow)
+		}
+	}()
+}
+
 // useToken sends an append until it has an answer that is not worth retrying.
 func (w *workload) useToken(t *target, next token, rng *rand.Rand) error {
 	var race sync.WaitGroup

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -28,7 +29,8 @@ type workload struct {
 	// orders takes the load. Conditions and fences are kept to leaders, where
 	// there are few enough calls to search for a linearization. audit is
 	// mostly idle, so that no failing append tells its sequencer of a successor.
-	orders, leaders, audit *target
+	// churn has a small deduplication table, and more writers than that holds.
+	orders, leaders, audit, churn *target
 
 	// Clients begin calls until loading ends, and wait for them until waiting does.
 	loading, waiting         context.Context
@@ -75,6 +77,7 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 	w.orders = w.newTarget("orders", max(1<<20, r.Rate*r.Size))
 	w.leaders = w.newTarget("leaders", 1<<20)
 	w.audit = w.newTarget("audit", 1<<20)
+	w.churn = w.newTarget("churn", 1<<20)
 	err := w.connect()
 	if err == nil {
 		err = w.createLogs(ctx)
@@ -89,6 +92,10 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 	}
 	for range 3 {
 		w.spawn(w.contend)
+	}
+	w.spawn(w.writeAhead)
+	for range 4 {
+		w.every(10*time.Millisecond, w.writeOnce)
 	}
 	for _, g := range w.gateways {
 		w.every(10*time.Millisecond, func(rng *rand.Rand) { w.appendTokenless(g, w.orders, rng) })
@@ -115,7 +122,7 @@ func (w *workload) newTarget(name string, segmentBytes int) *target {
 	return &target{Log: w.history.Log(name), name: name, segmentBytes: uint64(segmentBytes), followed: map[string]*atomic.Uint64{}}
 }
 
-func (w *workload) targets() []*target { return []*target{w.orders, w.leaders, w.audit} }
+func (w *workload) targets() []*target { return []*target{w.orders, w.leaders, w.audit, w.churn} }
 
 func (w *workload) anyTarget(rng *rand.Rand) *target {
 	return oneOf(rng, []*target{w.orders, w.orders, w.leaders, w.audit})
@@ -158,7 +165,7 @@ func (w *workload) createLogs(ctx context.Context) error {
 			return fmt.Errorf("setting the policy of log %s: %w", t.name, err)
 		}
 	}
-	return nil
+	return w.gateways[0].client.Log(w.churn.name).SetPolicy(ctx, &api.Policy{DedupWindow: durationpb.New(churnWindow), DedupBytes: 16 << 10})
 }
 
 func (w *workload) spawn(client func(*rand.Rand)) {

@@ -63,7 +63,7 @@ func (w *workload) endPatientAppend(t *target, id history.AppendID, position uin
 		return
 	}
 	t.EndAppend(id, w.now(), position, err)
-	if err != nil && !failedCondition(err) {
+	if err != nil && !failedCondition(err) && !errors.Is(err, client.ErrStopped) {
 		w.history.Violate(history.NoSilentDrop, w.now(), "append %d to %s failed with %v: %v", id, t.name, api.AsError(err).GetCode(), err)
 	}
 }
@@ -101,6 +101,32 @@ func (w *workload) contend(rng *rand.Rand) {
 		case errors.Is(err, client.ErrFenced) && oneIn(rng, 2):
 			fence = api.AsError(err).GetValue()
 		}
+	}
+}
+
+// writeAhead keeps a write-ahead log among rivals: it sends several appends at once, each of
+// which expects the tail that the one before it leaves. When one fails, none behind it may land.
+func (w *workload) writeAhead(rng *rand.Rand) {
+	t, number := w.leaders, w.writers.Add(1)
+	writer := oneOf(rng, w.gateways).client.Log(t.name).NewWriter()
+	defer writer.Close()
+	var fence uint64
+	for sleep.For(w.loading, between(rng, 10*time.Millisecond, 100*time.Millisecond)) {
+		tail, known := t.tail.Load(), fence
+		for i := range uint64(2 + rng.IntN(4)) {
+			b := history.Batch{Writer: number, Entries: 1, ExpectTail: new(tail + i), Fence: known, Pipelined: i > 0}
+			id := t.BeginAppend(w.now(), b)
+			batch := client.Batch{Entries: t.Entries(id, 1, w.Size), ExpectTail: b.ExpectTail, Fence: b.Fence}
+			err := writer.Send(w.waiting, batch, func(position uint64, err error) {
+				if w.endPatientAppend(t, id, position, err); errors.Is(err, client.ErrFenced) {
+					fence = api.AsError(err).GetValue()
+				}
+			})
+			if err != nil {
+				w.endPatientAppend(t, id, 0, err)
+			}
+		}
+		w.insist(writer.Flush(w.waiting), "flushing writer %d", number)
 	}
 }
 

@@ -16,6 +16,8 @@ type appendBody struct {
 	Birth      *uint64 `json:"birth"`
 	ExpectTail *uint64 `json:"expect_tail"`
 	Fence      uint64  `json:"fence"`
+	Generation *uint64 `json:"generation"`
+	Settled    uint64  `json:"settled"`
 }
 
 func appendEntries(c *call) (any, error) {
@@ -27,16 +29,18 @@ func appendEntries(c *call) (any, error) {
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, malformed(errors.New("more follows the first object"))
 	}
-	req := &api.AppendRequest{Log: c.log(), Batch: &api.Batch{Entries: body.Entries, ExpectTail: body.ExpectTail, Fence: body.Fence}}
+	req := &api.AppendRequest{Log: c.log(), Settled: body.Settled, Batch: &api.Batch{
+		Entries: body.Entries, ExpectTail: body.ExpectTail, Fence: body.Fence, Generation: body.Generation,
+	}}
 	switch key, named := c.Header.Get("Idempotency-Key"), body.Writer != ""; {
 	case body.Entries == nil:
 		return nil, api.Errorf(api.Error_INVALID, `an append needs "entries"`)
-	case named != (body.Sequence != nil) || body.Birth != nil && !named:
+	case named != (body.Sequence != nil) || (body.Birth != nil || body.Settled > 0) && !named:
 		return nil, api.Errorf(api.Error_INVALID, `a token needs both "writer" and "sequence"`)
 	case named && key != "":
 		return nil, api.Errorf(api.Error_INVALID, "an append takes a writer or an Idempotency-Key, not both")
 	case named:
-		req.Writer, req.Batch.Sequence = &api.Writer{Name: body.Writer, Birth: body.Birth}, *body.Sequence
+		req.Writer, req.Batch.Sequence = &api.Writer{Name: body.Writer, Birth: body.Birth, Replays: true}, *body.Sequence
 	case key != "":
 		req.Writer = &api.Writer{Name: "key/" + key} // a writer that appends once
 	}

@@ -45,6 +45,15 @@ func trim(c *call) (any, error) {
 	return c.Trim(c.ctx, req)
 }
 
+func resetFence(c *call) (any, error) {
+	req := new(api.ResetFenceRequest)
+	if err := c.decode(req); err != nil {
+		return nil, err
+	}
+	req.Log = c.log()
+	return c.ResetFence(c.ctx, req)
+}
+
 func setCursor(c *call) (any, error) {
 	req := new(api.SetCursorRequest)
 	if err := c.decode(req); err != nil {

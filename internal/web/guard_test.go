@@ -34,6 +34,7 @@ var admitted = map[string]string{
 	"PUT /v1/logs/{log}":                     "admin:a",
 	"DELETE /v1/logs/{log}":                  "admin:a",
 	"POST /v1/logs/{log}/swap":               "admin:a",
+	"POST /v1/logs/{log}/reset-fence":        "admin:a",
 	"POST /v1/logs/{log}/trim":               "admin:a",
 }
 

@@ -138,6 +138,7 @@ func (s *Site) routes() []route {
 		{"POST /v1/logs/{log}/entries", access.Append, s.call(appendEntries)},
 		{"GET /v1/logs/{log}/entries", access.Read, s.readEntries},
 		{"GET /v1/logs/{log}/tail", access.Look, s.call(tail)},
+		{"POST /v1/logs/{log}/reset-fence", access.Admin, s.call(resetFence)},
 		{"POST /v1/logs/{log}/trim", access.Admin, s.call(trim)},
 		{"PUT /v1/logs/{log}/cursors/{cursor}", access.Read, s.call(setCursor)},
 		{"DELETE /v1/logs/{log}/cursors/{cursor}", access.Read, s.call(deleteCursor)},

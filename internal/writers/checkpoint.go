@@ -5,21 +5,23 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/switchyard-log/switchyard/internal/batch"
 )
 
 // Checkpoint encodes the table. Equal tables give equal bytes. Numbers are varints:
 //
-//	table:  limits (5 numbers), tail, fence, horizon, clock, the born roll, the unborn roll
-//	roll:   count, then each writer, oldest first
-//	writer: id (16 bytes), birth, idle seconds, next sequence, count, then each answer
-//	answer: digest (4 bytes), verdict, value
+//	table:  limits (4 numbers), state (4 numbers), horizon, depth, the named list, the unnamed list
+//	list:   count, then each writer, least recently used first
+//	writer: id (16 bytes), past birth, idle milliseconds, first, settled, next sequence, stopped below, count, then each answer
+//	answer: digest (4 bytes), verdict, value less that of the answer before (signed)
 func (t *Table) Checkpoint() []byte {
-	// Counting in order of address also fetches the writers, far faster than the rolls would.
-	size := 64
+	// Counting in order of address also fetches the writers, far faster than the lists would.
+	size := 128
 	for _, block := range t.blocks {
 		for i := range block {
-			size += 32 + 12*len(block[i].answers)
+			size += 40 + 8*len(block[i].answers)
 		}
 	}
 	b := make([]byte, 0, size)
@@ -29,16 +31,18 @@ func (t *Table) Checkpoint() []byte {
 		}
 	}
 	l := t.limits
-	put(uint64(l.Born), uint64(l.Idle), uint64(l.Unborn), uint64(l.Answers), uint64(l.Spare))
-	put(uint64(t.Tail), t.Fence, uint64(t.horizon), uint64(t.clock))
-	for _, r := range []*roll{&t.born, &t.unborn} {
-		put(uint64(r.count))
-		for w := r.oldest; w != nil; w = w.next {
+	put(uint64(l.Window), uint64(l.Bytes), uint64(l.Answers), uint64(l.Settled))
+	put(uint64(t.Tail), t.Fence, t.Generation, t.Age, t.horizon, uint64(t.depth))
+	for _, list := range []*lru{&t.named, &t.unnamed} {
+		put(uint64(list.count))
+		for w := list.oldest; w != nil; w = w.next {
 			b = append(b, w.id[:]...)
-			put(uint64(w.birth), uint64(t.clock-w.used), w.sequence, uint64(len(w.answers)))
+			put(w.pastBirth, uint64((t.clock - w.lastUsed).Milliseconds()), w.first, w.settled, w.sequence, w.stoppedBelow, uint64(len(w.answers)))
+			var previous uint64
 			for _, a := range w.answers {
-				b = binary.LittleEndian.AppendUint32(b, a.digest)
-				put(uint64(a.verdict), a.value)
+				b = append(binary.LittleEndian.AppendUint32(b, a.digest), byte(a.verdict))
+				put(protowire.EncodeZigZag(int64(a.value - previous)))
+				previous = a.value
 			}
 		}
 	}
@@ -50,21 +54,26 @@ var errCheckpoint = errors.New("malformed checkpoint")
 // Restore decodes a [Table.Checkpoint].
 func Restore(checkpoint []byte) (*Table, error) {
 	d := decoder{rest: checkpoint}
-	t := NewTable(Limits{d.count(), time.Duration(d.number()), d.count(), d.count(), d.count()})
-	t.Tail, t.Fence, t.horizon, t.clock = batch.Position(d.number()), d.number(), batch.Position(d.number()), int64(d.number())
-	for _, r := range []*roll{&t.born, &t.unborn} {
+	t := NewTable(Limits{time.Duration(d.number()), d.count(), d.count(), d.count()})
+	t.State = State{batch.Position(d.number()), d.number(), d.number(), d.number()}
+	t.horizon, t.depth = d.number(), d.count()
+	for _, named := range []bool{true, false} {
 		for n := d.count(); n > 0 && !d.failed; n-- {
-			w := t.add(batch.WriterID(d.bytes(16)), batch.Position(d.number()))
-			w.used, w.sequence = t.clock-int64(d.number()), d.number()
+			w := t.add(batch.WriterID(d.bytes(16)))
+			w.named, w.pastBirth, w.lastUsed = named, d.number(), -time.Duration(d.number()%(1<<40))*time.Millisecond
+			w.first, w.settled, w.sequence, w.stoppedBelow = d.number(), d.number(), d.number(), d.number()
+			var value uint64
 			for n := d.count(); n > 0 && !d.failed; n-- {
-				digest, verdict := binary.LittleEndian.Uint32(d.bytes(4)), d.number()
-				d.failed = d.failed || verdict > uint64(batch.Fenced)
-				w.answers = append(w.answers, remembered{d.number(), digest, batch.Verdict(verdict)})
+				digest, verdict := binary.LittleEndian.Uint32(d.bytes(4)), batch.Verdict(d.bytes(1)[0])
+				d.failed = d.failed || verdict >= batch.Tick
+				value += uint64(protowire.DecodeZigZag(d.number()))
+				w.answers = append(w.answers, remembered{value, digest, verdict})
 			}
-			r.push(w)
+			d.failed = d.failed || w.settled >= w.sequence || uint64(len(w.answers)) > w.sequence
+			t.link(w)
 		}
 	}
-	if d.failed || len(d.rest) > 0 || len(t.writers) != t.born.count+t.unborn.count {
+	if d.failed || len(d.rest) > 0 || len(t.writers) != t.named.count+t.unnamed.count {
 		return nil, errCheckpoint
 	}
 	return t, nil

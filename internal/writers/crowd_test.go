@@ -31,7 +31,7 @@ func BenchmarkCrowd(b *testing.B) {
 		records := make([]batch.Record, len(writers))
 		for i, w := range writers {
 			records[i] = batch.Record{Born: true, Sequence: sequences[w], Settled: sequences[w], Count: 1, Entries: batch.Entries("\x0a\x00")}
-			binary.LittleEndian.PutUint64(records[i].Writer[:], uint64(w))
+			binary.LittleEndian.PutUint64(records[i].Writer[:], uint64(w)<<32)
 			sequences[w]++
 			draft.Decide(&records[i])
 		}

@@ -16,114 +16,114 @@ import (
 type decision struct {
 	batch.Record
 	answer Answer
-	at     time.Time // when it committed
+	at     time.Duration // when it committed
+	// forgotten is set once the table has dropped its writer.
+	forgotten bool
 }
 
-// A model keeps every decision for ever, and finds each answer by searching them.
+// A model keeps every decision for ever, and finds each answer by searching them. It lets the
+// table choose when to forget a writer and when to refuse an append, and checks that it may.
 type model struct {
 	limits    Limits
 	decisions []decision
 	committed int
-	// remembered has the last committed decision of each writer that is not forgotten, oldest first.
-	remembered []decision
-	horizon    batch.Position
+	now       time.Duration
 }
 
-func tailAndFence(decisions []decision) (tail batch.Position, fence uint64) {
+func stateAfter(decisions []decision) (s State) {
 	for _, d := range decisions {
+		s.Age++
 		if d.answer.Code == 0 {
-			tail, fence = tail+batch.Position(d.Count), max(fence, d.Fence)
-		}
-	}
-	return tail, fence
-}
-
-func of(w batch.WriterID) func(decision) bool { return func(d decision) bool { return d.Writer == w } }
-
-// history returns a writer's decisions since it was last a stranger.
-func (m *model) history(w batch.WriterID) (history []decision) {
-	if slices.ContainsFunc(m.remembered, of(w)) || slices.ContainsFunc(m.decisions[m.committed:], of(w)) {
-		for _, d := range m.decisions {
-			if d.Writer == w {
-				history = append(history[:d.Sequence], d)
+			s.Tail, s.Fence, s.Age = s.Tail+batch.Position(d.Count), d.Fence, s.Age+uint64(max(d.Count-1, 0))
+			if d.EndsGeneration {
+				s.Generation++
 			}
 		}
 	}
-	return history
+	return s
 }
 
+// history returns a writer's decisions since it was last forgotten.
+func (m *model) history(w batch.WriterID) []decision {
+	return slices.DeleteFunc(slices.Clone(m.decisions), func(d decision) bool { return d.Writer != w || d.forgotten })
+}
+
+func (m *model) any(f func(decision) bool) bool { return slices.ContainsFunc(m.decisions, f) }
+
+// decide returns the right answer, and whether it is that of a fresh decision.
 func (m *model) decide(r batch.Record) (answer Answer, fresh bool) {
-	history := m.history(r.Writer)
-	next := uint64(len(history))
-	tail, fence := tailAndFence(m.decisions)
+	history, state := m.history(r.Writer), stateAfter(m.decisions)
+	var first, next uint64
+	if len(history) > 0 {
+		first, next = history[0].Sequence, history[len(history)-1].Sequence+1
+	} else if r.Settled >= r.Sequence && m.any(func(d decision) bool { return d.forgotten }) {
+		first, next = 0, r.Sequence
+	}
+	stopped := slices.ContainsFunc(history, func(d decision) bool {
+		return d.answer.Code != 0 && r.PipelineStart <= d.Sequence && d.Sequence < r.Sequence
+	})
 	switch {
-	case next == 0 && r.Born && r.Birth < m.horizon:
+	case r.Born && r.Birth > state.Age:
+		return Answer{Code: api.Error_INVALID, Value: state.Age}, false
+	case r.Sequence < first, len(history) == 0 && r.Born && m.expires(r.Birth):
 		return Answer{Code: api.Error_EXPIRED}, false
-	case next == 0 && r.Born && r.Birth > tail:
-		return Answer{Code: api.Error_INVALID, Value: uint64(tail)}, false
+	case stopped:
+		return Answer{Code: api.Error_STOPPED}, false
 	case r.Sequence > next:
 		return Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: next}, false
-	case r.Sequence < next && history[r.Sequence].Digest != r.Digest:
+	case r.Sequence < next && history[r.Sequence-first].Digest != r.Digest:
 		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}, false
 	case r.Sequence < next:
-		return history[r.Sequence].answer, false
-	case r.Fence < fence:
-		answer = Answer{Code: api.Error_FENCED, Value: fence}
-	case r.Conditional && r.ExpectTail != tail:
-		answer = Answer{Code: api.Error_WRONG_TAIL, Value: uint64(tail)}
-	default:
-		answer = Answer{Value: uint64(tail)}
+		return history[r.Sequence-first].answer, false
+	case r.HasGeneration && r.Generation != state.Generation, r.Fence < state.Fence && !r.EndsGeneration:
+		return Answer{Code: api.Error_FENCED, Value: state.Fence}, true
+	case r.Fence > state.Fence && r.MayNotRaise && !r.EndsGeneration:
+		return Answer{Code: api.Error_FORBIDDEN, Value: state.Fence}, true
+	case r.Conditional && r.ExpectTail != state.Tail && !r.EndsGeneration:
+		return Answer{Code: api.Error_WRONG_TAIL, Value: uint64(state.Tail)}, true
 	}
-	m.decisions = append(m.decisions, decision{Record: r, answer: answer})
-	return answer, true
+	return Answer{Value: uint64(state.Tail)}, true
 }
 
-// mayForget reports whether a retry may be told only that its token was used.
-func (m *model) mayForget(r batch.Record) bool {
-	history := m.history(r.Writer)
-	back := len(history) - int(r.Sequence)
-	if back <= 0 {
-		return false
-	}
-	if slices.ContainsFunc(m.decisions[m.committed:], func(d decision) bool { return d.Writer == r.Writer && d.Sequence == r.Sequence }) {
-		return false
-	}
-	// A writer that is forgotten while it has decisions in flight comes back with only those.
-	if slices.ContainsFunc(history[r.Sequence:], func(d decision) bool { return d.at.Equal(forgotten) }) {
+func (m *model) expires(birth uint64) bool {
+	return m.any(func(d decision) bool { return d.forgotten && (birth == 0 || d.Born && birth <= d.Birth) })
+}
+
+// mayLack reports whether the table may have dropped the answer to a sequence number.
+func (m *model) mayLack(w batch.WriterID, sequence uint64) bool {
+	later := slices.DeleteFunc(slices.Clone(m.decisions[:m.committed]), func(d decision) bool {
+		return d.Writer != w || d.forgotten || d.Sequence <= sequence
+	})
+	if len(later) >= m.limits.Answers {
 		return true
 	}
-	settled := slices.ContainsFunc(history[r.Sequence+1:], func(d decision) bool { return d.Settled > r.Sequence })
-	return settled || back > m.limits.Answers || back > 1 && m.committed > m.limits.Spare
+	settled := slices.ContainsFunc(later, func(d decision) bool { return d.Settled > sequence })
+	return settled && (!later[0].Named || m.committed > m.limits.Settled)
 }
 
-// forgotten marks the last decision that a writer had committed when it was forgotten.
-var forgotten = time.Unix(1, 0)
-
-func (m *model) commit(n int, now time.Time) {
-	for _, d := range m.decisions[m.committed:][:n] {
-		d.at = now
-		m.remembered = append(slices.DeleteFunc(m.remembered, of(d.Writer)), d)
+// allows reports whether the table may give another answer than the model's.
+func (m *model) allows(r batch.Record, got, want Answer, fresh bool) bool {
+	history := m.history(r.Writer)
+	if got.Code == api.Error_REFUSED {
+		tooDeep := r.Settled > 0 && r.Sequence >= r.Settled+uint64(m.limits.Answers)
+		crowded := 2*(len(m.decisions)+1)*(writerBytes+answerBytes) > m.limits.Bytes
+		return fresh && (len(history) == 0 || r.Settled < r.Sequence) && (tooDeep || crowded)
 	}
-	m.committed += n
-	tail, _ := tailAndFence(m.decisions[:m.committed])
-	for _, born := range []bool{true, false} {
-		kind := slices.DeleteFunc(slices.Clone(m.remembered), func(d decision) bool { return d.Born != born })
-		for i, d := range kind {
-			left := len(kind) - i
-			if born && (d.Birth >= tail || left <= m.limits.Born && now.Sub(d.at) <= m.limits.Idle) || !born && left <= m.limits.Unborn {
-				break
-			}
-			if m.remembered = slices.DeleteFunc(m.remembered, of(d.Writer)); born {
-				m.horizon = max(m.horizon, d.Birth+1)
-			}
-			for j := m.committed - 1; ; j-- {
-				if m.decisions[j].Writer == d.Writer {
-					m.decisions[j].at = forgotten
-					break
-				}
-			}
-		}
+	if got.Code == api.Error_STOPPED && len(history) > 0 && r.Sequence > history[len(history)-1].Sequence {
+		return r.PipelineStart < history[0].PipelineStart // It may have failed before the writer was forgotten.
 	}
+	if len(history) == 0 || r.Sequence < history[0].Sequence || r.Sequence > history[len(history)-1].Sequence {
+		return false
+	}
+	if got.Code == api.Error_ALREADY_LANDED {
+		return m.mayLack(r.Writer, r.Sequence)
+	}
+	// A used token's pipeline is known to have stopped only while the failure's answer is kept.
+	r.PipelineStart = r.Sequence
+	unstopped, _ := m.decide(r)
+	return want.Code == api.Error_STOPPED && got == unstopped && slices.ContainsFunc(history, func(d decision) bool {
+		return d.answer.Code != 0 && d.Sequence < r.Sequence && m.mayLack(r.Writer, d.Sequence)
+	})
 }
 
 // A machine is a sequencer with batches in flight, a standby that takes over
@@ -134,55 +134,84 @@ type machine struct {
 	draft           *Draft
 	uncommitted     []batch.Record
 	writers         []batch.Record // each with only its identity
-	now             time.Time
 }
 
 func (m *machine) Append(t *rapid.T) {
+	oneIn := func(n int, label string) bool { return rapid.IntRange(1, n).Draw(t, label) == n }
 	which := rapid.IntRange(max(0, len(m.writers)-6), len(m.writers)).Draw(t, "writer")
 	if which == len(m.writers) {
-		w := batch.Record{Writer: batch.WriterID{byte(which), byte(which >> 8)}, Born: rapid.Bool().Draw(t, "born")}
-		if w.Born {
-			w.Birth = m.table.Tail + rapid.SampledFrom([]batch.Position{0, 0, 0, 0, 2}).Draw(t, "too late by")
+		w := batch.Record{Writer: batch.WriterID{byte(which % 2), 4: byte(which), byte(which >> 8)}, Born: rapid.Bool().Draw(t, "born")}
+		if w.Named = !w.Born || rapid.Bool().Draw(t, "named"); w.Born {
+			w.Birth = m.table.Age + rapid.SampledFrom([]uint64{0, 0, 0, 0, 2}).Draw(t, "too late by")
 		}
 		m.writers = append(m.writers, w)
 	}
 	r := m.writers[which]
-	next := uint64(len(m.model.history(r.Writer)))
-	if r.Sequence = next; rapid.IntRange(0, 2).Draw(t, "stray") == 2 {
+	var next uint64
+	if history := m.model.history(r.Writer); len(history) > 0 {
+		next = history[len(history)-1].Sequence + 1
+	}
+	if r.Sequence = next; oneIn(3, "stray") {
 		r.Sequence = rapid.Uint64Range(0, next+1).Draw(t, "sequence")
 	}
-	tail, fence := tailAndFence(m.model.decisions)
+	if r.PipelineStart = r.Sequence; oneIn(2, "pipelined") {
+		r.PipelineStart = rapid.Uint64Range(0, r.Sequence).Draw(t, "pipeline start")
+	}
+	state := stateAfter(m.model.decisions)
 	r.Settled = rapid.Uint64Range(0, next+2).Draw(t, "settled")
-	r.Fence = uint64(max(0, int(fence)+rapid.SampledFrom([]int{0, 0, 0, 1, -1}).Draw(t, "fence")))
-	r.Conditional, r.ExpectTail = rapid.Bool().Draw(t, "conditional"), tail+batch.Position(rapid.IntRange(0, 1).Draw(t, "wrong by"))
+	r.Fence = uint64(max(0, int(state.Fence)+rapid.SampledFrom([]int{0, 0, 0, 1, -1}).Draw(t, "fence")))
+	r.MayNotRaise, r.HasGeneration, r.EndsGeneration = oneIn(3, "may not raise"), oneIn(2, "has generation"), oneIn(20, "ends generation")
+	r.Generation = uint64(max(0, int(state.Generation)+rapid.SampledFrom([]int{0, 0, 0, 0, 1, -1}).Draw(t, "generation")))
+	r.Conditional, r.ExpectTail = oneIn(3, "conditional"), state.Tail+batch.Position(rapid.IntRange(0, 1).Draw(t, "wrong by"))
 	r.Count, r.Digest = rapid.IntRange(0, 2).Draw(t, "entries"), rapid.SampledFrom([]uint32{1, 1, 1, 2}).Draw(t, "digest")
 	r.Entries = batch.PackEntries(make([][]byte, r.Count))
 
-	mayForget := m.model.mayForget(r)
+	sent := r
 	want, wantFresh := m.model.decide(r)
 	got, fresh := m.draft.Decide(&r)
-	if fresh != wantFresh || got != want && (!mayForget || got != Answer{Code: api.Error_ALREADY_LANDED, Value: next}) {
-		t.Fatalf("%+v was answered %v (fresh: %v), want %v (%v)", r, got, fresh, want, wantFresh)
+	if (got != want || fresh != wantFresh) && (fresh || !m.model.allows(sent, got, want, wantFresh)) {
+		t.Fatalf("%+v was answered %v (fresh: %v), want %v (%v)", sent, got, fresh, want, wantFresh)
 	}
 	if fresh {
-		m.uncommitted = append(m.uncommitted, r)
+		m.uncommitted, m.model.decisions = append(m.uncommitted, r), append(m.model.decisions, decision{Record: r, answer: got})
 	}
 }
 
 func (m *machine) Commit(t *rapid.T) {
 	n := len(m.uncommitted) - rapid.IntRange(0, len(m.uncommitted)).Draw(t, "left in flight")
-	m.now = m.now.Add(time.Duration(rapid.IntRange(0, 3).Draw(t, "seconds")) * time.Second)
-	b := batch.Encode(1, batch.Edge{Position: m.table.Tail}, m.now, m.uncommitted[:n])
+	elapsed := time.Duration(rapid.IntRange(0, 3).Draw(t, "seconds")) * time.Second
+	anyTimeOfDay := time.Unix(rapid.Int64Range(0, 1<<32).Draw(t, "time of day"), 0)
+	records := append([]batch.Record{Tick(elapsed, m.model.limits)}, m.uncommitted[:n]...)
+	b := batch.Encode(1, batch.Edge{Position: m.table.Tail}, anyTimeOfDay, records)
 	m.uncommitted = m.uncommitted[n:]
 	m.draft.Commit(b)
 	m.follower.Apply(b)
-	m.model.commit(n, m.now)
+
+	m.model.now += elapsed
+	for ; n > 0; n-- {
+		m.model.decisions[m.model.committed].at = m.model.now
+		m.model.committed++
+	}
+	lastUse := map[batch.WriterID]time.Duration{}
+	for _, d := range m.model.decisions[:m.model.committed] {
+		lastUse[d.Writer] = d.at
+	}
+	for i, d := range m.model.decisions[:m.model.committed] {
+		idle, kept := m.model.now-lastUse[d.Writer] > m.model.limits.Window, m.table.writers[d.Writer] != nil
+		if !kept && !idle || kept && idle && !d.Named {
+			t.Fatalf("%+v has been idle for %v, and is kept: %v", d.Record, m.model.now-lastUse[d.Writer], kept)
+		}
+		m.model.decisions[i].forgotten = d.forgotten || !kept
+	}
 }
 
 func (m *machine) TakeOver(t *rapid.T) {
 	table, err := Restore(m.table.Checkpoint())
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, b := range batch.Checkpoint(1, m.table.Tail, time.Time{}, nil, table.Checkpoint()) {
+		m.follower.Apply(b)
 	}
 	m.table, m.draft, m.uncommitted = table, NewDraft(table), nil
 	m.model.decisions = m.model.decisions[:m.model.committed]
@@ -192,12 +221,11 @@ func (m *machine) check(t *rapid.T) {
 	if !bytes.Equal(m.table.Checkpoint(), m.follower.Checkpoint()) {
 		t.Fatal("the table depends on more than the committed log")
 	}
-	committed := m.model.decisions[:m.model.committed]
-	if tail, fence := tailAndFence(committed); m.table.Tail != tail || m.table.Fence != fence || m.table.Len() != len(m.model.remembered) {
-		t.Fatalf("the table has tail %d, fence %d and %d writers; want %d, %d and %d",
-			m.table.Tail, m.table.Fence, m.table.Len(), tail, fence, len(m.model.remembered))
+	committed, limits := m.model.decisions[:m.model.committed], m.model.limits
+	if want := stateAfter(committed); m.table.State != want {
+		t.Fatalf("the table is at %+v, want %+v", m.table.State, want)
 	}
-	if m.table.horizon > m.table.Tail {
+	if m.table.horizon > m.table.Age {
 		t.Fatal("a writer born now would be expired")
 	}
 	for i, d := range committed {
@@ -205,13 +233,19 @@ func (m *machine) check(t *rapid.T) {
 			t.Fatalf("%+v was committed twice", d.Record)
 		}
 	}
-	spare := map[*roll]int{}
+	size, settled, charged := 0, 0, 0
 	for _, w := range m.table.writers {
-		if spare[w.roll] += len(w.answers) - 1; len(w.answers) > m.model.limits.Answers || spare[w.roll] > m.model.limits.Spare {
-			t.Fatalf("a writer has %d answers, and its kind %d spare ones", len(w.answers), spare[w.roll])
+		if size, settled = size+w.bytes(), settled+len(w.answers)-w.unsettled(); len(w.answers) > limits.Answers {
+			t.Fatalf("a writer has %d answers", len(w.answers))
 		}
 	}
-	if len(m.draft.pending) > len(m.uncommitted) {
+	for _, used := range m.table.used {
+		charged += used
+	}
+	if size > limits.Bytes || settled > limits.Settled || size != m.table.Bytes() || size != charged || settled != m.table.named.settled {
+		t.Fatalf("the table holds %d bytes and %d settled answers, and counts %d, %d and %d", size, settled, m.table.Bytes(), charged, m.table.named.settled)
+	}
+	if len(m.draft.pending) > len(m.uncommitted) || m.draft.records != len(m.uncommitted) {
 		t.Fatalf("the draft has %d writers for %d records", len(m.draft.pending), len(m.uncommitted))
 	}
 }
@@ -219,10 +253,10 @@ func (m *machine) check(t *rapid.T) {
 func TestAgainstAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		limits := Limits{
-			Born: rapid.IntRange(1, 3).Draw(t, "born"), Idle: 8 * time.Second, Unborn: rapid.IntRange(1, 3).Draw(t, "unborn"),
-			Answers: rapid.SampledFrom([]int{1, 3, 12}).Draw(t, "answers"), Spare: rapid.SampledFrom([]int{1000, 4, 1}).Draw(t, "spare"),
+			Window: 8 * time.Second, Bytes: rapid.SampledFrom([]int{1000, 2500, 1 << 20}).Draw(t, "bytes"),
+			Answers: rapid.SampledFrom([]int{1, 3, 12}).Draw(t, "answers"), Settled: rapid.SampledFrom([]int{1000, 4, 1}).Draw(t, "settled"),
 		}
-		m := &machine{model: model{limits: limits}, table: NewTable(limits), follower: NewTable(limits), now: time.Unix(1000, 0)}
+		m := &machine{model: model{limits: limits}, table: NewTable(limits), follower: NewTable(limits)}
 		m.draft = NewDraft(m.table)
 		steps := []func(*rapid.T){m.Append, m.Append, m.Append, m.Append, m.Append, m.Commit, m.Commit, m.TakeOver}
 		for range 200 {
@@ -234,8 +268,8 @@ func TestAgainstAModel(t *testing.T) {
 
 func FuzzRestore(f *testing.F) {
 	table := NewTable(DefaultLimits)
-	next := batch.Encode(1, batch.Edge{}, time.Unix(1000, 0), []batch.Record{{Born: true}, {Sequence: 1}, {Writer: batch.WriterID{1}}})
-	table.Apply(next)
+	records := []batch.Record{{Born: true}, {Sequence: 1}, {Writer: batch.WriterID{1}, Named: true}}
+	table.Apply(batch.Encode(1, batch.Edge{}, time.Unix(1000, 0), records))
 	f.Add(table.Checkpoint())
 	f.Fuzz(func(t *testing.T, checkpoint []byte) {
 		table, err := Restore(checkpoint)
@@ -246,7 +280,8 @@ func FuzzRestore(f *testing.F) {
 			t.Fatalf("the table does not survive another checkpoint: %v", err)
 		}
 		draft, record := NewDraft(table), batch.Record{Fence: table.Fence}
-		draft.Decide(&record)
-		draft.Commit(batch.Encode(1, batch.Edge{Position: table.Tail}, time.Unix(1000, 0), []batch.Record{record}))
+		if _, fresh := draft.Decide(&record); fresh {
+			draft.Commit(batch.Encode(1, batch.Edge{Position: table.Tail}, time.Unix(1000, 0), []batch.Record{record}))
+		}
 	})
 }

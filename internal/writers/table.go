@@ -1,9 +1,13 @@
-// Package writers decides what becomes of each append: whether it lands, fails
-// its condition, or repeats an earlier one.
+// Package writers is a log's deduplication table. It decides what becomes of each
+// append: whether it lands, fails its condition, or repeats an earlier one.
 //
 // A [Table] is a function of the log's committed prefix and of nothing else, so
 // every node that replays that prefix holds the same one. A [Draft] lays a
 // sequencer's uncommitted decisions over it, and is thrown away at a handover.
+//
+// The table is bounded, but never by evicting an answer that a client may still
+// need. A writer leaves only after it has been idle for the whole window. When
+// the table is short of room, appends that would enlarge it are refused instead.
 package writers
 
 import (
@@ -14,33 +18,41 @@ import (
 )
 
 // Limits bound a table's memory. They are part of the log's format: a checkpoint
-// carries them, so that whoever replays it forgets the same writers.
+// carries them, and a tick changes them, so that every node forgets the same writers.
 type Limits struct {
-	// Born writers are forgotten beyond this many, or after this long idle. That
-	// is safe at any time, because their next append is refused as expired.
-	Born int
-	Idle time.Duration
-	// Unborn writers are forgotten only beyond this many: that is their whole guarantee.
-	Unborn int
-	// Answers bounds one writer's remembered answers, and Spare those of each
-	// kind of writer together, not counting each writer's latest.
-	Answers, Spare int
+	// Window is the least time for which an idle writer is remembered.
+	Window time.Duration
+	// Bytes bounds the writers and their unsettled answers. See [Draft.hasRoom].
+	Bytes int
+	// Answers bounds the answers of one writer.
+	Answers int
+	// Settled bounds the answers that named writers have settled, all together.
+	// Those are kept only so that a program can replay its input after a restart.
+	Settled int
 }
 
 // DefaultLimits are the ones that the API documents.
-var DefaultLimits = Limits{Born: 1 << 17, Idle: 10 * time.Minute, Unborn: 1 << 16, Answers: api.MaxUnanswered, Spare: 1 << 19}
+var DefaultLimits = Limits{Window: 10 * time.Minute, Bytes: api.MaxDedupBytes, Answers: api.MaxUnanswered, Settled: 1 << 20}
 
 // A Table is the writers and the fence, as of some tail.
 type Table struct {
-	Tail  batch.Position
-	Fence uint64
+	State
 
 	limits Limits
-	// horizon is above the birth of every forgotten writer, and never above Tail.
-	horizon      batch.Position
-	clock        int64 // the latest batch's time, in Unix seconds
-	writers      map[batch.WriterID]*writer
-	born, unborn roll
+	// horizon is above the birth of every forgotten writer, and never above Age.
+	// It is zero until a writer has been forgotten.
+	horizon uint64
+	// clock is the sum of all ticks, so no machine's time of day has a part in it.
+	clock time.Duration
+
+	writers map[batch.WriterID]*writer
+	// Named writers may come back after a restart, so they outstay the window
+	// while they take little room. Unnamed writers leave when it ends.
+	named, unnamed lru
+	// used is what each account holds of limits.Bytes. It has no zeros.
+	used map[account]int
+	// depth is how many settled answers a named writer may keep. See [Table.shed].
+	depth int
 
 	// Writers are made in blocks, since visiting 60,000 that are strewn over the heap
 	// is one cache miss after another. Those not in use are listed in spare.
@@ -48,117 +60,46 @@ type Table struct {
 	spare  *writer
 }
 
-const blockWriters = 32
-
-type writer struct {
-	id    batch.WriterID
-	birth batch.Position
-	used  int64
-	history
-
-	roll       *roll
-	prev, next *writer
-	room       [2]remembered // for its answers, while they are few
+// State is what an append's conditions are checked against.
+type State struct {
+	Tail batch.Position
+	// Fence starts again from the value of the record that begins a Generation.
+	Fence, Generation uint64
+	// Age is what a new writer takes as its birth. It is the tail, plus one for
+	// each record without entries, so it moves even while the tail stands still.
+	Age uint64
 }
 
-// add makes a writer, which is in no roll yet.
-func (t *Table) add(id batch.WriterID, birth batch.Position) *writer {
-	if t.spare == nil {
-		block := new([blockWriters]writer)
-		for i := range block {
-			block[i].next, t.spare = t.spare, &block[i]
+// advance moves the state past a record, and returns the record's answer.
+func (s *State) advance(r *batch.Record) remembered {
+	answer := remembered{value: uint64(s.Tail), digest: r.Digest, verdict: r.Verdict}
+	s.Age += uint64(max(r.Count, 1))
+	switch r.Verdict {
+	case batch.Landed:
+		s.Tail += batch.Position(r.Count)
+		s.Fence = r.Fence
+		if r.EndsGeneration {
+			s.Generation++
 		}
-		t.blocks = append(t.blocks, block)
+	case batch.Fenced, batch.Forbidden:
+		answer.value = s.Fence
 	}
-	w := t.spare
-	t.spare = w.next
-	*w = writer{id: id, birth: birth}
-	w.answers, t.writers[id] = w.room[:0], w
-	return w
-}
-
-// A history is a writer's latest answers. They are consecutive and end just before sequence.
-type history struct {
-	sequence uint64
-	answers  []remembered
-}
-
-type remembered struct {
-	value   uint64
-	digest  uint32
-	verdict batch.Verdict
-}
-
-func (h *history) find(sequence uint64) (remembered, bool) {
-	if back := h.sequence - sequence; sequence < h.sequence && back <= uint64(len(h.answers)) {
-		return h.answers[len(h.answers)-int(back)], true
-	}
-	return remembered{}, false
-}
-
-// keep drops all but the latest n answers.
-func (h *history) keep(n int) {
-	if drop := len(h.answers) - n; drop > 0 && n <= 8 {
-		h.answers = h.answers[:copy(h.answers, h.answers[drop:])]
-	} else if drop > 0 {
-		h.answers = h.answers[drop:]
-	}
-}
-
-// A roll is one kind of writer, least recently used first.
-type roll struct {
-	oldest, newest *writer
-	count, answers int
-}
-
-func (r *roll) push(w *writer) {
-	w.roll, w.prev, w.next = r, r.newest, nil
-	if r.newest == nil {
-		r.oldest = w
-	} else {
-		r.newest.next = w
-	}
-	r.newest = w
-	r.count++
-	r.answers += len(w.answers)
-}
-
-func (r *roll) remove(w *writer) {
-	if w.prev == nil {
-		r.oldest = w.next
-	} else {
-		w.prev.next = w.next
-	}
-	if w.next == nil {
-		r.newest = w.prev
-	} else {
-		w.next.prev = w.prev
-	}
-	r.count--
-	r.answers -= len(w.answers)
-}
-
-// shed cuts the idlest writers down to their latest answer. It frees a quarter
-// of the allowance at once, so that its walk is rare.
-func (r *roll) shed(spare int) {
-	if r.answers-r.count <= spare {
-		return
-	}
-	for w := r.oldest; w != nil && r.answers-r.count > spare-spare/4; w = w.next {
-		if n := len(w.answers); n > 1 {
-			r.answers -= n - 1
-			w.answers = append(w.room[:0], w.answers[n-1])
-		}
-	}
+	return answer
 }
 
 // NewTable returns the table of an empty log.
 func NewTable(limits Limits) *Table {
-	return &Table{limits: limits, writers: map[batch.WriterID]*writer{}}
+	return &Table{limits: limits, depth: limits.Answers, writers: map[batch.WriterID]*writer{}, used: map[account]int{}}
 }
 
 // Len is how many writers the table holds.
 func (t *Table) Len() int { return len(t.writers) }
+
+// Bytes is how much of its limit the table uses.
+func (t *Table) Bytes() int { return t.named.bytes + t.unnamed.bytes }
+
+// Limits returns the limits that are in force.
+func (t *Table) Limits() Limits { return t.limits }
 
 // Apply moves the table past the next committed batch.
 func (t *Table) Apply(b batch.Batch) {
@@ -168,74 +109,80 @@ func (t *Table) Apply(b batch.Batch) {
 	if b.Kind() != batch.Records {
 		return
 	}
-	t.tick(b.Time().Unix())
 	for r := range b.Records() {
-		w := t.writers[r.Writer]
-		if w == nil {
-			w = t.add(r.Writer, r.Birth)
-			if w.roll = &t.unborn; r.Born {
-				w.roll = &t.born
-			}
+		if r.Verdict == batch.Tick {
+			t.tick(r)
 		} else {
-			w.roll.remove(w)
+			t.remember(r)
 		}
-		w.used, w.sequence = t.clock, r.Sequence+1
-		w.answers = append(w.answers, advance(r, &t.Tail, &t.Fence))
-		w.keep(int(min(uint64(t.limits.Answers), w.sequence-min(r.Settled, r.Sequence))))
-		w.roll.push(w)
 	}
 	t.forget()
+	t.shed()
 }
 
-// tick moves the clock forward. A leap may be only a sequencer whose clock is
-// wrong, so it counts for at most half of the time that a writer may be idle.
-func (t *Table) tick(now int64) {
-	if excess := now - t.clock - int64(t.limits.Idle/time.Second)/2; excess > 0 {
-		for w := t.born.oldest; w != nil; w = w.next {
-			w.used += excess
+func (t *Table) remember(r *batch.Record) {
+	w := t.writers[r.Writer]
+	if w == nil {
+		// This may be a writer that was forgotten while the record was in flight. Its
+		// earlier pipelines then stay stopped, because they began before this one.
+		w = t.add(r.Writer)
+		w.named, w.first, w.settled, w.stoppedBelow = r.Named, r.Sequence, r.Sequence, min(r.PipelineStart, r.Sequence)
+	} else {
+		t.unlink(w)
+	}
+	if r.Born {
+		w.pastBirth = max(w.pastBirth, r.Birth+1)
+	}
+	if r.Verdict != batch.Landed {
+		w.stoppedBelow = r.Sequence + 1
+	}
+	w.lastUsed, w.settled = t.clock, max(w.settled, min(r.Settled, r.Sequence))
+	w.push(r.Sequence, t.advance(r))
+	t.trim(w)
+	t.link(w)
+}
+
+// trim drops the answers that a writer need not keep. It must not be linked.
+func (t *Table) trim(w *writer) {
+	keep := w.unsettled()
+	if w.named {
+		keep += t.depth
+	}
+	w.keep(min(keep, t.limits.Answers))
+}
+
+// forget drops the writers that have been idle for the whole window. A writer's
+// last use is stamped up to one tick early, so the window is that much longer.
+func (t *Table) forget() {
+	idle := func(w *writer) bool { return w != nil && t.clock-w.lastUsed > t.limits.Window+TickEvery }
+	for idle(t.unnamed.oldest) {
+		t.drop(t.unnamed.oldest)
+	}
+	for idle(t.named.oldest) && t.named.bytes > t.limits.Bytes/8 {
+		t.drop(t.named.oldest)
+	}
+}
+
+// shed keeps the settled answers within their limit by halving the depth, so the
+// writers that keep the most lose first, and one that keeps few loses nothing.
+func (t *Table) shed() {
+	if t.named.settled <= t.limits.Settled/4 {
+		t.depth = min(max(2*t.depth, 1), t.limits.Answers)
+	}
+	for t.named.settled > t.limits.Settled {
+		t.depth /= 2
+		for w := t.named.oldest; w != nil; w = w.next {
+			before := len(w.answers)
+			t.trim(w)
+			t.named.settled -= before - len(w.answers)
 		}
 	}
-	t.clock = max(t.clock, now)
 }
 
 // Skip moves the table past positions whose batches are lost. Any writer may have
 // appended there, so all are forgotten. The fence is the last one known.
 func (t *Table) Skip(to batch.Position) {
-	*t = Table{Tail: to, Fence: t.Fence, limits: t.limits, horizon: to, clock: t.clock, writers: map[batch.WriterID]*writer{}}
-}
-
-// advance moves a tail and a fence past a record, and returns the record's answer.
-func advance(r *batch.Record, tail *batch.Position, fence *uint64) remembered {
-	answer := remembered{value: uint64(*tail), digest: r.Digest, verdict: r.Verdict}
-	switch r.Verdict {
-	case batch.Landed:
-		*tail += batch.Position(r.Count)
-		*fence = r.Fence
-	case batch.Fenced:
-		answer.value = *fence
-	}
-	return answer
-}
-
-func (t *Table) forget() {
-	idle := t.clock - int64(t.limits.Idle/time.Second)
-	// A writer born at the tail must stay, or the horizon would shut out every new one.
-	for w := t.born.oldest; w != nil && w.birth < t.Tail; w = t.born.oldest {
-		if t.born.count <= t.limits.Born && w.used >= idle {
-			break
-		}
-		t.horizon = max(t.horizon, w.birth+1)
-		t.drop(w)
-	}
-	for t.unborn.count > t.limits.Unborn {
-		t.drop(t.unborn.oldest)
-	}
-	t.born.shed(t.limits.Spare)
-	t.unborn.shed(t.limits.Spare)
-}
-
-func (t *Table) drop(w *writer) {
-	w.roll.remove(w)
-	delete(t.writers, w.id)
-	*w, t.spare = writer{next: t.spare}, w
+	state := State{Tail: to, Fence: t.Fence, Generation: t.Generation, Age: t.Age + uint64(to-t.Tail)}
+	*t = *NewTable(t.limits)
+	t.State, t.horizon = state, state.Age
 }

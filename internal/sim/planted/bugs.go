@@ -107,7 +107,7 @@ var bugs = []bug{
 	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
 		{
 			"internal/sequencer/ledger.go", "	l.at = virtuallog.Bookmark{Segment: open.Number}",
-			"fence := l.table.Fence; l.table = writers.NewTable(limits); l.table.Tail, l.table.Fence = open.Start, fence; l.at = virtuallog.Bookmark{Segment: open.Number}",
+			"state := l.table.State; l.table = writers.NewTable(limits); l.table.State = state; l.at = virtuallog.Bookmark{Segment: open.Number}",
 		},
 	}},
 	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
@@ -117,11 +117,23 @@ var bugs = []bug{
 		},
 	}},
 	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
-		{"internal/writers/draft.go", "if r.Sequence > next {", "if false {"},
+		{"internal/writers/draft.go", "case r.Sequence > next:", "case false:"},
 		{sequencer, "case step != next:", "case step.Stream < next.Stream:"},
 	}},
 	{"forgotten-writer-is-new", "", []edit{
-		{"internal/writers/table.go", "t.horizon = max(t.horizon, w.birth+1)", "t.horizon = max(t.horizon, w.birth)"},
+		{"internal/writers/table.go", "w.pastBirth = max(w.pastBirth, r.Birth+1)", "w.pastBirth = max(w.pastBirth, r.Birth)"},
+	}},
+	{"busy-writers-evict-answers", "", []edit{
+		{"internal/writers/table.go", "w.keep(min(keep, t.limits.Answers))", "if t.Len() > 2 { keep = 1 }; w.keep(min(keep, t.limits.Answers))"},
+	}},
+	{"full-table-evicts-writers", "", []edit{
+		{"internal/writers/table.go", "for idle(t.unnamed.oldest) {", "for idle(t.unnamed.oldest) || t.unnamed.bytes > t.limits.Bytes/4 {"},
+	}},
+	{"pipeline-goes-on", "", []edit{
+		{"internal/writers/draft.go", "case r.PipelineStart < stoppedBelow:", "case false:"},
+	}},
+	{"stop-is-not-in-the-table", "", []edit{
+		{"internal/writers/table.go", "w.stoppedBelow = r.Sequence + 1", ""},
 	}},
 
 	// The chain.

@@ -85,6 +85,7 @@ class Stream:
                 continue
             if not self._named:
                 request.settled = queue.sequence
+            request.independent = True
             queue.take(request)
             yield request
             request = log_pb2.AppendStreamRequest()

@@ -135,7 +135,7 @@ class Writer:
             return self._identity
         bounds = await call(self._nodes, lambda node: node.log.Tail, log_pb2.TailRequest(log=self._log))
         if self._identity is None:
-            self._identity = log_pb2.Writer(name=secrets.token_urlsafe(16), birth=bounds.tail)
+            self._identity = log_pb2.Writer(name=secrets.token_urlsafe(16), birth=bounds.birth)
         return self._identity
 
     async def _stream(self, identity: log_pb2.Writer, retry: Retrier) -> None:

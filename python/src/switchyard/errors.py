@@ -101,6 +101,12 @@ class AlreadyLanded(Error):
     code = log_pb2.Error.ALREADY_LANDED
 
 
+class Stopped(Error):
+    """The batch was not appended, because an earlier one of the same writer failed."""
+
+    code = log_pb2.Error.STOPPED
+
+
 class Expired(Error):
     """The log forgot the writer while the append was in doubt."""
 

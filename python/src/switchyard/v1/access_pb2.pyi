@@ -44,7 +44,7 @@ class AccessToken(_message.Message):
     """The SHA-256 of the secret that ends the token's text, in hexadecimal."""
     @_builtins.property
     def grants(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """Each is read:LOGS, append:LOGS, admin:LOGS, db-read:LOGS, db-write:LOGS,
+        """Each is read:LOGS, append:LOGS, fence:LOGS, admin:LOGS, db-read:LOGS, db-write:LOGS,
         db-admin:LOGS, metrics or cluster. LOGS is a log's name, or a prefix and then "*".
         """
 

@@ -788,6 +788,8 @@ class Policy(_message.Message):
     ARCHIVE_TO_FIELD_NUMBER: _builtins.int
     ARCHIVE_AFTER_FIELD_NUMBER: _builtins.int
     ARCHIVE_MIRROR_FIELD_NUMBER: _builtins.int
+    DEDUP_WINDOW_FIELD_NUMBER: _builtins.int
+    DEDUP_BYTES_FIELD_NUMBER: _builtins.int
     retain_bytes: _builtins.int
     """Entries are trimmed once this many bytes follow them, or once they are this old."""
     cursor_bytes: _builtins.int
@@ -796,12 +798,20 @@ class Policy(_message.Message):
     """Segments move to this URL, if it is set, once they have been sealed this long."""
     archive_mirror: _builtins.str
     """A second URL, for another copy of what is archived. Each repairs the other."""
+    dedup_bytes: _builtins.int
+    """The size of the table that does so. By default, and at most, 64 MiB."""
     @_builtins.property
     def retain_age(self) -> _duration_pb2.Duration: ...
     @_builtins.property
     def cursor_age(self) -> _duration_pb2.Duration: ...
     @_builtins.property
     def archive_after(self) -> _duration_pb2.Duration: ...
+    @_builtins.property
+    def dedup_window(self) -> _duration_pb2.Duration:
+        """The log remembers an idle writer, or an idempotency key, for at least this
+        long. By default, ten minutes.
+        """
+
     def __init__(
         self,
         *,
@@ -812,10 +822,12 @@ class Policy(_message.Message):
         archive_to: _builtins.str = ...,
         archive_after: _duration_pb2.Duration | None = ...,
         archive_mirror: _builtins.str = ...,
+        dedup_window: _duration_pb2.Duration | None = ...,
+        dedup_bytes: _builtins.int = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "cursor_age", b"cursor_age", "retain_age", b"retain_age"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "cursor_age", b"cursor_age", "dedup_window", b"dedup_window", "retain_age", b"retain_age"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "archive_mirror", b"archive_mirror", "archive_to", b"archive_to", "cursor_age", b"cursor_age", "cursor_bytes", b"cursor_bytes", "retain_age", b"retain_age", "retain_bytes", b"retain_bytes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_after", b"archive_after", "archive_mirror", b"archive_mirror", "archive_to", b"archive_to", "cursor_age", b"cursor_age", "cursor_bytes", b"cursor_bytes", "dedup_bytes", b"dedup_bytes", "dedup_window", b"dedup_window", "retain_age", b"retain_age", "retain_bytes", b"retain_bytes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -29,23 +29,35 @@ class Writer(_message.Message):
 
     NAME_FIELD_NUMBER: _builtins.int
     BIRTH_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
+    REPLAYS_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     """Up to 256 bytes, and never shared by two writers of one log."""
     birth: _builtins.int
-    """A tail that the writer saw before its first append, the same ever after.
-    With it, a writer that the log has forgotten is told EXPIRED. Without it,
-    tokens hold while the writer is among the 65,536 such writers that used the
-    log most recently.
+    """The birth from a tail check that ended before the writer first sent any batch
+    that it may still send again. With it, a writer that the log has forgotten is
+    told EXPIRED, and nothing lands twice. Without it, tokens hold for the log's
+    deduplication window after the writer's last append.
+    """
+    log_id: _builtins.int
+    """The log_id from that tail check. With it, an append fails with NO_SUCH_LOG
+    rather than reach a later log of the same name.
+    """
+    replays: _builtins.bool
+    """The writer may restart and send settled batches again, so the log keeps their
+    answers too while it has room. A writer without a birth is always taken to.
     """
     def __init__(
         self,
         *,
         name: _builtins.str = ...,
         birth: _builtins.int | None = ...,
+        log_id: _builtins.int = ...,
+        replays: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_birth", b"_birth", "birth", b"birth"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_birth", b"_birth", "birth", b"birth", "name", b"name"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_birth", b"_birth", "birth", b"birth", "log_id", b"log_id", "name", b"name", "replays", b"replays"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__birth: _TypeAlias = _typing.Literal["birth"]  # noqa: Y015
     _WhichOneofArgType__birth: _TypeAlias = _typing.Literal["_birth", b"_birth"]  # noqa: Y015
@@ -63,15 +75,21 @@ class Batch(_message.Message):
     SEQUENCE_FIELD_NUMBER: _builtins.int
     EXPECT_TAIL_FIELD_NUMBER: _builtins.int
     FENCE_FIELD_NUMBER: _builtins.int
+    GENERATION_FIELD_NUMBER: _builtins.int
     sequence: _builtins.int
     """Counts the writer's batches from 0. Only the next one is accepted; an earlier
-    one gets its original answer. A failed condition uses its number up.
+    one gets its original answer. A failed condition uses its number up, and a
+    batch that is STOPPED does not.
     """
     expect_tail: _builtins.int
     """Append only if this is the tail."""
     fence: _builtins.int
     """Append only if this is at least the log's fence, and raise the fence to it.
-    A log's fence starts at 0.
+    A log's fence starts at 0. Raising it takes the fence grant.
+    """
+    generation: _builtins.int
+    """Append only if this is the fence's generation; see ResetFence. A batch with a
+    fence above 0 that names none is of generation 0.
     """
     @_builtins.property
     def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
@@ -84,14 +102,20 @@ class Batch(_message.Message):
         sequence: _builtins.int = ...,
         expect_tail: _builtins.int | None = ...,
         fence: _builtins.int = ...,
+        generation: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "expect_tail", b"expect_tail"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "expect_tail", b"expect_tail", "generation", b"generation"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "entries", b"entries", "expect_tail", b"expect_tail", "fence", b"fence", "sequence", b"sequence"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "entries", b"entries", "expect_tail", b"expect_tail", "fence", b"fence", "generation", b"generation", "sequence", b"sequence"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expect_tail: _TypeAlias = _typing.Literal["expect_tail"]  # noqa: Y015
     _WhichOneofArgType__expect_tail: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail"]  # noqa: Y015
+    _WhichOneofReturnType__generation: _TypeAlias = _typing.Literal["generation"]  # noqa: Y015
+    _WhichOneofArgType__generation: _TypeAlias = _typing.Literal["_generation", b"_generation"]  # noqa: Y015
+    @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__expect_tail) -> _WhichOneofReturnType__expect_tail | None: ...
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__generation) -> _WhichOneofReturnType__generation | None: ...
 
 Global___Batch: _TypeAlias = Batch  # noqa: Y015
 
@@ -102,7 +126,15 @@ class AppendRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     WRITER_FIELD_NUMBER: _builtins.int
     BATCH_FIELD_NUMBER: _builtins.int
+    SETTLED_FIELD_NUMBER: _builtins.int
+    PIPELINE_START_FIELD_NUMBER: _builtins.int
     log: _builtins.str
+    settled: _builtins.int
+    """As in AppendStreamRequest."""
+    pipeline_start: _builtins.int
+    """As in AppendStreamRequest, for a batch of a pipeline that is sent again here.
+    Without it, no earlier failure stops the batch.
+    """
     @_builtins.property
     def writer(self) -> Global___Writer:
         """Without a writer the node makes a token that covers its own resends only."""
@@ -115,12 +147,16 @@ class AppendRequest(_message.Message):
         log: _builtins.str = ...,
         writer: Global___Writer | None = ...,
         batch: Global___Batch | None = ...,
+        settled: _builtins.int = ...,
+        pipeline_start: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "writer", b"writer"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_pipeline_start", b"_pipeline_start", "batch", b"batch", "pipeline_start", b"pipeline_start", "writer", b"writer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "log", b"log", "writer", b"writer"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pipeline_start", b"_pipeline_start", "batch", b"batch", "log", b"log", "pipeline_start", b"pipeline_start", "settled", b"settled", "writer", b"writer"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__pipeline_start: _TypeAlias = _typing.Literal["pipeline_start"]  # noqa: Y015
+    _WhichOneofArgType__pipeline_start: _TypeAlias = _typing.Literal["_pipeline_start", b"_pipeline_start"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__pipeline_start) -> _WhichOneofReturnType__pipeline_start | None: ...
 
 Global___AppendRequest: _TypeAlias = AppendRequest  # noqa: Y015
 
@@ -153,17 +189,27 @@ class AppendStreamRequest(_message.Message):
     BATCHES_FIELD_NUMBER: _builtins.int
     SETTLED_FIELD_NUMBER: _builtins.int
     PATIENT_FIELD_NUMBER: _builtins.int
+    PIPELINE_START_FIELD_NUMBER: _builtins.int
+    INDEPENDENT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     """The log and the writer are read from the first request only."""
     settled: _builtins.int
-    """The writer will never again send a sequence number below this, so the log
-    may forget those answers.
+    """The writer has the answers to all batches below this sequence number. The log
+    keeps the others, and refuses a principal whose writers leave too many unsettled.
     """
     patient: _builtins.bool
     """Until the next request, a sign of life every 250 ms will do. Set it while
     appends are rare: thousands of clients that each want one every 25 ms can
     turn a short pause into an overload.
     """
+    pipeline_start: _builtins.int
+    """The sequence number at which the pipeline of these batches started. Once a
+    batch fails its condition, every later one of that pipeline is STOPPED, however
+    often and wherever it is sent. To go on, start a new pipeline at the number
+    after the failed batch's. Without a writer, any new value starts one.
+    """
+    independent: _builtins.bool
+    """These batches are no pipeline: each lands or fails by itself."""
     @_builtins.property
     def writer(self) -> Global___Writer: ...
     @_builtins.property
@@ -180,10 +226,12 @@ class AppendStreamRequest(_message.Message):
         batches: _abc.Iterable[Global___Batch] | None = ...,
         settled: _builtins.int = ...,
         patient: _builtins.bool = ...,
+        pipeline_start: _builtins.int = ...,
+        independent: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["writer", b"writer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "log", b"log", "patient", b"patient", "settled", b"settled", "writer", b"writer"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "independent", b"independent", "log", b"log", "patient", b"patient", "pipeline_start", b"pipeline_start", "settled", b"settled", "writer", b"writer"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -358,25 +406,93 @@ class TailResponse(_message.Message):
     TAIL_FIELD_NUMBER: _builtins.int
     TRIM_POINT_FIELD_NUMBER: _builtins.int
     FENCE_FIELD_NUMBER: _builtins.int
+    GENERATION_FIELD_NUMBER: _builtins.int
+    BIRTH_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
+    DEDUP_WINDOW_MS_FIELD_NUMBER: _builtins.int
     tail: _builtins.int
     trim_point: _builtins.int
     """The first readable position, as far as this node has heard."""
     fence: _builtins.int
     """The log's fence at that tail."""
+    generation: _builtins.int
+    """The fence's generation."""
+    birth: _builtins.int
+    """For a new Writer."""
+    log_id: _builtins.int
+    dedup_window_ms: _builtins.int
+    """How long the log remembers an idle writer. One that has been idle for half of
+    this takes a new birth before it sends more, so that it is never told EXPIRED.
+    """
     def __init__(
         self,
         *,
         tail: _builtins.int = ...,
         trim_point: _builtins.int = ...,
         fence: _builtins.int = ...,
+        generation: _builtins.int = ...,
+        birth: _builtins.int = ...,
+        log_id: _builtins.int = ...,
+        dedup_window_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["fence", b"fence", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["birth", b"birth", "dedup_window_ms", b"dedup_window_ms", "fence", b"fence", "generation", b"generation", "log_id", b"log_id", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___TailResponse: _TypeAlias = TailResponse  # noqa: Y015
+
+@_typing.final
+class ResetFenceRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LOG_FIELD_NUMBER: _builtins.int
+    GENERATION_FIELD_NUMBER: _builtins.int
+    FENCE_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
+    log: _builtins.str
+    generation: _builtins.int
+    """The generation to end, which a tail check gives. If it has ended, the call does nothing."""
+    fence: _builtins.int
+    """The fence with which the next generation starts."""
+    log_id: _builtins.int
+    """See Identify."""
+    def __init__(
+        self,
+        *,
+        log: _builtins.str = ...,
+        generation: _builtins.int = ...,
+        fence: _builtins.int = ...,
+        log_id: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["fence", b"fence", "generation", b"generation", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ResetFenceRequest: _TypeAlias = ResetFenceRequest  # noqa: Y015
+
+@_typing.final
+class ResetFenceResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    GENERATION_FIELD_NUMBER: _builtins.int
+    generation: _builtins.int
+    """The generation that the log is in now."""
+    def __init__(
+        self,
+        *,
+        generation: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["generation", b"generation"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ResetFenceResponse: _TypeAlias = ResetFenceResponse  # noqa: Y015
 
 @_typing.final
 class IdentifyRequest(_message.Message):
@@ -581,7 +697,7 @@ class Error(_message.Message):
         WRONG_TAIL: Error._Code.ValueType  # 9
         """The tail, which is in value, was not the one expected."""
         FENCED: Error._Code.ValueType  # 10
-        """The log's fence, which is in value, is higher than the batch's."""
+        """The log's fence, which is in value, is higher than the batch's, or of another generation."""
         TOKEN_REUSED: Error._Code.ValueType  # 11
         """The token has been used for a different batch. The next sequence number is in value."""
         OUT_OF_SEQUENCE: Error._Code.ValueType  # 12
@@ -595,7 +711,9 @@ class Error(_message.Message):
         1 if this attempt is certain not to have landed.
         """
         REFUSED: Error._Code.ValueType  # 15
-        """The node is overloaded and did nothing with this attempt. Try again."""
+        """The node is overloaded, or the log has no room to remember the answer. This
+        attempt did not land. Try again.
+        """
         UNKNOWN: Error._Code.ValueType  # 16
         """The node cannot tell what happened. Try again, with the same token."""
         UNAUTHENTICATED: Error._Code.ValueType  # 17
@@ -610,6 +728,8 @@ class Error(_message.Message):
         """The request would destroy entries or put them at risk, and nothing was changed.
         The message says what would be lost. To go ahead, send it again with confirmed set.
         """
+        STOPPED: Error._Code.ValueType  # 21
+        """The batch was not appended, because an earlier one in its pipeline failed."""
 
     class Code(_Code, metaclass=_CodeEnumTypeWrapper): ...
     CODE_UNSPECIFIED: Error.Code.ValueType  # 0
@@ -628,7 +748,7 @@ class Error(_message.Message):
     WRONG_TAIL: Error.Code.ValueType  # 9
     """The tail, which is in value, was not the one expected."""
     FENCED: Error.Code.ValueType  # 10
-    """The log's fence, which is in value, is higher than the batch's."""
+    """The log's fence, which is in value, is higher than the batch's, or of another generation."""
     TOKEN_REUSED: Error.Code.ValueType  # 11
     """The token has been used for a different batch. The next sequence number is in value."""
     OUT_OF_SEQUENCE: Error.Code.ValueType  # 12
@@ -642,7 +762,9 @@ class Error(_message.Message):
     1 if this attempt is certain not to have landed.
     """
     REFUSED: Error.Code.ValueType  # 15
-    """The node is overloaded and did nothing with this attempt. Try again."""
+    """The node is overloaded, or the log has no room to remember the answer. This
+    attempt did not land. Try again.
+    """
     UNKNOWN: Error.Code.ValueType  # 16
     """The node cannot tell what happened. Try again, with the same token."""
     UNAUTHENTICATED: Error.Code.ValueType  # 17
@@ -657,6 +779,8 @@ class Error(_message.Message):
     """The request would destroy entries or put them at risk, and nothing was changed.
     The message says what would be lost. To go ahead, send it again with confirmed set.
     """
+    STOPPED: Error.Code.ValueType  # 21
+    """The batch was not appended, because an earlier one in its pipeline failed."""
 
     CODE_FIELD_NUMBER: _builtins.int
     MESSAGE_FIELD_NUMBER: _builtins.int

@@ -63,6 +63,11 @@ class LogStub:
                 request_serializer=switchyard_dot_v1_dot_log__pb2.IdentifyRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_log__pb2.IdentifyResponse.FromString,
                 _registered_method=True)
+        self.ResetFence = channel.unary_unary(
+                '/switchyard.v1.Log/ResetFence',
+                request_serializer=switchyard_dot_v1_dot_log__pb2.ResetFenceRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_log__pb2.ResetFenceResponse.FromString,
+                _registered_method=True)
         self.Trim = channel.unary_unary(
                 '/switchyard.v1.Log/Trim',
                 request_serializer=switchyard_dot_v1_dot_log__pb2.TrimRequest.SerializeToString,
@@ -127,6 +132,14 @@ class LogServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ResetFence(self, request, context):
+        """ResetFence begins a new generation of the fence. Every batch of an earlier
+        generation is FENCED from then on, however high its fence.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def Trim(self, request, context):
         """Trim discards the entries before a position, as far as cursors allow.
         """
@@ -175,6 +188,11 @@ def add_LogServicer_to_server(servicer, server):
                     servicer.Identify,
                     request_deserializer=switchyard_dot_v1_dot_log__pb2.IdentifyRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_log__pb2.IdentifyResponse.SerializeToString,
+            ),
+            'ResetFence': grpc.unary_unary_rpc_method_handler(
+                    servicer.ResetFence,
+                    request_deserializer=switchyard_dot_v1_dot_log__pb2.ResetFenceRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_log__pb2.ResetFenceResponse.SerializeToString,
             ),
             'Trim': grpc.unary_unary_rpc_method_handler(
                     servicer.Trim,
@@ -331,6 +349,33 @@ class Log:
             '/switchyard.v1.Log/Identify',
             switchyard_dot_v1_dot_log__pb2.IdentifyRequest.SerializeToString,
             switchyard_dot_v1_dot_log__pb2.IdentifyResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ResetFence(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Log/ResetFence',
+            switchyard_dot_v1_dot_log__pb2.ResetFenceRequest.SerializeToString,
+            switchyard_dot_v1_dot_log__pb2.ResetFenceResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -55,6 +55,10 @@ class LogStub:
     Ask before a call that has a log_id, so that no retry of it can reach a log
     that was made under the name meanwhile.
     """
+    ResetFence: _grpc.UnaryUnaryMultiCallable[_log_pb2.ResetFenceRequest, _log_pb2.ResetFenceResponse]
+    """ResetFence begins a new generation of the fence. Every batch of an earlier
+    generation is FENCED from then on, however high its fence.
+    """
     Trim: _grpc.UnaryUnaryMultiCallable[_log_pb2.TrimRequest, _log_pb2.TrimResponse]
     """Trim discards the entries before a position, as far as cursors allow."""
     SetCursor: _grpc.UnaryUnaryMultiCallable[_log_pb2.SetCursorRequest, _log_pb2.SetCursorResponse]
@@ -88,6 +92,10 @@ class LogAsyncStub(LogStub):
     """Identify tells the log from every other that has had, or will have, its name.
     Ask before a call that has a log_id, so that no retry of it can reach a log
     that was made under the name meanwhile.
+    """
+    ResetFence: _aio.UnaryUnaryMultiCallable[_log_pb2.ResetFenceRequest, _log_pb2.ResetFenceResponse]  # type: ignore[assignment]
+    """ResetFence begins a new generation of the fence. Every batch of an earlier
+    generation is FENCED from then on, however high its fence.
     """
     Trim: _aio.UnaryUnaryMultiCallable[_log_pb2.TrimRequest, _log_pb2.TrimResponse]  # type: ignore[assignment]
     """Trim discards the entries before a position, as far as cursors allow."""
@@ -149,6 +157,16 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
         """Identify tells the log from every other that has had, or will have, its name.
         Ask before a call that has a log_id, so that no retry of it can reach a log
         that was made under the name meanwhile.
+        """
+
+    @_abc_1.abstractmethod
+    def ResetFence(
+        self,
+        request: _log_pb2.ResetFenceRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_log_pb2.ResetFenceResponse, _abc.Awaitable[_log_pb2.ResetFenceResponse]]:
+        """ResetFence begins a new generation of the fence. Every batch of an earlier
+        generation is FENCED from then on, however high its fence.
         """
 
     @_abc_1.abstractmethod

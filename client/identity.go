@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"math"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// ensureBorn gives the writer an identity if it has none, or if the log may have forgotten it.
+func (w *Writer) ensureBorn() error {
+	w.mu.Lock()
+	stale := w.stale()
+	w.mu.Unlock()
+	if w.identity != nil && !stale {
+		return nil
+	}
+	began := time.Now()
+	bounds, err := w.log.checkTail(w.ctx)
+	if err != nil {
+		return err
+	}
+	if w.logID != bounds.LogId && w.logID != 0 && !w.independent {
+		w.identity, w.logID = nil, 0
+		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", w.log.name)
+	}
+	identity := &api.Writer{Name: w.name, Birth: w.birth, LogId: bounds.LogId, Replays: w.named}
+	if identity.Birth == nil {
+		identity.Birth = &bounds.Birth
+	}
+	var used uint64
+	if !w.named {
+		identity.Name = rand.Text()
+	} else if used, err = w.nextSequence(identity); err != nil {
+		return err
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.logID == 0 && !w.independent {
+		w.queue.generation = &bounds.Generation
+	}
+	w.identity, w.logID = identity, bounds.LogId
+	w.lastUse, w.window = began, time.Duration(bounds.DedupWindowMs)*time.Millisecond
+	if w.queue.replayEnd = used; !w.named {
+		w.queue.sequence, w.queue.pipelineStart = 0, 0
+	}
+	for _, b := range w.queue.batches {
+		b.attempts = 0
+	}
+	return nil
+}
+
+// nextSequence asks the log how many tokens a named writer has used, by sending one that is out of sequence.
+func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
+	request := &api.AppendRequest{Log: w.log.name, Writer: identity, Batch: &api.Batch{Sequence: math.MaxUint64}}
+	_, err := query(w.ctx, w.log.client, func(ctx context.Context, to *conn) (*api.AppendResponse, error) {
+		return api.NewLogClient(to).Append(ctx, request)
+	})
+	if e := api.AsError(err); e.GetCode() == api.Error_OUT_OF_SEQUENCE {
+		return e.Value, nil
+	}
+	return 0, err
+}
+
+// stale reports whether the writer should take a new birth before it sends more. The lock is held.
+//
+// Suppose that the log has forgotten an idle writer, and its next append is sent twice
+// because of a failover. The second attempt is EXPIRED, and nobody can tell whether the
+// first one landed. So the writer renews its birth first, while nothing is in doubt.
+// A wrong clock here can cause that error again, but never a wrong answer.
+func (w *Writer) stale() bool {
+	if w.window == 0 || w.birth != nil || len(w.queue.batches) == 0 || w.queue.batches[0].attempts > 0 {
+		return false
+	}
+	// The monotonic clock stands still while a machine is suspended, and the wall clock does not.
+	return max(time.Since(w.lastUse), time.Since(w.lastUse.Round(0))) > w.window/2
+}

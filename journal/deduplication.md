@@ -1,0 +1,53 @@
+# A deduplication table that is bounded and loses no answer
+
+**Question:** how can the table be bounded if no client may lose an answer to another's load?
+**Answer:** it forgets only by time, and refuses appends when it is short of room. A pipeline's stop is one number for each writer.
+**Commits:** "writers: push back instead of evicting, and stop a pipeline at its first failure". The old table is in `7b2e298`.
+
+## The problem
+
+The old table was bounded by eviction, and each eviction was a wrong or useless answer for somebody else.
+
+| Seen from outside | Cause |
+|---|---|
+| Appends in flight came back `ALREADY_LANDED`, with no position | One allowance of answers for all writers, taken from the idlest |
+| A named writer landed twice after 65,536 other names | Eviction by count, of writers without a birth |
+| After ten idle minutes, 28 of 300 plain appends failed for good during a swap | A forgotten writer whose first attempt is in doubt cannot be told that it did not land |
+| Three million writers in the table | A birth was a tail, so nobody could be forgotten while the tail stood still |
+| A hole in a pipelined write-ahead log | A stream went on after a failed condition |
+
+## What was chosen, and over what
+
+**Time, from ticks.** The window must hold whatever the clocks say. The old clock was the highest time of day in any batch, so a sequencer that was an hour behind
+stopped all forgetting for an hour, which with backpressure would be an outage. Now the sequencer writes the interval since its last tick, from its monotonic clock.
+Ticks every 100 ms were the first try. The simulator's seed 169 stuck with them: refused appends filled small segments in less than that, so no tick was ever written,
+and the table never emptied. A tick now goes with any batch that is a millisecond after the last.
+
+**A birth is an age, not a tail.** The age also counts records without entries. A tail is still a safe birth, only an older one.
+
+**Quotas by dynamic threshold.** A fixed quota for each principal bounds nothing when there are 60,000 principals, and suits nobody when there is one. As in a switch's shared buffer,
+an account may grow while it holds less than three times what is free. That alone was not enough: each greedy account took three quarters of what the last had left, and a test with five of them on a
+1 MiB table refused a newcomer. So the last eighth is reserved for small accounts. Uncommitted records count against their principal too, since a burst in one batch otherwise took the reserve.
+
+**Settled answers of named writers are not protected in the same way.** 60,000 named writers at peak would hold 245 million of them, so refusing their appends is not an option. They are capped by one depth for all,
+which halves when the total is too large. The writers that keep most lose first.
+
+**An idle client renews its birth first.** The alternative was to treat `EXPIRED` as "did not land" if the first attempt was recent. That rests safety on the client's clock. Renewing rests only liveness on it, and costs
+a round trip after five idle minutes, which the failed attempt used to cost anyway.
+
+**A stopped append uses no sequence number and writes no record.** If it used one, the tokens of a named writer would depend on how many appends happened to be in flight, and a replay would get `TOKEN_REUSED`.
+So the table keeps the number of the last failure, each record says where its pipeline started, and the client can fail everything behind a failure without waiting.
+
+**The client's writer stays stopped until its caller has waited.** Resuming when the callback runs would leave a race with a producer that has not yet looked at the callback's result.
+
+**A generation is named in the batch.** Deriving it from the writer's birth needed no new field, but a deposed leader that opens a new writer, or whose birth is renewed, would then join the new generation with its old fence.
+
+## What the checks found on the way
+
+The new random stream exposed a livelock that was there before. On a saturated link, a segment that stalled was replaced, and its successor sent another window of batches behind the old ones, so it stalled too: 159 segments in the
+simulator, with nothing committed. A segment whose predecessor is empty now commits its checkpoint before it sends anything else, as TCP starts slowly after a timeout.
+
+## Why the Go client does not run in the simulator
+
+The simulator runs code that waits only through the loop, on one thread and a virtual clock. The client is goroutines, mutexes, timers and gRPC by design, since it lives in other people's programs, and `testing/synctest` gives a virtual clock but
+no seeded order of goroutines, so a seed would not replay. The simulator therefore has a small writer of its own, which exercises the table's rules. The shipped client's writer runs under faults in `verify`, which checks its pipelines by the same checker.
