@@ -402,7 +402,9 @@ type LogSummary struct {
 	Segments    uint64 `protobuf:"varint,5,opt,name=segments,proto3" json:"segments,omitempty"`
 	SealedBytes uint64 `protobuf:"varint,6,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
 	// The protocol of a swap that is not finished.
-	SwappingTo    string `protobuf:"bytes,7,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
+	SwappingTo string `protobuf:"bytes,7,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
+	// Only Status sets this.
+	Status        *LogStatus `protobuf:"bytes,16,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,112 @@ func (x *LogSummary) GetSwappingTo() string {
 	return ""
 }
 
+func (x *LogSummary) GetStatus() *LogStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+// How a log is doing, over all gateways and the last two or three seconds.
+type LogStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sequencer's commit point. It is absent if the sequencer did not answer, and unlike
+	// the answer to a tail check it may be out of date.
+	Tail             *uint64 `protobuf:"varint,1,opt,name=tail,proto3,oneof" json:"tail,omitempty"`
+	EntriesPerSecond float64 `protobuf:"fixed64,2,opt,name=entries_per_second,json=entriesPerSecond,proto3" json:"entries_per_second,omitempty"`
+	// From an append's arrival at a gateway to its answer. Absent if there were no appends.
+	LatencyP50 *durationpb.Duration `protobuf:"bytes,3,opt,name=latency_p50,json=latencyP50,proto3" json:"latency_p50,omitempty"`
+	LatencyP99 *durationpb.Duration `protobuf:"bytes,4,opt,name=latency_p99,json=latencyP99,proto3" json:"latency_p99,omitempty"`
+	// The entries that gateways hold and that have no answer yet.
+	Backlog uint64 `protobuf:"varint,5,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// The fewest copies that any of its segments has within reach, leaving out archives.
+	Copies *uint32 `protobuf:"varint,6,opt,name=copies,proto3,oneof" json:"copies,omitempty"`
+	// False if some of its clients get no service.
+	Serving       bool `protobuf:"varint,7,opt,name=serving,proto3" json:"serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogStatus) Reset() {
+	*x = LogStatus{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogStatus) ProtoMessage() {}
+
+func (x *LogStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
+func (*LogStatus) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LogStatus) GetTail() uint64 {
+	if x != nil && x.Tail != nil {
+		return *x.Tail
+	}
+	return 0
+}
+
+func (x *LogStatus) GetEntriesPerSecond() float64 {
+	if x != nil {
+		return x.EntriesPerSecond
+	}
+	return 0
+}
+
+func (x *LogStatus) GetLatencyP50() *durationpb.Duration {
+	if x != nil {
+		return x.LatencyP50
+	}
+	return nil
+}
+
+func (x *LogStatus) GetLatencyP99() *durationpb.Duration {
+	if x != nil {
+		return x.LatencyP99
+	}
+	return nil
+}
+
+func (x *LogStatus) GetBacklog() uint64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
+}
+
+func (x *LogStatus) GetCopies() uint32 {
+	if x != nil && x.Copies != nil {
+		return *x.Copies
+	}
+	return 0
+}
+
+func (x *LogStatus) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
 type SwapRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -500,7 +608,7 @@ type SwapRequest struct {
 
 func (x *SwapRequest) Reset() {
 	*x = SwapRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[8]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +620,7 @@ func (x *SwapRequest) String() string {
 func (*SwapRequest) ProtoMessage() {}
 
 func (x *SwapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[8]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +633,7 @@ func (x *SwapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRequest.ProtoReflect.Descriptor instead.
 func (*SwapRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SwapRequest) GetLog() string {
@@ -566,7 +674,7 @@ type SwapResponse struct {
 
 func (x *SwapResponse) Reset() {
 	*x = SwapResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[9]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +686,7 @@ func (x *SwapResponse) String() string {
 func (*SwapResponse) ProtoMessage() {}
 
 func (x *SwapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[9]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +699,7 @@ func (x *SwapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapResponse.ProtoReflect.Descriptor instead.
 func (*SwapResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SwapResponse) GetSegment() *Segment {
@@ -610,7 +718,7 @@ type GetChainRequest struct {
 
 func (x *GetChainRequest) Reset() {
 	*x = GetChainRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[10]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +730,7 @@ func (x *GetChainRequest) String() string {
 func (*GetChainRequest) ProtoMessage() {}
 
 func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[10]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +743,7 @@ func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainRequest.ProtoReflect.Descriptor instead.
 func (*GetChainRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetChainRequest) GetLog() string {
@@ -659,7 +767,7 @@ type GetChainResponse struct {
 
 func (x *GetChainResponse) Reset() {
 	*x = GetChainResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[11]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +779,7 @@ func (x *GetChainResponse) String() string {
 func (*GetChainResponse) ProtoMessage() {}
 
 func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[11]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +792,7 @@ func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainResponse.ProtoReflect.Descriptor instead.
 func (*GetChainResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetChainResponse) GetVersion() uint64 {
@@ -759,7 +867,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[12]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +879,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[12]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +892,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Segment) GetNumber() uint64 {
@@ -900,7 +1008,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[13]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1020,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[13]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1033,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type StatusResponse struct {
@@ -941,13 +1049,15 @@ type StatusResponse struct {
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The size of the under-replicated segments that are sealed: what is left to repair.
 	UnderReplicatedBytes uint64 `protobuf:"varint,7,opt,name=under_replicated_bytes,json=underReplicatedBytes,proto3" json:"under_replicated_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// What will go wrong, such as an expiry, and what can be done. They leave the cluster healthy.
+	Warnings      []string `protobuf:"bytes,16,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[14]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1069,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[14]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1082,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusResponse) GetHealthy() bool {
@@ -1024,6 +1134,13 @@ func (x *StatusResponse) GetUnderReplicatedBytes() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1046,7 +1163,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[15]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1175,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[15]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1188,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1153,7 +1270,7 @@ type VouchNodeRequest struct {
 
 func (x *VouchNodeRequest) Reset() {
 	*x = VouchNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1282,7 @@ func (x *VouchNodeRequest) String() string {
 func (*VouchNodeRequest) ProtoMessage() {}
 
 func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[16]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1295,7 @@ func (x *VouchNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchNodeRequest.ProtoReflect.Descriptor instead.
 func (*VouchNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VouchNodeRequest) GetNode() string {
@@ -1196,7 +1313,7 @@ type VouchNodeResponse struct {
 
 func (x *VouchNodeResponse) Reset() {
 	*x = VouchNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1325,7 @@ func (x *VouchNodeResponse) String() string {
 func (*VouchNodeResponse) ProtoMessage() {}
 
 func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[17]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1338,7 @@ func (x *VouchNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchNodeResponse.ProtoReflect.Descriptor instead.
 func (*VouchNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type BackupMetadataRequest struct {
@@ -1234,7 +1351,7 @@ type BackupMetadataRequest struct {
 
 func (x *BackupMetadataRequest) Reset() {
 	*x = BackupMetadataRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1363,7 @@ func (x *BackupMetadataRequest) String() string {
 func (*BackupMetadataRequest) ProtoMessage() {}
 
 func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[18]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1376,7 @@ func (x *BackupMetadataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupMetadataRequest.ProtoReflect.Descriptor instead.
 func (*BackupMetadataRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupMetadataRequest) GetStoreLost() bool {
@@ -1278,7 +1395,7 @@ type BackupMetadataResponse struct {
 
 func (x *BackupMetadataResponse) Reset() {
 	*x = BackupMetadataResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1407,7 @@ func (x *BackupMetadataResponse) String() string {
 func (*BackupMetadataResponse) ProtoMessage() {}
 
 func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[19]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1420,7 @@ func (x *BackupMetadataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupMetadataResponse.ProtoReflect.Descriptor instead.
 func (*BackupMetadataResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupMetadataResponse) GetPart() []byte {
@@ -1324,7 +1441,7 @@ type RetireNodeRequest struct {
 
 func (x *RetireNodeRequest) Reset() {
 	*x = RetireNodeRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1453,7 @@ func (x *RetireNodeRequest) String() string {
 func (*RetireNodeRequest) ProtoMessage() {}
 
 func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[20]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1466,7 @@ func (x *RetireNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodeRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetireNodeRequest) GetNode() string {
@@ -1374,7 +1491,7 @@ type RetireNodeResponse struct {
 
 func (x *RetireNodeResponse) Reset() {
 	*x = RetireNodeResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1503,7 @@ func (x *RetireNodeResponse) String() string {
 func (*RetireNodeResponse) ProtoMessage() {}
 
 func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[21]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1516,7 @@ func (x *RetireNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodeResponse.ProtoReflect.Descriptor instead.
 func (*RetireNodeResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type MoveSegmentsRequest struct {
@@ -1422,7 +1539,7 @@ type MoveSegmentsRequest struct {
 
 func (x *MoveSegmentsRequest) Reset() {
 	*x = MoveSegmentsRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1551,7 @@ func (x *MoveSegmentsRequest) String() string {
 func (*MoveSegmentsRequest) ProtoMessage() {}
 
 func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[22]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1564,7 @@ func (x *MoveSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveSegmentsRequest) GetLog() string {
@@ -1502,7 +1619,7 @@ type MoveSegmentsResponse struct {
 
 func (x *MoveSegmentsResponse) Reset() {
 	*x = MoveSegmentsResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1631,7 @@ func (x *MoveSegmentsResponse) String() string {
 func (*MoveSegmentsResponse) ProtoMessage() {}
 
 func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[23]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1644,7 @@ func (x *MoveSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*MoveSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveSegmentsResponse) GetBefore() uint64 {
@@ -1550,7 +1667,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1679,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[24]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1692,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetProgressRequest) GetOf() isGetProgressRequest_Of {
@@ -1632,7 +1749,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1761,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[25]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1774,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Progress) GetDone() bool {
@@ -1714,7 +1831,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1843,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[26]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1856,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Policy) GetRetainBytes() uint64 {
@@ -1819,7 +1936,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1948,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1961,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetPolicyRequest) GetLog() string {
@@ -1883,7 +2000,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2012,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2025,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type AcceptLossRequest struct {
@@ -1927,7 +2044,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2056,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2069,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -1994,7 +2111,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2123,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2136,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -2063,7 +2180,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x11DeleteLogResponse\"\x11\n" +
 	"\x0fListLogsRequest\"A\n" +
 	"\x10ListLogsResponse\x12-\n" +
-	"\x04logs\x18\x01 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\"\xd9\x01\n" +
+	"\x04logs\x18\x01 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\"\x8b\x02\n" +
 	"\n" +
 	"LogSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2074,7 +2191,20 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bsegments\x18\x05 \x01(\x04R\bsegments\x12!\n" +
 	"\fsealed_bytes\x18\x06 \x01(\x04R\vsealedBytes\x12\x1f\n" +
 	"\vswapping_to\x18\a \x01(\tR\n" +
-	"swappingTo\"\x8b\x01\n" +
+	"swappingTo\x120\n" +
+	"\x06status\x18\x10 \x01(\v2\x18.switchyard.v1.LogStatusR\x06status\"\xaf\x02\n" +
+	"\tLogStatus\x12\x17\n" +
+	"\x04tail\x18\x01 \x01(\x04H\x00R\x04tail\x88\x01\x01\x12,\n" +
+	"\x12entries_per_second\x18\x02 \x01(\x01R\x10entriesPerSecond\x12:\n" +
+	"\vlatency_p50\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"latencyP50\x12:\n" +
+	"\vlatency_p99\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"latencyP99\x12\x18\n" +
+	"\abacklog\x18\x05 \x01(\x04R\abacklog\x12\x1b\n" +
+	"\x06copies\x18\x06 \x01(\rH\x01R\x06copies\x88\x01\x01\x12\x18\n" +
+	"\aserving\x18\a \x01(\bR\aservingB\a\n" +
+	"\x05_tailB\t\n" +
+	"\a_copies\"\x8b\x01\n" +
 	"\vSwapRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
@@ -2116,7 +2246,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06moving\x18\x0e \x01(\bR\x06moving\x12\x16\n" +
 	"\x06mirror\x18\x14 \x01(\tR\x06mirrorB\x06\n" +
 	"\x04_end\"\x0f\n" +
-	"\rStatusRequest\"\xc1\x02\n" +
+	"\rStatusRequest\"\xdd\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12:\n" +
 	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12'\n" +
@@ -2124,7 +2254,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x19.switchyard.v1.NodeStatusR\x05nodes\x12-\n" +
 	"\x04logs\x18\x05 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x124\n" +
-	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\"\xb9\x02\n" +
+	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\x12\x1a\n" +
+	"\bwarnings\x18\x10 \x03(\tR\bwarnings\"\xb9\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2232,7 +2363,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -2242,82 +2373,86 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*ListLogsRequest)(nil),        // 5: switchyard.v1.ListLogsRequest
 	(*ListLogsResponse)(nil),       // 6: switchyard.v1.ListLogsResponse
 	(*LogSummary)(nil),             // 7: switchyard.v1.LogSummary
-	(*SwapRequest)(nil),            // 8: switchyard.v1.SwapRequest
-	(*SwapResponse)(nil),           // 9: switchyard.v1.SwapResponse
-	(*GetChainRequest)(nil),        // 10: switchyard.v1.GetChainRequest
-	(*GetChainResponse)(nil),       // 11: switchyard.v1.GetChainResponse
-	(*Segment)(nil),                // 12: switchyard.v1.Segment
-	(*StatusRequest)(nil),          // 13: switchyard.v1.StatusRequest
-	(*StatusResponse)(nil),         // 14: switchyard.v1.StatusResponse
-	(*NodeStatus)(nil),             // 15: switchyard.v1.NodeStatus
-	(*VouchNodeRequest)(nil),       // 16: switchyard.v1.VouchNodeRequest
-	(*VouchNodeResponse)(nil),      // 17: switchyard.v1.VouchNodeResponse
-	(*BackupMetadataRequest)(nil),  // 18: switchyard.v1.BackupMetadataRequest
-	(*BackupMetadataResponse)(nil), // 19: switchyard.v1.BackupMetadataResponse
-	(*RetireNodeRequest)(nil),      // 20: switchyard.v1.RetireNodeRequest
-	(*RetireNodeResponse)(nil),     // 21: switchyard.v1.RetireNodeResponse
-	(*MoveSegmentsRequest)(nil),    // 22: switchyard.v1.MoveSegmentsRequest
-	(*MoveSegmentsResponse)(nil),   // 23: switchyard.v1.MoveSegmentsResponse
-	(*GetProgressRequest)(nil),     // 24: switchyard.v1.GetProgressRequest
-	(*Progress)(nil),               // 25: switchyard.v1.Progress
-	(*Policy)(nil),                 // 26: switchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 27: switchyard.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),      // 28: switchyard.v1.SetPolicyResponse
-	(*AcceptLossRequest)(nil),      // 29: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 30: switchyard.v1.AcceptLossResponse
-	nil,                            // 31: switchyard.v1.GetChainResponse.CursorsEntry
-	(*timestamppb.Timestamp)(nil),  // 32: google.protobuf.Timestamp
+	(*LogStatus)(nil),              // 8: switchyard.v1.LogStatus
+	(*SwapRequest)(nil),            // 9: switchyard.v1.SwapRequest
+	(*SwapResponse)(nil),           // 10: switchyard.v1.SwapResponse
+	(*GetChainRequest)(nil),        // 11: switchyard.v1.GetChainRequest
+	(*GetChainResponse)(nil),       // 12: switchyard.v1.GetChainResponse
+	(*Segment)(nil),                // 13: switchyard.v1.Segment
+	(*StatusRequest)(nil),          // 14: switchyard.v1.StatusRequest
+	(*StatusResponse)(nil),         // 15: switchyard.v1.StatusResponse
+	(*NodeStatus)(nil),             // 16: switchyard.v1.NodeStatus
+	(*VouchNodeRequest)(nil),       // 17: switchyard.v1.VouchNodeRequest
+	(*VouchNodeResponse)(nil),      // 18: switchyard.v1.VouchNodeResponse
+	(*BackupMetadataRequest)(nil),  // 19: switchyard.v1.BackupMetadataRequest
+	(*BackupMetadataResponse)(nil), // 20: switchyard.v1.BackupMetadataResponse
+	(*RetireNodeRequest)(nil),      // 21: switchyard.v1.RetireNodeRequest
+	(*RetireNodeResponse)(nil),     // 22: switchyard.v1.RetireNodeResponse
+	(*MoveSegmentsRequest)(nil),    // 23: switchyard.v1.MoveSegmentsRequest
+	(*MoveSegmentsResponse)(nil),   // 24: switchyard.v1.MoveSegmentsResponse
+	(*GetProgressRequest)(nil),     // 25: switchyard.v1.GetProgressRequest
+	(*Progress)(nil),               // 26: switchyard.v1.Progress
+	(*Policy)(nil),                 // 27: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 28: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),      // 29: switchyard.v1.SetPolicyResponse
+	(*AcceptLossRequest)(nil),      // 30: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 31: switchyard.v1.AcceptLossResponse
+	nil,                            // 32: switchyard.v1.GetChainResponse.CursorsEntry
 	(*durationpb.Duration)(nil),    // 33: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 34: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
 	7,  // 1: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
-	0,  // 2: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	12, // 3: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
-	12, // 4: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	31, // 5: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	26, // 6: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	32, // 7: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	33, // 8: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	15, // 9: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
-	7,  // 10: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	33, // 11: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	33, // 12: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	33, // 13: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	33, // 14: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	33, // 15: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	26, // 16: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	1,  // 17: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 18: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 19: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	8,  // 20: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	10, // 21: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	13, // 22: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	16, // 23: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	18, // 24: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	20, // 25: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	22, // 26: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	24, // 27: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	27, // 28: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	29, // 29: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	2,  // 30: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 31: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 32: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	9,  // 33: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	11, // 34: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	14, // 35: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	17, // 36: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	19, // 37: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	21, // 38: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	23, // 39: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	25, // 40: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	28, // 41: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	30, // 42: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	30, // [30:43] is the sub-list for method output_type
-	17, // [17:30] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 2: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
+	33, // 3: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	33, // 4: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	0,  // 5: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
+	13, // 6: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
+	13, // 7: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
+	32, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	27, // 9: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	34, // 10: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	33, // 11: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	16, // 12: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	7,  // 13: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
+	33, // 14: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	33, // 15: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	33, // 16: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	33, // 17: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	33, // 18: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	27, // 19: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	1,  // 20: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 21: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 22: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 23: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 24: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 25: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 26: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	19, // 27: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	21, // 28: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	23, // 29: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	25, // 30: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	28, // 31: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	30, // 32: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	2,  // 33: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 34: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 35: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 36: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 37: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 38: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 39: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 40: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 41: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 42: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	26, // 43: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	29, // 44: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	31, // 45: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	33, // [33:46] is the sub-list for method output_type
+	20, // [20:33] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }
@@ -2325,20 +2460,21 @@ func file_switchyard_v1_admin_proto_init() {
 	if File_switchyard_v1_admin_proto != nil {
 		return
 	}
-	file_switchyard_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
-	file_switchyard_v1_admin_proto_msgTypes[24].OneofWrappers = []any{
+	file_switchyard_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[25].OneofWrappers = []any{
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -127,3 +127,36 @@ func TestAnOperatorsEtcdHasAnAuthorityOfItsOwn(t *testing.T) {
 	swap(t, log, "quorum")
 	requireAppend(t, log, "1", 1)
 }
+
+func TestExpiriesAreWarningsUntilACertificateHasExpired(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	authority := must(certs.OpenAuthority(filepath.Dir(c.Manifest().CA)))(t)
+	renew := func(lifetime time.Duration) {
+		must(authority.Issue(certs.Request{Name: "n3", Node: true, Hosts: []string{"127.0.0.1"}, Expires: time.Now().Add(lifetime)}))(t)
+	}
+	warns := func(text string) bool { return strings.Contains(strings.Join(c.status(t).Warnings, "\n"), text) }
+	c.awaitHealthy(t)
+	require.Empty(t, c.status(t).Warnings)
+
+	renew(24 * time.Hour)
+	token := c.issueFor(t, time.Hour, "billing", "metrics")
+	await(t, "status warns", func() bool {
+		return warns("certificate of node n3 expires") && warns("access token of billing expires")
+	})
+	require.Contains(t, c.command(t).ok("status", "--wait", "--ca", c.Manifest().CA, "--access-token-file", c.Manifest().AccessTokenFile), "Warning: the certificate of node n3")
+	await(t, "/healthz passes", func() bool {
+		code, _ := c.fetch(t, c.Node("n1"), token, "GET /healthz", "")
+		return code == http.StatusOK
+	})
+	_, metrics := c.fetch(t, c.Node("n1"), token, "GET /metrics", "")
+	require.Contains(t, metrics, "\nswitchyard_warnings 2\n")
+
+	c.issueFor(t, 30*24*time.Hour, "billing", "metrics")
+	await(t, "the token's successor ends its warning", func() bool { return !warns("access token") })
+	renew(-time.Minute)
+	c.awaitProblem(t, "the certificate of node n3 expired")
+	c.command(t).ok("certs", "--dir", filepath.Dir(c.Node("n3").Certs), "n3=127.0.0.1")
+	c.awaitHealthy(t)
+	require.Empty(t, c.status(t).Warnings)
+}

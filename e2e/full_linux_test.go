@@ -148,6 +148,18 @@ func TestTrimmingRevivesALogThatHasFilledEveryDisk(t *testing.T) {
 		}
 		await(t, "every disk is full", allFull)
 
+		// Appends are refused, and everything else goes on, even through the loss of the sequencer.
+		tail := must(log.Tail(bounded(t)))(t)
+		sequencer := c.Node(openSegment(t, log).Sequencer)
+		sequencer.Kill()
+		require.Equal(t, tail, must(log.Tail(bounded(t)))(t))
+		c.restart(t, sequencer)
+		c.awaitAllSay(t, `log "orders" takes no appends, because the disks`)
+		for _, node := range c.Nodes() {
+			c.requireRefusedForRoom(t, node)
+		}
+		c.requireKept(t, want[:tail], 0)
+
 		const trim = 100
 		require.EqualValues(t, trim, must(log.Trim(bounded(t), trim))(t))
 		for range 20 {

@@ -27,6 +27,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Classes](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
+| [Full disks](full-disks.md) | Appends are refused before writes fail, so reads and tail checks go on |
 | [The archive](archive.md) | Objects that are a function of the batches alone |
 | [Scrubbing an archive](archive-scrub.md) | A fill checks what is there, and a mirror is the same objects at a second URL |
 | [Stripes](striped.md) | A loglet made of loglets, whose tail is the first gap |
@@ -57,6 +58,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
 | [Slips](slips.md) | The node refuses what would destroy entries, and says what would be lost |
+| [One survey](truth.md) | `status`, `/healthz` and the metrics show the same answers from every node |
 | [Watching](watching.md) | Counting on the loop, and few series for each log |
 
 | Checking | |

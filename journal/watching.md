@@ -20,7 +20,7 @@ the lag of a stalled reader would stand still. The node reports the position, an
 
 **Three probes, not two.** A stuck swap must show as unhealthy, but it shows on every node at once. A liveness probe
 with that meaning restarts the whole cluster, and a readiness probe takes every other log out of service. So `/livez`
-and `/readyz` fail only for a node's own faults, and `/healthz` is for people.
+and `/readyz` fail only for a node's own faults, and `/healthz` is for people. It has since become [the same survey as `status`](truth.md).
 
 **The dashboard keeps the history, not the nodes.** It polls running counts and subtracts, node by node and run by
 run. A ring of histograms on each node would fill the charts at once, but costs memory for every log whether or not anyone looks.

@@ -27,7 +27,7 @@ func (r *run) serveHTTP() error {
 
 // attachHTTP adds the API and the metrics.
 func (r *run) attachHTTP() error {
-	m, err := monitor.Start(r.ctx, r.server, r.kv.Requests)
+	m, err := monitor.Start(r.ctx, r.server, monitor.Metadata{Requests: r.kv.Requests, Usage: r.members.Usage})
 	if err == nil {
 		r.site.Attach(r.server, m)
 	}

@@ -189,6 +189,9 @@ func (r *run) startEngine() error {
 			},
 		})
 		r.followNodes(transport)
+		if r.identity != nil {
+			r.loop.Go(r.watchExpiries)
+		}
 		return r.startWitness(t, store)
 	})
 	if err == nil {

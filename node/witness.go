@@ -37,7 +37,7 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	r.witness.SetNodes(slices.Collect(maps.Keys(r.folder.get().Nodes)))
 	r.engine.AddProblems(func() []string {
 		if err := r.witness.Err(); err != nil {
-			return []string{fmt.Sprintf("an older copy of the folder of %s would go unnoticed: %v", r.config.Name, err)}
+			return []string{fmt.Sprintf("an older copy of the folder of %s would go unnoticed (%v): check its disk", r.config.Name, err)}
 		}
 		return nil
 	})

@@ -2,12 +2,40 @@
 groups:
   - name: switchyard
     rules:
-      - alert: SwitchyardStuck
-        expr: switchyard_stuck > 0
+      # These three fire on what switchyard status and /healthz show. The rest give detail, or look at trends.
+      - alert: SwitchyardLogStopped
+        expr: max(switchyard_stopped_logs) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Something that {{ $labels.instance }} sees makes no progress. Its /healthz says what.
+          summary: "{{ $value }} logs do not serve. Run switchyard status, which says what to do."
+
+      - alert: SwitchyardUnhealthy
+        expr: max(switchyard_stuck) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has {{ $value }} problems. Run switchyard status, which says what to do.
+
+      - alert: SwitchyardWarning
+        expr: max(switchyard_warnings) > 0
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: Something will go wrong, such as an access token that expires. Run switchyard status.
+
+      - alert: SwitchyardMetadataStoreFilling
+        expr: switchyard_metadata_size_bytes / switchyard_metadata_quota_bytes > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The metadata store on {{ $labels.instance }} is {{ $value | humanizePercentage }} full. Trim logs that have very many segments.
+
+      - alert: SwitchyardDamageFound
+        expr: increase(switchyard_disk_damage_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in a copy. That is repaired, but check the disk."
 
       - alert: SwitchyardAppendsFailing
         expr: sum(rate(switchyard_appends_total{outcome="unknown"}[1m])) > 0
@@ -28,7 +56,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The disk of {{ $labels.instance }} is full, has failed or has stalled.
+          summary: The disk of {{ $labels.instance }} is full, hung, dead or far slower than the others. Run switchyard status.
 
       - alert: SwitchyardNodeDown
         expr: up{job="switchyard"} == 0 or switchyard_serving == 0

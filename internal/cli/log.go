@@ -68,14 +68,17 @@ func newLogListCommand() *cobra.Command {
 	return cmd
 }
 
+func protocolOf(log *api.LogSummary) string {
+	if log.SwappingTo != "" {
+		return log.Protocol + " -> " + log.SwappingTo
+	}
+	return log.Protocol
+}
+
 func printLogs(w io.Writer, logs []*api.LogSummary) {
 	row(w, "LOG", "PROTOCOL", "SEQUENCER", "TRIM POINT", "SEGMENTS", "SEALED")
 	for _, log := range logs {
-		protocol := log.Protocol
-		if log.SwappingTo != "" {
-			protocol += " -> " + log.SwappingTo
-		}
-		row(w, log.Name, protocol, log.Sequencer, log.TrimPoint, log.Segments, humanize.IBytes(log.SealedBytes))
+		row(w, log.Name, protocolOf(log), log.Sequencer, log.TrimPoint, log.Segments, humanize.IBytes(log.SealedBytes))
 	}
 }
 

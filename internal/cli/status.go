@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -66,9 +68,12 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(w, "  -", problem)
 	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintln(w, "Warning:", warning)
+	}
 
 	fmt.Fprintln(w)
-	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "ETCD", "USED", "FREE", "VERSION")
+	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "ETCD", "USED", "FREE", "FSYNC", "VERSION")
 	for _, node := range status.Nodes {
 		var role string
 		switch {
@@ -85,10 +90,33 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 		if node.UsedBytes+node.FreeBytes > 0 {
 			used, free = humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes)
 		}
-		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, etcd, used, free, node.Version)
+		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, etcd, used, free, latency(node.Fsync), node.Version)
 	}
 	if len(status.Logs) > 0 {
 		fmt.Fprintln(w)
-		printLogs(w, status.Logs)
+		printLogStatuses(w, status.Logs)
 	}
+}
+
+func printLogStatuses(w io.Writer, logs []*api.LogSummary) {
+	row(w, "LOG", "PROTOCOL", "SEQUENCER", "TAIL", "ENTRIES/S", "P50", "P99", "BACKLOG", "COPIES", "SEALED")
+	for _, log := range logs {
+		var tail, copies any = "", ""
+		s := cmp.Or(log.Status, new(api.LogStatus))
+		if s.Tail != nil {
+			tail = *s.Tail
+		}
+		if s.Copies != nil {
+			copies = *s.Copies
+		}
+		row(w, log.Name, protocolOf(log), log.Sequencer, tail, fmt.Sprintf("%.0f", s.EntriesPerSecond),
+			latency(s.LatencyP50), latency(s.LatencyP99), s.Backlog, copies, humanize.IBytes(log.SealedBytes))
+	}
+}
+
+func latency(d *durationpb.Duration) string {
+	if d == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.1fms", d.AsDuration().Seconds()*1000)
 }

@@ -149,7 +149,7 @@ func (c *Controller) Problems() []string {
 	var problems []string
 	for _, s := range c.stewards {
 		if s.stuck != nil && s.assess() != nil {
-			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v",
+			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; bring back the nodes that are down, or swap the log to other nodes or another protocol",
 				s.log.Name(), c.Since(s.stuckSince).Round(time.Second), c.Name, s.stuck))
 		}
 	}

@@ -31,7 +31,6 @@ type space struct {
 	free, used int64 // free is the last measurement, less what files have grown since
 	measured   time.Time
 	measuring  bool
-	lent       int64 // of the reserve, until the disk has room again
 }
 
 // Health answers from memory, so it works when the disk does not.
@@ -65,19 +64,13 @@ func (s *Store) full() bool {
 	if s.short() && len(s.spares.kept) > 0 {
 		s.reap()
 	}
-	if s.space.free >= s.opts.Reserve {
-		s.space.lent = 0
-	}
-	return s.space.free < s.opts.Reserve-s.space.lent
+	return s.space.free < s.opts.Reserve
 }
 
-// Lend lets a full disk write a little of its reserve, and half of it in all. An
-// open segment can be freed only after another has been opened.
-func (s *Store) Lend() {
-	if s.full() {
-		s.space.lent = min(s.opts.Reserve-s.space.free+s.opts.Reserve/16, s.opts.Reserve/2)
-	}
-}
+// exhausted reports whether writes must be refused. A full disk still lends half of its reserve
+// to the appends that were in flight and to the checkpoints of new segments. Without those a
+// log could answer no tail check after a restart, nor free its open segment after a trim.
+func (s *Store) exhausted() bool { return s.full() && s.space.free < s.opts.Reserve/2 }
 
 // short reports whether the disk is too close to full to keep spares.
 func (s *Store) short() bool { return s.space.free < 2*s.opts.Reserve }

@@ -132,6 +132,7 @@ func (s *Store) Scrub(id uint64, done func(Contents, error)) {
 			done(Contents{}, err)
 			return
 		}
+		s.Meter.ScrubbedCopies++
 		s.Inspect(id, done)
 	})
 }
@@ -155,6 +156,7 @@ func (c *copyFile) scrubSome(t *loop.Task, rest Range) (Range, error) {
 		return Range{}, nil
 	}
 	_, err := c.fetch(t, points)
+	c.store.Meter.ScrubbedBytes += uint64(points[len(points)-1].end() - points[0].position)
 	return Range{points[len(points)-1].To, rest.To}, err
 }
 
@@ -166,6 +168,7 @@ func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, err er
 		return err
 	})
 	if len(lost) > 0 {
+		c.store.Meter.Damaged++
 		c.edit(func(x *index) {
 			for _, p := range lost {
 				x.lose(p)

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/loglet"
@@ -32,7 +33,8 @@ var (
 	ErrDamaged = errors.New("the copy is damaged")
 	// ErrDeleted means that the copy was deleted meanwhile.
 	ErrDeleted = errors.New("the copy is deleted")
-	// ErrFull means that nothing was written, because only the reserve is free.
+	// ErrFull means that nothing was written, because too little of the reserve is free. In a
+	// [Health] it comes sooner, once only the reserve is.
 	ErrFull = errors.New("the disk is nearly full: trim a log or add a node")
 	// ErrVersion means that a file is in a format that this program does not know.
 	ErrVersion = errors.New("written by a newer version of Switchyard")
@@ -88,6 +90,8 @@ type Contents struct {
 
 // A Store holds the copies in one folder.
 type Store struct {
+	Meter Meter
+
 	loop *loop.Loop
 	fs   FS
 	opts Options
@@ -176,7 +180,7 @@ func (s *Store) OnMiss(f func(id uint64)) { s.onMiss = f }
 // Prepare makes the copy's file, which its first write would otherwise wait
 // for. A busy copy gets a recycled file if there is one.
 func (s *Store) Prepare(id uint64, busy bool, done func(error)) {
-	if s.copies[id] == nil && s.full() {
+	if s.copies[id] == nil && s.exhausted() {
 		done(ErrFull)
 		return
 	}
@@ -253,6 +257,10 @@ func (s *Store) block(t *loop.Task, work func() error) error {
 
 // fail records a write or a sync that failed, for [Store.Health].
 func (s *Store) fail(c *copyFile, err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		s.space.free = 0 // until it is measured again
+		return fmt.Errorf("%w (%w)", ErrFull, err)
+	}
 	s.failure, s.failedAt = fmt.Errorf("copy %016x: %w", c.id, err), s.loop.Now()
 	return s.failure
 }

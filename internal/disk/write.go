@@ -76,7 +76,7 @@ func (c *copyFile) flush() {
 	case c.occupied, c.settled == len(c.queue):
 	case c.refusal != nil:
 		c.settle(len(c.queue), c.refusal)
-	case s.full():
+	case s.exhausted():
 		c.settle(len(c.queue), ErrFull)
 	default:
 		c.occupied = true
@@ -130,6 +130,9 @@ func (c *copyFile) writeGroup() {
 		s.buffers.put(buf, large)
 		s.writes.leave()
 		c.pace(size, s.loop.Since(began))
+		if s.Meter.OnSync != nil {
+			s.Meter.OnSync(s.loop.Since(began))
+		}
 		c.finishGroup(g, err)
 		c.vacate()
 	})

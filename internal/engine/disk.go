@@ -61,6 +61,9 @@ func (e *Engine) TimeFsync() (done func(took time.Duration, err error)) {
 		if err == nil {
 			j.recent = append(j.recent[max(0, len(j.recent)+1-fsyncWindow):], fsync{j.pending, took})
 		}
+		if e.OnFsync != nil {
+			e.OnFsync(took)
+		}
 		if err == nil && j.err != nil {
 			j.mended = e.Now()
 		}

@@ -52,10 +52,18 @@ type Engine struct {
 	Controller *controller.Controller
 	Keeper     *keeper.Keeper
 
+	// OnFsync, if set, is told how long each fsync for the node's count took.
+	OnFsync func(took time.Duration)
+
 	config   Config
 	disk     diskJudge
 	draining bool
-	problems []func() []string
+	// problems and warnings are the sources of what this node has to say in a survey.
+	problems, warnings []func() []string
+	// storeAnswered is when the metadata store last passed a survey's check, and checked
+	// has the placements that have passed theirs since checkedSince.
+	storeAnswered, checkedSince time.Time
+	checked                     map[uint64]bool
 }
 
 // New starts an engine. It serves its peers at once, and clients after [Engine.Join].
@@ -79,18 +87,18 @@ func New(config Config) *Engine {
 		e.Peers.SetNodes(names)
 	})
 	marksMethod.Handle(endpoint, e.serveMarks)
-	problemsMethod.Handle(endpoint, func(_ string, _ *rpc.Nothing, reply func(*[]string, error)) {
-		problems := slices.Concat(e.Controller.Problems(), e.Gateway.Problems(), e.Keeper.Problems())
-		for _, more := range e.problems {
-			problems = append(problems, more()...)
-		}
-		reply(&problems, nil)
-	})
+	testifyMethod.Serve(endpoint, e.testify)
 	return e
 }
 
 // AddProblems adds a source of what this node has to say in a status.
 func (e *Engine) AddProblems(source func() []string) { e.problems = append(e.problems, source) }
+
+// AddWarnings adds a source of what does not yet make the cluster unhealthy, such as a coming expiry.
+func (e *Engine) AddWarnings(source func() []string) { e.warnings = append(e.warnings, source) }
+
+// DiskMeter returns that of the node's disk.
+func (e *Engine) DiskMeter() *disk.Meter { return &e.config.Disk.Meter }
 
 // Join records this node in the metadata store, and waits until it has every chain.
 func (e *Engine) Join(t *loop.Task) error {

@@ -3,58 +3,201 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/peers"
-	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-const statusPatience = 500 * time.Millisecond
+const (
+	// A log cannot keep up once some append has been this old at every look, for seconds.
+	standingLimit = 250 * time.Millisecond
+	// maxLines bounds the problems, and the warnings, since one fault can hit a thousand logs.
+	maxLines = 100
+)
 
-var problemsMethod = rpc.Method[rpc.Nothing, []string]{Name: "engine.problems"}
+// A Survey is the state of the whole cluster, as one node and those that it reaches see it.
+// `status`, /healthz and the metrics all show a survey, which is why they agree.
+// It needs no metadata store: without one, the chains are those that the node last heard of.
+type Survey struct {
+	// Problems make the cluster unhealthy. Warnings are about what will go wrong, or would at
+	// the next fault, and no waiting cures them. Each is one line that says what to do.
+	Problems, Warnings []string
+	Logs               map[string]*LogSurvey
+	Repair             keeper.Progress
+}
 
-// Problems says what is wrong with the cluster, as this node and those that it can reach see it.
-func (e *Engine) Problems(t *loop.Task) []string {
-	var problems []string
-	say := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
-	if err := e.Store.Sync(t); err != nil {
-		say("the metadata store does not answer: open segments keep working, but no log can be handed over until a majority of its members is back")
+// A LogSurvey is one log's part of a [Survey].
+type LogSurvey struct {
+	// Tail is the sequencer's commit point, or nil if the sequencer did not answer.
+	Tail *batch.Position
+	// Load is that of all gateways together.
+	gateway.Load
+	// Copies is the fewest that any of its segments has within reach, or nil if nodes hold none.
+	Copies *int
+	// Stopped is set if some clients get no service.
+	Stopped bool
+}
+
+// Healthy reports whether there are no problems.
+func (s *Survey) Healthy() bool { return len(s.Problems) == 0 }
+
+func (s *Survey) say(format string, args ...any) {
+	s.Problems = append(s.Problems, fmt.Sprintf(format, args...))
+}
+
+// Problems is those of a [Engine.Survey].
+func (e *Engine) Problems(t *loop.Task) []string { return e.Survey(t).Problems }
+
+// Survey asks every node that is up. It takes up to three seconds if the store or a node does not answer.
+func (e *Engine) Survey(t *loop.Task) *Survey {
+	s := &Survey{Logs: map[string]*LogSurvey{}}
+	storeErr := e.checkStore(t)
+	if storeErr != nil {
+		s.say("the metadata store does not answer: open segments keep working, but no log can be handed over until a majority of its members is back; start those, or see \"A lost majority\" in the runbooks")
 	} else if _, ok := e.Store.Node(e.Name); !ok {
-		say("node %s is starting, and has not yet joined the cluster", e.Name)
+		s.say("node %s is starting, and has not yet joined the cluster: wait for it", e.Name)
 	}
 	nodes := slices.Clone(e.Peers.All())
-	theirs := make([][]string, len(nodes))
+	heard := make([]*testimony, len(nodes))
 	_ = loop.Each(t, nodes, func(t *loop.Task, i int, p *peers.Peer) error {
-		if reply, err := problemsMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, statusPatience); err == nil {
-			theirs[i] = *reply
-		}
-		return nil // A node that does not answer is reported below.
+		heard[i] = e.hear(t, p, storeErr == nil)
+		return nil
 	})
-	for _, p := range nodes {
-		if !p.Up {
-			say("node %s has been down for %v: start it again, or retire it", p.Name, e.Since(p.Since).Round(time.Second))
-		} else if p.DiskState == peers.DiskSlow || p.DiskState == peers.DiskFailed {
-			say("the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Sick)
-		} else if p.Sick != "" {
-			say("node %s gets no new segments: %s", p.Name, p.Sick)
+
+	e.surveyNodes(s, nodes, heard)
+	heard = slices.DeleteFunc(heard, func(h *testimony) bool { return h == nil })
+	e.surveyLogs(s, heard)
+	for _, h := range heard {
+		s.Problems, s.Warnings = append(s.Problems, h.Problems...), append(s.Warnings, h.Warnings...)
+	}
+	e.surveyCopies(t, s)
+	s.Problems, s.Warnings = tidy(s.Problems), tidy(s.Warnings)
+	return s
+}
+
+// hear returns a node's testimony, or nil. It waits for no node that is down.
+func (e *Engine) hear(t *loop.Task, p *peers.Peer, storeAnswers bool) *testimony {
+	if p.Down {
+		return nil
+	}
+	call := loop.Spawn(t, func(t *loop.Task) (*testimony, error) {
+		return testifyMethod.Call(t, e.Endpoint, p.Name, &testifyRequest{storeAnswers}, 2*stuckAfter)
+	})
+	for !call.DoneWithin(t, stuckAfter/20) {
+		if e.Peers.Watch(p.Name); p.Down {
+			return nil
 		}
 	}
-	problems = append(problems, e.Peers.ClockProblems()...)
+	heard, _ := call.Wait(t)
+	return heard
+}
+
+func (e *Engine) surveyNodes(s *Survey, nodes []*peers.Peer, heard []*testimony) {
+	const checkLink = "check the network, the addresses and the certificates between them"
+	for i, p := range nodes {
+		reaches := func(other *peers.Peer) bool {
+			return other.Up && other.Name != e.Name && !slices.Contains(other.Unreachable, p.Name)
+		}
+		switch {
+		case p.Down && e.Since(p.Since) > stuckAfter && slices.ContainsFunc(nodes, reaches):
+			s.say("nodes %s and %s cannot connect: %s", min(e.Name, p.Name), max(e.Name, p.Name), checkLink)
+		case !p.Up:
+			s.say("node %s has been down for %v: start it again, or retire it", p.Name, e.Since(p.Since).Round(time.Second))
+		case heard[i] == nil:
+			s.say("node %s answers pings but not questions: see its log, and restart it if that lasts", p.Name)
+		case p.DiskState == peers.DiskSlow || p.DiskState == peers.DiskFailed:
+			s.say("the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Sick)
+		case p.DiskState == peers.DiskFull:
+			s.say("node %s gets no new segments: %s", p.Name, p.Sick)
+		case p.Sick != "":
+			s.say("node %s gets no new segments for now, after %s: check its disk", p.Name, p.Sick)
+		}
+		if heard[i] == nil {
+			continue
+		}
+		for _, name := range heard[i].Unreachable {
+			if other := e.Peers.Get(name); other.Up && e.Since(other.Since) > stuckAfter {
+				s.say("nodes %s and %s cannot connect: %s", min(p.Name, name), max(p.Name, name), checkLink)
+			}
+		}
+	}
+	s.Problems = append(s.Problems, e.Peers.ClockProblems()...)
+}
+
+func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 	for _, c := range e.Store.Chains() {
-		if open := c.Open(); open.Restored != nil && open.Forfeit == nil {
-			say("log %q was restored from a backup, and may have gone on after position %d: to give up what followed, see 'switchyard log accept-loss %[1]s --from %[3]d'",
+		s.Logs[c.Name] = new(LogSurvey)
+	}
+	faults := map[string]string{}
+	for _, h := range heard {
+		for _, part := range h.Logs {
+			l := s.Logs[part.Name]
+			if l == nil {
+				continue
+			}
+			if l.Add(part.Load); part.Tail != nil && (l.Tail == nil || *part.Tail > *l.Tail) {
+				l.Tail = part.Tail
+			}
+			if part.Fault != "" && (part.Tail != nil || faults[part.Name] == "") { // The sequencer knows best.
+				faults[part.Name] = part.Fault
+			}
+		}
+	}
+	for _, c := range e.Store.Chains() {
+		l, open, log := s.Logs[c.Name], c.Open(), e.Logs.Get(c.Name)
+		before := len(s.Problems)
+		if open.Restored != nil && open.Forfeit == nil {
+			s.say("log %q was restored from a backup, and may have gone on after position %d: to give up what followed, see 'switchyard log accept-loss %[1]s --from %[3]d'",
 				c.Name, open.Restored.Position, open.Start)
-		} else if e.Peers.Lost(open.Sequencer, open.Run, e.Logs.Get(c.Name).Opened) {
-			say("log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet", c.Name, open.Sequencer)
-		} else if c.Wish != nil {
-			say("log %q has not finished its swap to %s", c.Name, c.Wish.Layout.Protocol)
+		} else if e.Peers.Lost(open.Sequencer, open.Run, log.Opened) {
+			s.say("log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
+		} else if err := e.Gateway.NoRoom(log); err != nil {
+			s.say("%v", err)
+		} else if faults[c.Name] != "" {
+			s.say("log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, faults[c.Name])
+		}
+		if l.Stopped = len(s.Problems) > before; !l.Stopped && l.Standing > standingLimit {
+			s.say("log %q cannot keep up, and %s entries wait: send it less, or swap it from %s to a faster protocol or faster nodes",
+				c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
+		}
+		if c.Wish != nil {
+			s.say("log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Wish.Layout.Protocol, open.Placement.Protocol)
 		}
 	}
-	for _, problem := range slices.Concat(theirs...) {
-		if !slices.Contains(problems, problem) {
-			problems = append(problems, problem)
+}
+
+func (e *Engine) surveyCopies(t *loop.Task, s *Survey) {
+	s.Repair = e.Keeper.Repair(t)
+	if s.Problems = append(s.Problems, s.Repair.Stuck...); !s.Repair.Done {
+		s.say("%d segments are under-replicated, with %s to repair: bring back any node that is down, or wait for the repair",
+			s.Repair.Segments, humanize.IBytes(s.Repair.Bytes))
+	}
+	redundancy := e.Keeper.Redundancy(t)
+	s.Problems, s.Warnings = append(s.Problems, redundancy.Problems...), append(s.Warnings, redundancy.Warnings...)
+	for name, l := range s.Logs {
+		if copies, known := redundancy.Copies[name]; known {
+			l.Copies = &copies
 		}
 	}
-	return problems
+}
+
+// tidy puts each on one line, and drops those that several nodes have reported.
+func tidy(lines []string) (unique []string) {
+	seen := map[string]bool{}
+	for _, line := range lines {
+		if line = strings.ReplaceAll(line, "\n", "; "); !seen[line] {
+			seen[line], unique = true, append(unique, line)
+		}
+	}
+	if more := len(unique) - maxLines; more > 0 {
+		unique = append(unique[:maxLines], fmt.Sprintf("there are %d more: mend those above first", more))
+	}
+	return unique
 }

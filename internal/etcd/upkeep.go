@@ -81,3 +81,8 @@ func (m *Member) clearAlarm(ctx context.Context) {
 		}
 	}
 }
+
+// Size returns that of the member's database, and the size beyond which it refuses writes.
+func (m *Member) Size() (bytes, quota uint64) {
+	return uint64(m.server.Backend().Size()), uint64(tunings[m.config.Profile].quota)
+}

@@ -30,6 +30,9 @@ type Gateway struct {
 	doors    map[*virtuallog.Log]*door
 	traffic  Traffic
 	readers  list.List // of *Reader
+	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
+	full  []string
+	roomy int
 }
 
 // A door is the gateway's state for one log.
@@ -38,6 +41,7 @@ type door struct {
 	tails  tails
 
 	traffic     Traffic
+	looks       []look // oldest first, and never none
 	readFailure readFailure
 }
 
@@ -54,6 +58,9 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table) *Gateway {
 		}
 	})
 	e.Every(time.Second, g.reviewReaders)
+	e.Every(time.Second, g.sampleLoads)
+	e.Every(time.Second, func() { g.reviewRoom(logs) })
+	peers.OnChange(g.surveyDisks)
 	return g
 }
 
@@ -62,6 +69,7 @@ func (g *Gateway) door(log *virtuallog.Log) *door {
 		g.doors[log] = &door{
 			outbox: outbox{Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()}},
 			tails:  tails{Gateway: g, log: log},
+			looks:  []look{{at: g.endpoint.Now()}},
 		}
 	}
 	return g.doors[log]
@@ -73,6 +81,11 @@ func (g *Gateway) door(log *virtuallog.Log) *door {
 func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func([]writers.Answer, error)) {
 	if log.Deleted {
 		done(nil, metastore.NoSuchLog(log.Name()))
+		return
+	}
+	if err := g.NoRoom(log); err != nil {
+		g.refuse(log, len(records), err)
+		done(nil, err)
 		return
 	}
 	g.door(log).outbox.add(records, done)

@@ -48,7 +48,9 @@ func (c *tails) ask(t *loop.Task) {
 		tail, err := sequencer.CheckTail(t, c.endpoint, c.log)
 		switch {
 		case err == nil:
-			c.log.Progress()
+			if len(c.door(c.log).outbox.queue) == 0 { // A sequencer can answer tail checks and still commit nothing.
+				c.log.Progress()
+			}
 			c.answer(sharing, tail, nil)
 		case t.Since(c.progress) > patience:
 			c.answer(len(c.waiting), nil, gaveUp(c.log, err))

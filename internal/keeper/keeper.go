@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/disk"
@@ -75,7 +74,6 @@ type ward struct {
 	changed  time.Time // when this node last heard of a change to its chain
 	trimming *chore
 	dating   *chore
-	trimSeen batch.Position
 	// setbacks are the segments on which this node's last step did not finish the work, by number.
 	setbacks map[uint64]*setback
 	// alarms are set for the segments that time alone will give a job, by number.

@@ -15,7 +15,7 @@ const (
 	rest step = iota
 	// relocate moves it to another protocol, or gives up a move that is no longer wanted.
 	relocate
-	// spread moves one of its copies to a zone that has fewer.
+	// spread moves one of its copies to a zone that has fewer, or gives a single copy two more.
 	spread
 	// fill makes its copies whole, where they are.
 	fill
@@ -33,7 +33,7 @@ func (k *Keeper) nextStep(w *ward, s *chain.Segment) step {
 		return fill
 	case s.Moving != nil || k.destination(w.Chain, s) != chain.Destination{}:
 		return relocate
-	case anyGroup(s.Placement, k.spreadable):
+	case k.spreadable(w.Chain, s):
 		return spread
 	case k.damagedInArchive(s): // It comes after relocate, which is the way out of a location that is gone for good.
 		return fill
@@ -118,8 +118,8 @@ func (k *Keeper) target(c *chain.Chain, s *chain.Segment) (*loglet.Placement, er
 	if to := k.destination(c, s); to != (chain.Destination{}) {
 		return k.place(to, c.Layout, k.candidates())
 	}
-	if anyGroup(s.Placement, k.spreadable) {
-		return new(k.spread(s.Placement)), nil
+	if k.spreadable(c, s) {
+		return new(k.spread(c, s.Placement)), nil
 	}
 	return nil, nil
 }

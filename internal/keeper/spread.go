@@ -3,6 +3,7 @@ package keeper
 import (
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/zones"
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -28,18 +29,31 @@ func (k *Keeper) crowded(group []loglet.Member) int {
 	return zones.Crowded(own, spares)
 }
 
-func (k *Keeper) spreadable(group []loglet.Member) bool { return k.view.zoned && k.crowded(group) >= 0 }
+// single reports whether a group is the one copy of a log that now wants more, and there are nodes for them.
+func (k *Keeper) single(c *chain.Chain, group []loglet.Member) bool {
+	return len(group) == 1 && c.Layout.Replicas > 1 && k.present(group[0]) && !k.unwanted(group[0]) && len(k.view.targets) >= 3
+}
 
-// spread moves one copy of each crowded group to the zone that has the fewest.
-func (k *Keeper) spread(p loglet.Placement) loglet.Placement {
+func (k *Keeper) spreadable(c *chain.Chain, s *chain.Segment) bool {
+	return anyGroup(s.Placement, func(group []loglet.Member) bool {
+		return k.single(c, group) || k.view.zoned && k.crowded(group) >= 0
+	})
+}
+
+// spread moves one copy of each crowded group to the zone that has the fewest, and makes three of a single one.
+func (k *Keeper) spread(c *chain.Chain, p loglet.Placement) loglet.Placement {
 	p.Members, p.Children = slices.Clone(p.Members), slices.Clone(p.Children)
 	for i, child := range p.Children {
-		p.Children[i] = k.spread(child)
+		p.Children[i] = k.spread(c, child)
 	}
-	if i := k.crowded(p.Members); i >= 0 {
-		if spares := k.candidates(k.staying(p.Members)...); len(spares) > 0 {
-			p.Members[i] = loglet.Member{Node: spares[0].Node, Disk: spares[0].Disk, Copy: k.NewID()}
-		}
+	spares := k.candidates(k.staying(p.Members)...)
+	spare := func(i int) loglet.Member {
+		return loglet.Member{Node: spares[i].Node, Disk: spares[i].Disk, Copy: k.NewID()}
+	}
+	if k.single(c, p.Members) && len(spares) >= 2 {
+		p.Members = append(p.Members, spare(0), spare(1))
+	} else if i := k.crowded(p.Members); i >= 0 && len(spares) > 0 {
+		p.Members[i] = spare(0)
 	}
 	return p
 }

@@ -106,7 +106,7 @@ func (k *Keeper) Repair(t *loop.Task) Progress {
 		p.Stuck = append(p.Stuck, k.describeMissing(m.c, m.first, m.last))
 	}
 	if more := len(missing) - maxProblems; more > 0 {
-		p.Stuck = append(p.Stuck, fmt.Sprintf("%d more ranges of positions are out of reach", more))
+		p.Stuck = append(p.Stuck, fmt.Sprintf("%d more ranges of positions are out of reach: mend those above first", more))
 	}
 	if len(damaged) > 0 {
 		p.Stuck = append(p.Stuck, describeDamage(damaged[0].c, damaged[0].first, len(damaged)))
@@ -189,6 +189,8 @@ func (k *Keeper) problems(about topic) []string {
 			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)
 			if errors.Is(b.err, errUnreadable) {
 				problem += "; bring its copies back, " + remedy(w.Chain, s, s)
+			} else {
+				problem += "; check the disks or the archive that they are copied to"
 			}
 			problems = append(problems, strings.ReplaceAll(problem, "\n", "; "))
 			break

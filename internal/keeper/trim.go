@@ -22,10 +22,6 @@ const (
 // reviewTrim is cheap, because every node calls it at every change of every chain.
 func (k *Keeper) reviewTrim(w *ward) {
 	c := w.Chain
-	if c.Trim > w.trimSeen && c.Trim > c.Open().Start {
-		k.disk.Lend()
-	}
-	w.trimSeen = c.Trim
 	if k.trims(w) && (k.watchful(w) || c.Drop(c.Open().Number) != nil) {
 		w.trimming.poke()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 )
 
@@ -39,13 +40,21 @@ var (
 	connections   = gauge("connections", "Open connections of clients, by gRPC or by line.")
 	readers       = gauge("readers", "Reads in progress.")
 
-	stuck            = gauge("stuck", "Things that make no progress, as /healthz lists them.")
+	stuck            = gauge("stuck", "Problems of the whole cluster, as status and /healthz list them.")
+	warnings         = gauge("warnings", "Warnings of the whole cluster, as status lists them.")
+	stoppedLogs      = gauge("stopped_logs", "Logs that some clients get no service from.")
+	metadataLeader   = gauge("metadata_leader", "1 if this node's member leads the metadata store.")
+	metadataBytes    = gauge("metadata_size_bytes", "Size of the database of this node's member of the metadata store, if it has one.")
+	metadataQuota    = gauge("metadata_quota_bytes", "Size beyond which that member refuses writes.")
+	scrubbedBytes    = counter("scrub_bytes_total", "Bytes of this node's copies that the scrub has read.")
+	scrubbedCopies   = counter("scrub_copies_total", "Copies that the scrub has read to the end.")
+	damage           = counter("disk_damage_total", "Times that the scrub or a read has found damage in a copy.")
 	peerCount        = gauge("peers", "Nodes, this one included, as this one sees them.", "state")
 	metadataMembers  = gauge("metadata_members", "Nodes that embed the metadata store, as this one sees them.", "state")
 	metadataRequests = counter("metadata_requests_total", "Requests of this node to the metadata store.")
 	diskUsed         = gauge("disk_used_bytes", "Size of this node's copies of segments.")
 	diskFree         = gauge("disk_free_bytes", "Space left for more.")
-	diskSick         = gauge("disk_sick", "1 if the disk is full, has failed or has stalled.")
+	diskSick         = gauge("disk_sick", "1 if the disk is full, hung or dead, or far slower than those of other nodes.")
 	underReplicated  = gauge("under_replicated_segments", "Segments of all logs that lack a copy, as this node sees them.")
 	repairBytes      = gauge("under_replicated_bytes", "Size of those that are sealed: what is left to repair.")
 	moving           = gauge("moving_segments", "Segments of all logs that are being copied to a new place.")
@@ -55,6 +64,10 @@ var (
 	logTail     = gauge("log_tail", "The first unwritten position.", "log", "protocol")
 	logBytes    = gauge("log_bytes", "Size of one copy of the log's segments.", "log")
 	logSegments = gauge("log_segments", "Length of the log's chain.", "log")
+	logRate     = gauge("log_entries_per_second", "Entries acknowledged by all gateways, over the last few seconds.", "log")
+	logLatency  = gauge("log_latency_p99_seconds", "How long all gateways held appends, over the last few seconds.", "log")
+	logBacklog  = gauge("log_backlog_entries", "Entries that wait at all gateways for an answer.", "log")
+	logCopies   = gauge("log_copies", "The fewest copies that any segment has within reach.", "log")
 	cursorLag   = gauge("log_cursor_lag_entries", "How far the log's slowest cursor is behind its tail.", "log")
 	// A node whose readers have stalled stops hearing of the tail, so it cannot tell their lag itself.
 	readerPosition = gauge("log_reader_position", "Where this node's slowest reader is. Its lag is switchyard_log_tail less this.", "log")
@@ -72,9 +85,17 @@ func newPauses() *prometheus.HistogramVec {
 	return pauses
 }
 
+func newFsyncs() *prometheus.HistogramVec {
+	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "switchyard_fsync_seconds",
+		Help:    "Latency of synced writes: those of segments, and the small ones for the node's count, by which it judges its disk.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 17),
+	}, []string{"of"})
+}
+
 type sample []prometheus.Metric
 
-func add[N ~int | ~uint64](s *sample, m metric, value N, labels ...string) {
+func add[N ~int | ~uint64 | ~float64](s *sample, m metric, value N, labels ...string) {
 	*s = append(*s, prometheus.MustNewConstMetric(m.desc, m.kind, float64(value), labels...))
 }
 
@@ -84,19 +105,39 @@ func (m *Monitor) Describe(chan<- *prometheus.Desc) {}
 // Collect implements [prometheus.Collector].
 func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	m.pauses.Collect(out)
+	m.fsyncs.Collect(out)
 	var s sample
 	add(&s, connections, m.server.Connections())
 	add(&s, refusals, m.server.Refusals())
-	add(&s, metadataRequests, m.metadataRequests())
-	fromLoop, err := look(m, "metrics", func(t *loop.Task) sample {
-		return slices.Concat(m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), m.sampleLogs())
-	})
+	add(&s, metadataRequests, m.metadata.Requests())
+	var fromLoop sample
+	survey, err := m.survey()
+	if err == nil {
+		fromLoop, err = look(m, "metrics", func(t *loop.Task) sample {
+			return slices.Concat(sampleSurvey(survey), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), m.sampleLogs(survey))
+		})
+	}
 	if err != nil {
 		add(&s, stuck, 1)
 	}
 	for _, metric := range append(s, fromLoop...) {
 		out <- metric
 	}
+}
+
+func sampleSurvey(survey *engine.Survey) (s sample) {
+	stopped := 0
+	for _, l := range survey.Logs {
+		if l.Stopped {
+			stopped++
+		}
+	}
+	add(&s, stuck, len(survey.Problems))
+	add(&s, warnings, len(survey.Warnings))
+	add(&s, stoppedLogs, stopped)
+	add(&s, underReplicated, survey.Repair.Segments)
+	add(&s, repairBytes, survey.Repair.Bytes)
+	return s
 }
 
 func (m *Monitor) sampleGateway() (s sample) {
@@ -151,31 +192,35 @@ func (m *Monitor) sampleNodes() (s sample) {
 	add(&s, diskUsed, self.Used)
 	add(&s, diskFree, self.Free)
 	add(&s, diskSick, min(len(self.Sick), 1))
-	add(&s, stuck, len(m.stuck()))
+	meter := e.DiskMeter()
+	add(&s, scrubbedBytes, meter.ScrubbedBytes)
+	add(&s, scrubbedCopies, meter.ScrubbedCopies)
+	add(&s, damage, meter.Damaged)
+
+	usage, leads := m.metadata.Usage(), 0
+	if usage.Leads {
+		leads = 1
+	}
+	add(&s, metadataLeader, leads)
+	add(&s, metadataBytes, usage.Bytes)
+	add(&s, metadataQuota, usage.Quota)
 	return s
 }
 
 func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
 	k := m.server.Engine.Keeper
-	var lacking, lackingBytes, onTheMove uint64
+	onTheMove := 0
 	for _, segment := range k.Segments(t) {
-		if k.UnderReplicated(segment) {
-			if lacking++; segment.End != nil {
-				lackingBytes += segment.End.Bytes
-			}
-		}
 		if segment.Moving != nil {
 			onTheMove++
 		}
 	}
-	add(&s, underReplicated, lacking)
-	add(&s, repairBytes, lackingBytes)
 	add(&s, moving, onTheMove)
 	add(&s, copied, k.Copied)
 	return s
 }
 
-func (m *Monitor) sampleLogs() (s sample) {
+func (m *Monitor) sampleLogs(survey *engine.Survey) (s sample) {
 	e := m.server.Engine
 	for _, c := range e.Store.Chains() {
 		own := e.Sequencers.Sequencer(e.Logs.Get(c.Name))
@@ -186,6 +231,14 @@ func (m *Monitor) sampleLogs() (s sample) {
 		add(&s, logTail, tail, c.Name, c.Open().Placement.Protocol)
 		add(&s, logBytes, c.Segments.Bytes()+own.Mark().Bytes, c.Name)
 		add(&s, logSegments, c.Segments.Len(), c.Name)
+		if l := survey.Logs[c.Name]; l != nil {
+			add(&s, logRate, l.Rate, c.Name)
+			add(&s, logLatency, l.Latency(0.99).Seconds(), c.Name)
+			add(&s, logBacklog, l.Backlog, c.Name)
+			if l.Copies != nil {
+				add(&s, logCopies, *l.Copies, c.Name)
+			}
+		}
 		if len(c.Cursors) > 0 {
 			add(&s, cursorLag, tail-min(tail, slices.Min(slices.Collect(maps.Values(c.Cursors)))), c.Name)
 		}

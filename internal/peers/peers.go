@@ -72,6 +72,8 @@ const (
 // A ping names the nodes that its sender takes to be down, so that the receiver checks on them too.
 type pingRequest struct {
 	Unreachable []string `cbor:",omitempty"`
+	// News is set if the sender's disk has changed its state, so that the receiver asks at once.
+	News bool `cbor:",omitempty"`
 }
 
 var ping = rpc.Method[pingRequest, Report]{Name: "peers.ping"}
@@ -102,12 +104,13 @@ type Peer struct {
 
 // A Table is a node's opinion of every node, itself included.
 type Table struct {
-	endpoint *rpc.Endpoint
-	report   func() Report
-	peers    []*Peer // by name
-	onChange []func()
-	roused   loop.Signal
-	beat     time.Time // on which every peer was last pinged
+	endpoint  *rpc.Endpoint
+	report    func() Report
+	peers     []*Peer // by name
+	onChange  []func()
+	roused    loop.Signal
+	announced DiskState // of this node
+	beat      time.Time // on which every peer was last pinged
 	// listed is set once the nodes are known. Until then this node would be a majority by itself.
 	listed bool
 }
@@ -123,7 +126,7 @@ func New(e *rpc.Endpoint, report func() Report) *Table {
 				t.Watch(name)
 			}
 		}
-		if p := t.find(from); p != nil && !p.Up && p.quiet > 0 {
+		if p := t.find(from); p != nil && (req.News || !p.Up && p.quiet > 0) {
 			t.ping(p)
 		}
 	})
@@ -230,7 +233,23 @@ func (t *Table) ownReport() *Report {
 	report := t.report()
 	report.Clock = t.endpoint.Now().UnixNano()
 	report.Unreachable = t.unreachable()
+	if report.DiskState != t.announced {
+		t.announced = report.DiskState
+		t.endpoint.Soon(t.announce)
+	}
 	return &report
+}
+
+// announce tells every node to ask for a new report. A gateway that pings this node only twice
+// a second would otherwise go on sending appends to a full disk until its reserve was gone.
+func (t *Table) announce() {
+	for _, p := range t.peers {
+		if p.Name == t.endpoint.Name {
+			t.ping(p)
+		} else if !p.Down {
+			ping.Go(t.endpoint, p.Name, &pingRequest{News: true}, pingTimeout, func(*Report, error) {})
+		}
+	}
 }
 
 func (t *Table) unreachable() (names []string) {
@@ -281,7 +300,7 @@ func (t *Table) ping(p *Peer) {
 	}
 	p.silent = max(p.silent, 1)
 	t.roused.Broadcast()
-	ping.Go(t.endpoint, p.Name, &pingRequest{t.unreachable()}, pingTimeout, func(report *Report, err error) {
+	ping.Go(t.endpoint, p.Name, &pingRequest{Unreachable: t.unreachable()}, pingTimeout, func(report *Report, err error) {
 		if err == nil && !now.Before(p.Asked) {
 			t.heard(p, report, now)
 		}

@@ -25,8 +25,8 @@ func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Edge, error)) 
 		reply(&mark, nil)
 		return
 	}
-	if s.Err != nil {
-		reply(nil, s.Err)
+	if s.deposed != nil {
+		reply(nil, s.deposed)
 		return
 	}
 	f := &follower{reply: reply}
@@ -43,7 +43,7 @@ func (s *Sequencer) publish() {
 	s.log.Publish(s.Segment.ID, mark)
 	for _, f := range s.followers {
 		f.stop()
-		f.reply(&mark, s.Err)
+		f.reply(&mark, s.deposed)
 	}
 	s.followers = nil
 }
@@ -66,8 +66,8 @@ func (s *Sequencer) checkTail(reply func(*Tail, error)) {
 }
 
 func (s *Sequencer) check() {
-	if s.Err != nil {
-		s.answer(s.checks, s.Err)
+	if s.deposed != nil {
+		s.answer(s.checks, s.deposed)
 		s.checks = nil
 	}
 	if s.checking || len(s.checks) == 0 || s.Started.IsZero() {
@@ -82,7 +82,7 @@ func (s *Sequencer) check() {
 			s.stop(err)
 		}
 		// A segment that was closed here can be succeeded while its loglet is still open.
-		s.answer(round, errors.Join(err, s.Err))
+		s.answer(round, errors.Join(err, s.deposed))
 		s.checking = false
 		s.check()
 	})

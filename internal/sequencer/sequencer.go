@@ -2,7 +2,7 @@
 // gateways submit into batches, and says what is committed.
 //
 // Committed means published here: every answer, mark and tail check follows
-// [Sequencer.mark], and none leaves a sequencer that has stopped.
+// [Sequencer.mark], and none leaves a sequencer that has been deposed.
 package sequencer
 
 import (
@@ -77,6 +77,9 @@ type Sequencer struct {
 	// Err says why the sequencer stopped, and Stopped when.
 	Err     error
 	Stopped time.Time
+	// deposed is Err, unless all that happened is that an append failed, as on full disks. The
+	// mark then stays the tail until someone seals or closes the segment, so readers are still served.
+	deposed error
 }
 
 // A Step numbers a submission. Those of one stream are decided in order or not at
@@ -206,8 +209,10 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	s.next, s.flights = b.End(), append(s.flights, completes)
 	s.out += len(b)
 	s.appender.Append(b, func(err error) {
-		if err != nil {
+		if errors.Is(err, loglet.ErrSealed) || err != nil && s.Started.IsZero() {
 			s.stop(err)
+		} else if err != nil {
+			s.stopAppends(err)
 		} else if s.Err == nil {
 			s.commit(b)
 		}
@@ -243,6 +248,15 @@ func (s *Sequencer) commit(b batch.Batch) {
 
 // stop is final. Whatever was out is unknown until the chain decides it.
 func (s *Sequencer) stop(err error) {
+	if s.deposed == nil {
+		s.deposed = err
+		s.stopAppends(err)
+		s.publish()
+		s.check()
+	}
+}
+
+func (s *Sequencer) stopAppends(err error) {
 	if s.Err != nil {
 		return
 	}
@@ -253,8 +267,6 @@ func (s *Sequencer) stop(err error) {
 	s.queue = append(slices.Concat(s.flights...), s.queue...)
 	s.flights = nil
 	s.abandon(func(*submission) bool { return true }, err)
-	s.publish()
-	s.check()
 	s.host.notify(s.log)
 }
 

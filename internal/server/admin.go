@@ -3,9 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
-	"fmt"
 
-	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -13,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -87,24 +86,37 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 	leader := make(chan string, 1)
 	go func() { leader <- s.MetadataLeader(ctx) }()
 	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
-		status := &api.StatusResponse{Problems: s.Engine.Problems(t)}
-		status.Logs = s.summaries()
-		repair := s.Engine.Keeper.Repair(t)
-		status.UnderReplicatedSegments, status.UnderReplicatedBytes = uint64(repair.Segments), repair.Bytes
-		if status.Problems = append(status.Problems, repair.Stuck...); !repair.Done {
-			status.Problems = append(status.Problems,
-				fmt.Sprintf("%d segments are under-replicated, with %s to repair", repair.Segments, humanize.IBytes(repair.Bytes)))
+		survey := s.Engine.Survey(t)
+		status := &api.StatusResponse{
+			Healthy: survey.Healthy(), Problems: survey.Problems, Warnings: survey.Warnings, Logs: s.summaries(),
+			UnderReplicatedSegments: uint64(survey.Repair.Segments), UnderReplicatedBytes: survey.Repair.Bytes,
+		}
+		for _, log := range status.Logs {
+			log.Status = logStatus(survey.Logs[log.Name])
 		}
 		for _, n := range s.Engine.Store.Nodes() {
 			status.Nodes = append(status.Nodes, s.nodeStatus(n))
 		}
-		status.Healthy = len(status.Problems) == 0
 		return status, nil
 	})
 	if name := <-leader; err == nil {
 		status.MetadataLeader = name
 	}
 	return visibleStatus(ctx, status), err
+}
+
+func logStatus(l *engine.LogSurvey) *api.LogStatus {
+	if l == nil {
+		return nil // It was made during the survey.
+	}
+	status := &api.LogStatus{Tail: (*uint64)(l.Tail), EntriesPerSecond: l.Rate, Backlog: l.Backlog, Serving: !l.Stopped}
+	if len(l.Waits) > 0 {
+		status.LatencyP50, status.LatencyP99 = durationpb.New(l.Latency(0.5)), durationpb.New(l.Latency(0.99))
+	}
+	if l.Copies != nil {
+		status.Copies = new(uint32(*l.Copies))
+	}
+	return status
 }
 
 func wish(ctx context.Context, id uint64, l *api.Layout) chain.Wish {

@@ -119,6 +119,8 @@ func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batc
 		case r := <-done:
 			if worthWaiting(ctx, r.err) {
 				continue
+			} else if e := api.AsError(r.err); attempt > 0 && e.GetCode() == api.Error_REFUSED {
+				return writers.Answer{}, api.Errorf(api.Error_UNKNOWN, "%v", e) // An earlier attempt may have landed.
 			} else if r.err != nil {
 				return writers.Answer{}, r.err
 			}

@@ -54,9 +54,5 @@ func (s *Site) healthy() error {
 	if err := s.serving(); err != nil {
 		return err
 	}
-	monitor := s.node.Load().monitor
-	if err := monitor.Healthy(); err != nil {
-		return err
-	}
-	return monitor.Ready()
+	return s.node.Load().monitor.Healthy()
 }

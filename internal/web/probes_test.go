@@ -64,8 +64,9 @@ func TestAHungLoopFailsEveryProbeOfItsOwnNode(t *testing.T) {
 	go first.Load().Soon(func() { <-hang })
 	for _, probe := range []string{"/livez", "/readyz", "/healthz"} {
 		sites["n1"].fails(t, probe, "has not turned")
-		sites["n2"].passes(t, probe)
 	}
+	sites["n2"].passes(t, "/livez", "/readyz")
+	sites["n2"].fails(t, "/healthz", "node n1 has been down")
 	assert.Contains(t, sites["n1"].ok(t, "GET /metrics", ""), "\nswitchyard_stuck 1\n")
 	release()
 	sites["n1"].passes(t, "/livez", "/readyz", "/healthz")
@@ -76,7 +77,7 @@ func TestAHalfDoneSwapIsUnhealthyButRestartsNothing(t *testing.T) {
 	sites["n1"].ok(t, "PUT /v1/logs/a", "")
 	go http.Post(string(sites["n1"])+"/v1/logs/a/swap", "", strings.NewReader(`{"protocol": "stubborn"}`)) // It waits in vain.
 	for _, s := range sites {
-		s.fails(t, "/healthz", "its swap to stubborn is half done")
+		s.fails(t, "/healthz", "has not finished its swap to stubborn")
 		s.passes(t, "/livez", "/readyz")
 	}
 	sites["n1"].ok(t, "POST /v1/logs/a/swap", `{"protocol": "quorum"}`)
@@ -90,7 +91,7 @@ func TestAStuckReaderIsUnhealthyUntilItGetsPast(t *testing.T) {
 	s.ok(t, "POST /v1/logs/a/entries", `{"entries": ["only on n4"]}`)
 	s.ok(t, "POST /v1/logs/a/swap", `{"nodes": ["n2", "n3"]}`)
 	cluster.Kill("n4")
-	s.passes(t, "/healthz") // A node that is down is not a lack of progress.
+	s.fails(t, "/healthz", "node n4 has been down")
 
 	response, err := http.Get(string(s) + "/v1/logs/a/entries")
 	require.NoError(t, err)
@@ -102,7 +103,9 @@ func TestAStuckReaderIsUnhealthyUntilItGetsPast(t *testing.T) {
 
 	cluster.Restart("n4")
 	assert.Contains(t, s.ok(t, "GET /v1/logs/a/entries", ""), "only on n4")
-	s.ok(t, "GET /healthz", "")
+	assert.NotContains(t, s.ok(t, "GET /v1/status", ""), "cannot read log")
+	s.ok(t, "POST /v1/logs/a/swap", `{"replicas": 3}`)
+	s.passes(t, "/healthz")
 }
 
 func TestANodeThatReachesNoOtherIsAliveButNotReady(t *testing.T) {

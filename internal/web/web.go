@@ -119,7 +119,7 @@ func (s *Site) routes() []route {
 		{"GET /livez", public, s.probe(s.live)},
 		{"GET /readyz", public, s.probe(s.ready)},
 		{"GET /healthz", public, s.probe(s.healthy)},
-		{"GET /metrics", access.Metrics, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP},
+		{"GET /metrics", access.Metrics, promhttp.HandlerFor(prometheus.Gatherers{s.registry, prometheus.GathererFunc(gatherEtcd)}, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP},
 
 		{"GET /debug/pprof/", access.Cluster, pprof.Index},
 		{"GET /debug/pprof/profile", access.Cluster, pprof.Profile},

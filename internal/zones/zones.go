@@ -42,3 +42,13 @@ func count(group []string, zone string) (n int) {
 	}
 	return n
 }
+
+// Count returns how many zones some nodes are in.
+func Count(nodes []string) (n int) {
+	for i, zone := range nodes {
+		if count(nodes[:i], zone) == 0 {
+			n++
+		}
+	}
+	return n
+}

@@ -54,7 +54,7 @@ func (r *Replica) Serve(e *rpc.Endpoint) {
 	checkMethod.Handle(e, r.check)
 	sealMethod.Handle(e, r.seal)
 	repairMethod.Handle(e, r.repair)
-	fillMethod.Handle(e, r.repair)
+	fillMethod.Handle(e, r.fill)
 	readMethod.Handle(e, r.read)
 	bulkReadMethod.Handle(e, r.read)
 	findMethod.Handle(e, r.find)
@@ -150,6 +150,15 @@ func (r *Replica) repair(_ string, req *writeRequest, reply func(*rpc.Nothing, e
 	default:
 		r.Writing()
 		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) { reply(&rpc.Nothing{}, err) })
+	}
+}
+
+// fill is repair for a sealed segment, which can wait and so gets none of a full disk's reserve.
+func (r *Replica) fill(from string, req *writeRequest, reply func(*rpc.Nothing, error)) {
+	if err := r.Store.Health().Err; errors.Is(err, disk.ErrFull) {
+		reply(nil, err)
+	} else {
+		r.repair(from, req, reply)
 	}
 }
 

@@ -84,8 +84,8 @@ var bugs = []bug{
 		{mark, "s.answer(round, ", "round, s.checks = append(round, s.checks...), nil; s.answer(round, "},
 	}},
 	{"tail-after-close", "BUG_TAIL_AFTER_CLOSE", []edit{
-		{mark, "errors.Join(err, s.Err)", "err"},
-		{mark, "	if s.Err != nil {\n		s.answer(s.checks", "if s.Err != nil && s.Err != ErrClosed {\ns.answer(s.checks"},
+		{mark, "errors.Join(err, s.deposed)", "err"},
+		{mark, "	if s.deposed != nil {\n		s.answer(s.checks", "if s.deposed != nil && s.deposed != ErrClosed {\ns.answer(s.checks"},
 	}},
 	{"gateway-shares-earlier-tail", "", []edit{
 		{"internal/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(max(sharing, len(c.waiting)), tail, nil)"},

@@ -14,6 +14,7 @@ export function drawHealth(status, error) {
   $("health").dataset.state = !error && status.healthy ? "up" : "down";
   document.body.classList.toggle("stale", Boolean(error));
   show($("problems"), (error ? [error.message] : status.problems).map((problem) => html("li", {}, problem)));
+  show($("warnings"), (error ? [] : status.warnings ?? []).map((warning) => html("li", {}, warning)));
   if (error) return;
   const up = status.nodes.filter((node) => node.state === "up").length;
   $("summary").textContent = `${up} of ${plural(status.nodes.length, "node")} up · ${plural(status.logs.length, "log")}`;

@@ -199,6 +199,7 @@ class LogSummary(_message.Message):
     SEGMENTS_FIELD_NUMBER: _builtins.int
     SEALED_BYTES_FIELD_NUMBER: _builtins.int
     SWAPPING_TO_FIELD_NUMBER: _builtins.int
+    STATUS_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     protocol: _builtins.str
     """Of the open segment."""
@@ -208,6 +209,10 @@ class LogSummary(_message.Message):
     sealed_bytes: _builtins.int
     swapping_to: _builtins.str
     """The protocol of a swap that is not finished."""
+    @_builtins.property
+    def status(self) -> Global___LogStatus:
+        """Only Status sets this."""
+
     def __init__(
         self,
         *,
@@ -218,14 +223,71 @@ class LogSummary(_message.Message):
         segments: _builtins.int = ...,
         sealed_bytes: _builtins.int = ...,
         swapping_to: _builtins.str = ...,
+        status: Global___LogStatus | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["status", b"status"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "protocol", b"protocol", "sealed_bytes", b"sealed_bytes", "segments", b"segments", "sequencer", b"sequencer", "swapping_to", b"swapping_to", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "protocol", b"protocol", "sealed_bytes", b"sealed_bytes", "segments", b"segments", "sequencer", b"sequencer", "status", b"status", "swapping_to", b"swapping_to", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___LogSummary: _TypeAlias = LogSummary  # noqa: Y015
+
+@_typing.final
+class LogStatus(_message.Message):
+    """How a log is doing, over all gateways and the last two or three seconds."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TAIL_FIELD_NUMBER: _builtins.int
+    ENTRIES_PER_SECOND_FIELD_NUMBER: _builtins.int
+    LATENCY_P50_FIELD_NUMBER: _builtins.int
+    LATENCY_P99_FIELD_NUMBER: _builtins.int
+    BACKLOG_FIELD_NUMBER: _builtins.int
+    COPIES_FIELD_NUMBER: _builtins.int
+    SERVING_FIELD_NUMBER: _builtins.int
+    tail: _builtins.int
+    """The sequencer's commit point. It is absent if the sequencer did not answer, and unlike
+    the answer to a tail check it may be out of date.
+    """
+    entries_per_second: _builtins.float
+    backlog: _builtins.int
+    """The entries that gateways hold and that have no answer yet."""
+    copies: _builtins.int
+    """The fewest copies that any of its segments has within reach, leaving out archives."""
+    serving: _builtins.bool
+    """False if some of its clients get no service."""
+    @_builtins.property
+    def latency_p50(self) -> _duration_pb2.Duration:
+        """From an append's arrival at a gateway to its answer. Absent if there were no appends."""
+
+    @_builtins.property
+    def latency_p99(self) -> _duration_pb2.Duration: ...
+    def __init__(
+        self,
+        *,
+        tail: _builtins.int | None = ...,
+        entries_per_second: _builtins.float = ...,
+        latency_p50: _duration_pb2.Duration | None = ...,
+        latency_p99: _duration_pb2.Duration | None = ...,
+        backlog: _builtins.int = ...,
+        copies: _builtins.int | None = ...,
+        serving: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_copies", b"_copies", "_tail", b"_tail", "copies", b"copies", "latency_p50", b"latency_p50", "latency_p99", b"latency_p99", "tail", b"tail"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_copies", b"_copies", "_tail", b"_tail", "backlog", b"backlog", "copies", b"copies", "entries_per_second", b"entries_per_second", "latency_p50", b"latency_p50", "latency_p99", b"latency_p99", "serving", b"serving", "tail", b"tail"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__copies: _TypeAlias = _typing.Literal["copies"]  # noqa: Y015
+    _WhichOneofArgType__copies: _TypeAlias = _typing.Literal["_copies", b"_copies"]  # noqa: Y015
+    _WhichOneofReturnType__tail: _TypeAlias = _typing.Literal["tail"]  # noqa: Y015
+    _WhichOneofArgType__tail: _TypeAlias = _typing.Literal["_tail", b"_tail"]  # noqa: Y015
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__copies) -> _WhichOneofReturnType__copies | None: ...
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__tail) -> _WhichOneofReturnType__tail | None: ...
+
+Global___LogStatus: _TypeAlias = LogStatus  # noqa: Y015
 
 @_typing.final
 class SwapRequest(_message.Message):
@@ -458,6 +520,7 @@ class StatusResponse(_message.Message):
     LOGS_FIELD_NUMBER: _builtins.int
     PROBLEMS_FIELD_NUMBER: _builtins.int
     UNDER_REPLICATED_BYTES_FIELD_NUMBER: _builtins.int
+    WARNINGS_FIELD_NUMBER: _builtins.int
     healthy: _builtins.bool
     """True when there are no problems."""
     under_replicated_segments: _builtins.int
@@ -473,6 +536,10 @@ class StatusResponse(_message.Message):
     def problems(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """What is stuck, why, and what can be done."""
 
+    @_builtins.property
+    def warnings(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """What will go wrong, such as an expiry, and what can be done. They leave the cluster healthy."""
+
     def __init__(
         self,
         *,
@@ -483,10 +550,11 @@ class StatusResponse(_message.Message):
         logs: _abc.Iterable[Global___LogSummary] | None = ...,
         problems: _abc.Iterable[_builtins.str] | None = ...,
         under_replicated_bytes: _builtins.int = ...,
+        warnings: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

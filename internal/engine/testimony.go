@@ -1,0 +1,132 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A handover takes milliseconds. A log that has not served for stuckAfter has a problem.
+// It is also how long a check of the store or of a loglet may take, and for how long its success counts.
+const stuckAfter = time.Second
+
+var testifyMethod = rpc.Method[testifyRequest, testimony]{Name: "engine.testify"}
+
+type testifyRequest struct {
+	// StoreAnswers is set if the metadata store has just answered the node that asks.
+	StoreAnswers bool
+}
+
+// A testimony is what only one node can know, for another's [Survey].
+type testimony struct {
+	Problems, Warnings []string
+	Unreachable        []string
+	// Logs are those that it sequences, or that its clients use.
+	Logs []logTestimony
+}
+
+type logTestimony struct {
+	Name string
+	// Tail is set by the sequencer.
+	Tail *batch.Position
+	// Fault says why the log does not serve here, if it does not.
+	Fault string
+	Load  gateway.Load
+}
+
+func (e *Engine) testify(t *loop.Task, _ string, req *testifyRequest) (*testimony, error) {
+	chains := e.Store.Chains()
+	store := loop.Spawn(t, func(t *loop.Task) (struct{}, error) {
+		if !req.StoreAnswers || t.Since(e.storeAnswered) < stuckAfter {
+			return struct{}{}, nil
+		}
+		return struct{}{}, e.checkStore(t)
+	})
+	logs := make([]logTestimony, len(chains))
+	_ = loop.Each(t, chains, func(t *loop.Task, i int, c *chain.Chain) error {
+		logs[i] = e.testifyOfLog(t, c.Name)
+		return nil
+	})
+	own := &testimony{Logs: slices.DeleteFunc(logs, func(l logTestimony) bool {
+		return l.Tail == nil && l.Fault == "" && l.Load.Backlog == 0 && len(l.Load.Waits) == 0
+	})}
+	if _, err := store.Wait(t); err != nil {
+		own.Problems = append(own.Problems, fmt.Sprintf(
+			"node %s cannot reach the metadata store, though others can, so it can take over no log: check the network and the certificates between it and the members", e.Name))
+	}
+	own.Problems = slices.Concat(own.Problems, e.Controller.Problems(), e.Gateway.Problems(), e.Keeper.Problems())
+	for _, source := range e.problems {
+		own.Problems = append(own.Problems, source()...)
+	}
+	for _, source := range e.warnings {
+		own.Warnings = append(own.Warnings, source()...)
+	}
+	for _, p := range e.Peers.All() {
+		if p.Down && e.Since(p.Since) > stuckAfter {
+			own.Unreachable = append(own.Unreachable, p.Name)
+		}
+	}
+	return own, nil
+}
+
+func (e *Engine) checkStore(t *loop.Task) error {
+	err := t.Within(stuckAfter, e.Store.Sync)
+	if err == nil {
+		e.storeAnswered = t.Now()
+	}
+	return err
+}
+
+func (e *Engine) testifyOfLog(t *loop.Task, name string) logTestimony {
+	log := e.Logs.Get(name)
+	if log == nil {
+		return logTestimony{}
+	}
+	l := logTestimony{Name: name, Load: e.Gateway.LoadOf(log)}
+	if own := e.Sequencers.Sequencer(log); own != nil {
+		l.Tail = new(max(own.Mark().Position, own.Segment.Start))
+		l.Fault = e.sequencerFault(t, own, log.Opened)
+	}
+	if l.Fault == "" && log.Troubled() > stuckAfter {
+		l.Fault = fmt.Sprintf("its sequencer on %s does not serve node %s", log.Chain.Open().Sequencer, e.Name)
+	}
+	return l
+}
+
+// sequencerFault says why a sequencer on this node does not serve, if it does not.
+func (e *Engine) sequencerFault(t *loop.Task, own *sequencer.Sequencer, opened time.Time) string {
+	p := own.Segment.Placement
+	switch {
+	case own.Err != nil && t.Since(own.Stopped) > stuckAfter:
+		return fmt.Sprintf("its sequencer on %s has stopped (%v)", e.Name, own.Err)
+	case own.Err != nil:
+		return ""
+	case own.Started.IsZero() && t.Since(opened) > stuckAfter:
+		return fmt.Sprintf("its sequencer on %s has not yet been able to start", e.Name)
+	case own.Stalled() > stuckAfter:
+		return fmt.Sprintf("its %s segment commits nothing", p.Protocol)
+	}
+
+	// An idle log shows no fault until a client meets it, so the loglet is asked as for a tail check.
+	if t.Since(e.checkedSince) > stuckAfter {
+		e.checkedSince, e.checked = t.Now(), map[uint64]bool{}
+	}
+	protocol, err := e.Logs.Protocols.Loglet(p.Protocol)
+	if err == nil && !e.checked[p.ID] {
+		err = t.Within(stuckAfter, func(t *loop.Task) error { return protocol.CheckOpen(t, p) })
+	}
+	if err != nil && !errors.Is(err, loglet.ErrSealed) && own.Err == nil {
+		return fmt.Sprintf("its %s segment does not answer (%v)", p.Protocol, err)
+	}
+	e.checked[p.ID] = true
+	return ""
+}

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+func (s *story) survey(m *machine) *engine.Survey {
+	survey, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (*engine.Survey, error) { return n.engine.Survey(t), nil })
+	s.succeed(err)
+	return survey
+}
+
+// says requires each of some nodes to have a problem with a text in it, or none if that is empty.
+func (s *story) says(text string, machines ...*machine) {
+	for _, m := range machines {
+		problems := strings.Join(s.survey(m).Problems, "\n")
+		s.expect(strings.Contains(problems, text) && (text == "") == (problems == ""), "%s should say %q, and says %q", m.name, text, problems)
+	}
+}
+
+func TestStatusNamesTwoNodesThatCannotConnect(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.says("", s.machines...)
+		mend := s.drop(messages("", "n4", "n5"))
+		s.wait(3 * time.Second)
+		s.says("nodes n4 and n5 cannot connect", s.machines...)
+		mend()
+		s.wait(time.Second)
+		s.says("", s.machines...)
+	})
+}
+
+func TestStatusNamesANodeThatCannotReachTheStore(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("", "n3", storeName))
+		s.says("node n3 cannot reach the metadata store", s.n1)
+	})
+}
+
+func TestStatusNamesAnIdleLogWhoseLogletIsGone(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.swapTo(centralName)
+		s.wait(time.Second)
+		s.drop(across(centralName))
+		s.says(`log "log" does not serve`, s.machines...)
+		s.expect(s.survey(s.n2).Logs["log"].Stopped, "the log counts as serving")
+	})
+}
+
+func TestStatusNamesALogThatCannotKeepUpButNotABurst(t *testing.T) {
+	tell(t, setting{large: true}, func(s *story) {
+		s.throttle(messages("", "", ""), 8<<20)
+		burst := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 3) })
+		s.wait(600 * time.Millisecond)
+		s.says("", s.n1)
+		s.soon(5*time.Second, "the burst is over", func() bool { return !burst.Running() })
+
+		overload := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 40) })
+		s.wait(4500 * time.Millisecond)
+		s.says(`log "log" cannot keep up`, s.n1, s.n3)
+		log := s.survey(s.n3).Logs["log"]
+		s.expect(log.Backlog > 0 && log.Rate > 0 && log.Latency(0.5) > time.Second, "the figures are %+v", log)
+		s.soon(time.Minute, "the overload is over", func() bool { return !overload.Running() })
+	})
+}
+
+func (s *story) flooding(m *machine, mebibytes int) error {
+	s.flood(m, mebibytes)
+	return nil
+}
+
+func TestStatusNamesSegmentsThatOneZoneCouldStop(t *testing.T) {
+	tell(t, sixInThreeZones, func(s *story) {
+		for _, m := range s.inZone(s.n3.zone) {
+			m.kill()
+		}
+		s.trickle(s.n1, time.Second)
+		s.says("have most of their copies in one zone", s.n1)
+		s.heal()
+		s.wait(6 * time.Second)
+		s.says("", s.machines...)
+	})
+}
+
+func TestTwoZonesAreAWarningAndNoProblem(t *testing.T) {
+	tell(t, setting{zones: 2}, func(s *story) {
+		s.says("", s.n1)
+		s.expect(len(s.survey(s.n1).Warnings) == 1, "there is no warning")
+	})
+}

@@ -1,0 +1,22 @@
+# When every disk is full
+
+**Question:** why did appends hang and tail checks fail once all disks were full?
+**Answer:** appends ran until writes failed, which stopped the sequencer. Now gateways refuse them a little earlier, and a sequencer whose appends have failed still serves readers.
+**Commits:** "engine, monitor: status, /healthz and the metrics show one survey".
+
+A disk refused writes as soon as only its reserve of 256 MiB was free. The sequencer then stopped, and no successor could write its checkpoint, so nobody answered tail checks.
+
+**Two thresholds.** A disk now *reports* that it is full at the reserve, and *refuses* at half of it. Between the two there is room for what was in flight and for
+checkpoints, so failovers, restarts and the roll that a trim needs all work. That replaces the loan of the reserve which a trim used to arrange. Repair gets none of it. A node announces
+the change at once, since at 150 MB/s the half second until an idle peer's next ping would take 75 of the 128 MiB.
+
+**The gateways refuse**, when a log's segment is on a full disk and too few nodes have room for a majority. If enough have, the log is about to move, and its appends wait for that as for any handover.
+
+**The code is `REFUSED`**, with a message that names the disks and the remedy. A final error was considered, as etcd has. But it would end every writer, and with it each database on the
+log, over a condition that a trim cures in a second. So the shipped clients retry until their deadline, and then report that message. HTTP and bare gRPC callers get it at once.
+
+**A stranger can take the reserve too**, with no warning. Writes then fail, and the sequencer stops appending. It used to fail tail checks from then on. But its commit point is still
+the tail until someone seals or closes the segment, and a tail check already rules out both, so it now goes on answering. A successful tail check no longer counts as progress
+at a gateway whose appends are waiting, or it would keep other nodes from taking over.
+
+Not handled: if the sequencer is lost while less than half of the reserve is free on most disks, no successor can start, and tail checks wait for space.

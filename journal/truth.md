@@ -1,0 +1,31 @@
+# One survey
+
+**Question:** why did `status` say healthy while logs did not serve, and why did it disagree with `/healthz` and the alerts?
+**Answer:** each had its own list of what to look at. Now all show one survey, in which every node testifies and idle logs are probed.
+**Commits:** "engine, monitor: status, /healthz and the metrics show one survey".
+
+## The problem
+
+`status` gathered problems from all nodes. `/healthz` and `switchyard_stuck` used a second list, of what one node saw stuck, which left out nodes that were down, the
+metadata store and redundancy. Neither list knew of a backlog, a link that was broken between two other nodes, a log with one copy, a crowded zone, or an expiry.
+
+| Option for `/healthz` | |
+|---|---|
+| Keep it local, and add the missing checks to both lists | They would drift apart again, and one node cannot see a link between two others |
+| Survey in the background, and serve the last | An idle cluster pays for ever, and the answer is as old as the period |
+| **Survey when asked** | Always the same answer as `status`. Callers share one, and one begins at most every 100 ms, since the probe needs no credentials |
+
+The price is that a scrape of one node asks every node, so scrapes cost the square of the cluster's size. Checks of the store and of each loglet are remembered for a second, which
+bounds what they cost however many nodes are scraped. None of this was timed. And one node that is down now fails `/healthz` everywhere; `/readyz` and `/livez` are for routing and restarts.
+
+## What is new in it
+
+- **A log that does not serve.** Its sequencer has stopped, has not started or commits nothing, or some gateway gets nothing from it, for a second. An idle log shows none of these, so its
+  sequencer asks the loglet as it would for a tail check.
+- **A log that cannot keep up.** A large backlog is no sign, since a burst has one, and most of a real overload waits in the clients, unseen. The sign is a queue that never
+  drains, as in CoDel: at every look for three seconds, the oldest append at some gateway was over 250 ms old.
+- **One copy** is a problem, not a warning, because `status --wait` promises that any one machine can be lost. So there had to be a way out: once a log is swapped
+  to three replicas, the keeper now gives its old single copies two more.
+- **Warnings** are what no waiting cures and what stops nothing yet: an expiry, or a cluster in only two zones. A principal whose token already has a successor gets none.
+
+Problems stayed plain lines of text. A type with a kind and a remedy was considered, for metrics by kind, but the only distinction that an alert needed was whether a log is stopped.

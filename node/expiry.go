@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// How long before an expiry `status` warns of it, and how often a node looks.
+	certificateNotice = 21 * 24 * time.Hour
+	tokenNotice       = 7 * 24 * time.Hour
+	expiryEvery       = 2 * time.Second
+)
+
+// watchExpiries reports the certificates and access tokens that are about to expire.
+// It looks away from the loop, since that reads files and goes through every token.
+func (r *run) watchExpiries(t *loop.Task) {
+	var problems, warnings []string
+	r.engine.AddProblems(func() []string { return problems })
+	r.engine.AddWarnings(func() []string { return warnings })
+	for ; ; t.Sleep(t.UntilBeat(expiryEvery)) {
+		found, err := loop.Block(t, time.Minute, func(context.Context) ([2][]string, error) {
+			problems, warnings := r.expiries(time.Now())
+			return [2][]string{problems, warnings}, nil
+		})
+		if err == nil {
+			problems, warnings = found[0], found[1]
+		}
+	}
+}
+
+func (r *run) expiries(now time.Time) (problems, warnings []string) {
+	const renew = "renew it with 'switchyard certs'"
+	if at := r.identity.Expires(); at.Before(now) {
+		problems = append(problems, fmt.Sprintf("the certificate of node %s expired at %s, so it can make no new connection: %s", r.config.Name, stamp(at), renew))
+	} else if at.Sub(now) < certificateNotice {
+		warnings = append(warnings, fmt.Sprintf("the certificate of node %s expires at %s: %s", r.config.Name, stamp(at), renew))
+	}
+	if n, first, at := r.keyring.Expiring(now, tokenNotice); n == 1 {
+		warnings = append(warnings, fmt.Sprintf("the access token of %s expires at %s: make its successor with 'switchyard access create'", first, stamp(at)))
+	} else if n > 1 {
+		warnings = append(warnings, fmt.Sprintf("the access tokens of %d principals expire within a week, first that of %s at %s: make their successors with 'switchyard access create'", n, first, stamp(at)))
+	}
+	return problems, warnings
+}
+
+func stamp(at time.Time) string { return at.UTC().Format(time.RFC3339) }
