@@ -1742,7 +1742,9 @@ type Progress struct {
 	SegmentsLeft uint64                 `protobuf:"varint,2,opt,name=segments_left,json=segmentsLeft,proto3" json:"segments_left,omitempty"`
 	BytesLeft    uint64                 `protobuf:"varint,3,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
 	// Why some of it cannot go on, and what can be done.
-	Stuck         []string `protobuf:"bytes,4,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck []string `protobuf:"bytes,4,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	// If set, why no amount of waiting will finish it, and what can be done.
+	Impossible    string `protobuf:"bytes,5,opt,name=impossible,proto3" json:"impossible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1807,49 @@ func (x *Progress) GetStuck() []string {
 	return nil
 }
 
+func (x *Progress) GetImpossible() string {
+	if x != nil {
+		return x.Impossible
+	}
+	return ""
+}
+
+type GetRedundancyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRedundancyRequest) Reset() {
+	*x = GetRedundancyRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRedundancyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRedundancyRequest) ProtoMessage() {}
+
+func (x *GetRedundancyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRedundancyRequest.ProtoReflect.Descriptor instead.
+func (*GetRedundancyRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
 // A Policy says what becomes of a log's history. It acts on whole segments, so a
 // log keeps somewhat more than it says. Zero means no limit.
 type Policy struct {
@@ -1831,7 +1876,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1888,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[27]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1901,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Policy) GetRetainBytes() uint64 {
@@ -1936,7 +1981,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +1993,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[28]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2006,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetPolicyRequest) GetLog() string {
@@ -2000,7 +2045,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2057,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[29]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2070,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type AcceptLossRequest struct {
@@ -2044,7 +2089,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2101,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[30]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2114,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -2111,7 +2156,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2168,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2181,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -2297,13 +2342,17 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x12GetProgressRequest\x12\x14\n" +
 	"\x04node\x18\x01 \x01(\tH\x00R\x04node\x12\x12\n" +
 	"\x03log\x18\x02 \x01(\tH\x00R\x03logB\x04\n" +
-	"\x02of\"x\n" +
+	"\x02of\"\x98\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12#\n" +
 	"\rsegments_left\x18\x02 \x01(\x04R\fsegmentsLeft\x12\x1d\n" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x14\n" +
-	"\x05stuck\x18\x04 \x03(\tR\x05stuck\"\xa7\x03\n" +
+	"\x05stuck\x18\x04 \x03(\tR\x05stuck\x12\x1e\n" +
+	"\n" +
+	"impossible\x18\x05 \x01(\tR\n" +
+	"impossible\"\x16\n" +
+	"\x14GetRedundancyRequest\"\xa7\x03\n" +
 	"\x06Policy\x12!\n" +
 	"\fretain_bytes\x18\x01 \x01(\x04R\vretainBytes\x128\n" +
 	"\n" +
@@ -2333,7 +2382,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\r_give_up_fromJ\x04\b\x03\x10\x04\"8\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to2\x94\b\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to2\xe3\b\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
@@ -2346,7 +2395,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"RetireNode\x12 .switchyard.v1.RetireNodeRequest\x1a!.switchyard.v1.RetireNodeResponse\x12W\n" +
 	"\fMoveSegments\x12\".switchyard.v1.MoveSegmentsRequest\x1a#.switchyard.v1.MoveSegmentsResponse\x12I\n" +
-	"\vGetProgress\x12!.switchyard.v1.GetProgressRequest\x1a\x17.switchyard.v1.Progress\x12N\n" +
+	"\vGetProgress\x12!.switchyard.v1.GetProgressRequest\x1a\x17.switchyard.v1.Progress\x12M\n" +
+	"\rGetRedundancy\x12#.switchyard.v1.GetRedundancyRequest\x1a\x17.switchyard.v1.Progress\x12N\n" +
 	"\tSetPolicy\x12\x1f.switchyard.v1.SetPolicyRequest\x1a .switchyard.v1.SetPolicyResponse\x12Q\n" +
 	"\n" +
 	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
@@ -2363,7 +2413,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -2392,36 +2442,37 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*MoveSegmentsResponse)(nil),   // 24: switchyard.v1.MoveSegmentsResponse
 	(*GetProgressRequest)(nil),     // 25: switchyard.v1.GetProgressRequest
 	(*Progress)(nil),               // 26: switchyard.v1.Progress
-	(*Policy)(nil),                 // 27: switchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 28: switchyard.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),      // 29: switchyard.v1.SetPolicyResponse
-	(*AcceptLossRequest)(nil),      // 30: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 31: switchyard.v1.AcceptLossResponse
-	nil,                            // 32: switchyard.v1.GetChainResponse.CursorsEntry
-	(*durationpb.Duration)(nil),    // 33: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 34: google.protobuf.Timestamp
+	(*GetRedundancyRequest)(nil),   // 27: switchyard.v1.GetRedundancyRequest
+	(*Policy)(nil),                 // 28: switchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 29: switchyard.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),      // 30: switchyard.v1.SetPolicyResponse
+	(*AcceptLossRequest)(nil),      // 31: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 32: switchyard.v1.AcceptLossResponse
+	nil,                            // 33: switchyard.v1.GetChainResponse.CursorsEntry
+	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 35: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
 	7,  // 1: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 2: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	33, // 3: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	33, // 4: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	34, // 3: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	34, // 4: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 5: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
 	13, // 6: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	13, // 7: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	32, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	27, // 9: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	34, // 10: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	33, // 11: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	33, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	28, // 9: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	35, // 10: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	34, // 11: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	16, // 12: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 13: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	33, // 14: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	33, // 15: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	33, // 16: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	33, // 17: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	33, // 18: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	27, // 19: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	34, // 14: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	34, // 15: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	34, // 16: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	34, // 17: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	34, // 18: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	28, // 19: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
 	1,  // 20: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
 	3,  // 21: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
 	5,  // 22: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
@@ -2433,23 +2484,25 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	21, // 28: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
 	23, // 29: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
 	25, // 30: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	28, // 31: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	30, // 32: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	2,  // 33: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 34: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 35: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 36: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 37: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 38: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 39: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 40: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 41: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 42: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	26, // 43: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	29, // 44: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	31, // 45: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	33, // [33:46] is the sub-list for method output_type
-	20, // [20:33] is the sub-list for method input_type
+	27, // 31: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	29, // 32: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	31, // 33: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	2,  // 34: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 35: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 36: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 37: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 38: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 39: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 40: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 41: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 42: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 43: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	26, // 44: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	26, // 45: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	30, // 46: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	32, // 47: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	34, // [34:48] is the sub-list for method output_type
+	20, // [20:34] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -2467,14 +2520,14 @@ func file_switchyard_v1_admin_proto_init() {
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Admin_RetireNode_FullMethodName     = "/switchyard.v1.Admin/RetireNode"
 	Admin_MoveSegments_FullMethodName   = "/switchyard.v1.Admin/MoveSegments"
 	Admin_GetProgress_FullMethodName    = "/switchyard.v1.Admin/GetProgress"
+	Admin_GetRedundancy_FullMethodName  = "/switchyard.v1.Admin/GetRedundancy"
 	Admin_SetPolicy_FullMethodName      = "/switchyard.v1.Admin/SetPolicy"
 	Admin_AcceptLoss_FullMethodName     = "/switchyard.v1.Admin/AcceptLoss"
 )
@@ -69,6 +70,8 @@ type AdminClient interface {
 	MoveSegments(ctx context.Context, in *MoveSegmentsRequest, opts ...grpc.CallOption) (*MoveSegmentsResponse, error)
 	// GetProgress says what is left of a RetireNode or a MoveSegments.
 	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*Progress, error)
+	// GetRedundancy says what is left to do before the cluster could lose any one machine.
+	GetRedundancy(ctx context.Context, in *GetRedundancyRequest, opts ...grpc.CallOption) (*Progress, error)
 	// SetPolicy replaces a log's policy.
 	SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*SetPolicyResponse, error)
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
@@ -203,6 +206,16 @@ func (c *adminClient) GetProgress(ctx context.Context, in *GetProgressRequest, o
 	return out, nil
 }
 
+func (c *adminClient) GetRedundancy(ctx context.Context, in *GetRedundancyRequest, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Admin_GetRedundancy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*SetPolicyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetPolicyResponse)
@@ -258,6 +271,8 @@ type AdminServer interface {
 	MoveSegments(context.Context, *MoveSegmentsRequest) (*MoveSegmentsResponse, error)
 	// GetProgress says what is left of a RetireNode or a MoveSegments.
 	GetProgress(context.Context, *GetProgressRequest) (*Progress, error)
+	// GetRedundancy says what is left to do before the cluster could lose any one machine.
+	GetRedundancy(context.Context, *GetRedundancyRequest) (*Progress, error)
 	// SetPolicy replaces a log's policy.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
@@ -305,6 +320,9 @@ func (UnimplementedAdminServer) MoveSegments(context.Context, *MoveSegmentsReque
 }
 func (UnimplementedAdminServer) GetProgress(context.Context, *GetProgressRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetProgress not implemented")
+}
+func (UnimplementedAdminServer) GetRedundancy(context.Context, *GetRedundancyRequest) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRedundancy not implemented")
 }
 func (UnimplementedAdminServer) SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetPolicy not implemented")
@@ -524,6 +542,24 @@ func _Admin_GetProgress_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetRedundancy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRedundancyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetRedundancy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetRedundancy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetRedundancy(ctx, req.(*GetRedundancyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_SetPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetPolicyRequest)
 	if err := dec(in); err != nil {
@@ -606,6 +642,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetProgress",
 			Handler:    _Admin_GetProgress_Handler,
+		},
+		{
+			MethodName: "GetRedundancy",
+			Handler:    _Admin_GetRedundancy_Handler,
 		},
 		{
 			MethodName: "SetPolicy",

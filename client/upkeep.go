@@ -24,7 +24,15 @@ func (c *Client) retire(ctx context.Context, request *api.RetireNodeRequest) err
 	return err
 }
 
-// Retirement says what is left on a retiring node. Once it is done, the machine is safe to remove.
+// Redundancy says what is left to do before the cluster could lose any one machine.
+func (c *Client) Redundancy(ctx context.Context) (*api.Progress, error) {
+	return query(ctx, c, func(ctx context.Context, to *conn) (*api.Progress, error) {
+		return api.NewAdminClient(to).GetRedundancy(ctx, &api.GetRedundancyRequest{})
+	})
+}
+
+// Retirement says what is left on a retiring node. Once it is done, the machine is safe to
+// remove, and the cluster could lose any one of the others.
 func (c *Client) Retirement(ctx context.Context, name string) (*api.Progress, error) {
 	return c.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Node{Node: name}})
 }

@@ -1,4 +1,4 @@
-# Three nodes on one machine, for trying things out: no TLS, and reachable only from this machine.
+# Five nodes on one machine, for trying things out: no TLS, and reachable only from this machine.
 # The ports are those of `switchyard dev`, so the command line finds the nodes by itself.
 x-node: &node
   image: switchyard
@@ -7,7 +7,7 @@ x-node: &node
   environment:
     SWITCHYARD_DIR: /var/lib/switchyard/data
     SWITCHYARD_LISTEN: 0.0.0.0:7400
-    SWITCHYARD_FOUNDERS: n1=n1:7400,n2=n2:7400,n3=n3:7400
+    SWITCHYARD_FOUNDERS: n1=n1:7400,n2=n2:7400,n3=n3:7400,n4=n4:7400,n5=n5:7400
     SWITCHYARD_INSECURE: "true"
 
 services:
@@ -26,8 +26,20 @@ services:
     command: [node, --name=n3, "--advertise=n3:7400"]
     ports: ["127.0.0.1:7420:7400", "127.0.0.1:7421:7401"]
     volumes: ["n3:/var/lib/switchyard"]
+  n4:
+    <<: *node
+    command: [node, --name=n4, "--advertise=n4:7400"]
+    ports: ["127.0.0.1:7430:7400", "127.0.0.1:7431:7401"]
+    volumes: ["n4:/var/lib/switchyard"]
+  n5:
+    <<: *node
+    command: [node, --name=n5, "--advertise=n5:7400"]
+    ports: ["127.0.0.1:7440:7400", "127.0.0.1:7441:7401"]
+    volumes: ["n5:/var/lib/switchyard"]
 
 volumes:
   n1: {}
   n2: {}
   n3: {}
+  n4: {}
+  n5: {}

@@ -30,14 +30,14 @@ type cuttable struct {
 	network *network.Network
 }
 
-func startCuttable(t *testing.T, nodes int) *cuttable {
+func startCuttable(t *testing.T, nodes int, nodeArgs ...string) *cuttable {
 	if runtime.GOOS != "linux" {
 		t.Skip("cutting links needs /proc")
 	}
 	n, err := network.New()
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
-	c := start(t, local.Config{Nodes: nodes, Advertise: func(name string, port int) int {
+	c := start(t, local.Config{Nodes: nodes, NodeArgs: nodeArgs, Advertise: func(name string, port int) int {
 		front, err := n.Front(name, port)
 		require.NoError(t, err)
 		return front
@@ -119,6 +119,15 @@ func TestAfterAPowerCutTwoOfThreeResume(t *testing.T) {
 	c.requireAgreement(t, "orders", load.finish())
 }
 
+// requireNoDecision shows that a member on a lesser disk and one that knows no better do not make a log that exists again.
+func (c *cuttable) requireNoDecision(t *testing.T, lesser, other *local.Process) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), undecided)
+	defer cancel()
+	requireError(t, api.Error_UNKNOWN, at(t, other, lesser).CreateLog(ctx, "orders", nil))
+	awaitProblem(t, at(t, lesser), "the metadata member on "+lesser.Name+" is held back")
+}
+
 func TestAMetadataMemberDoesNotVoteFromALesserDisk(t *testing.T) {
 	t.Parallel()
 	for kind, prepare := range disks {
@@ -138,11 +147,7 @@ func TestAMetadataMemberDoesNotVoteFromALesserDisk(t *testing.T) {
 			heal()
 			cl.revive(t, a)
 
-			ctx, cancel := context.WithTimeout(t.Context(), undecided)
-			defer cancel()
-			requireError(t, api.Error_UNKNOWN, at(t, c, a).CreateLog(ctx, "orders", nil))
-			awaitProblem(t, at(t, a), "the metadata member on n1 is held back")
-
+			cl.requireNoDecision(t, a, c)
 			healB()
 			require.NoError(t, cl.WaitReady(bounded(t)))
 			cl.requireAgreement(t, "orders", []string{"acknowledged"})

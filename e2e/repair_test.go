@@ -16,7 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/local"
 )
 
-// five has two nodes, n4 and n5, that hold no metadata.
+// five can lose two nodes, such as n4 and n5, and keep its metadata store.
 func five(nodeArgs ...string) local.Config {
 	return local.Config{Nodes: 5, NodeArgs: nodeArgs}
 }
@@ -70,7 +70,11 @@ func TestTheSegmentsOfANodeThatStaysAwayAreCopiedAgain(t *testing.T) {
 	for _, name := range []string{"n5", "n4", "n3"} {
 		c.Node(name).Kill()
 		if name != "n3" {
-			await(t, name+" is replaced", func() bool { return !names(t, log, name) && c.status(t).UnderReplicatedSegments == 0 })
+			await(t, name+" is replaced", func() bool {
+				status := c.status(t)
+				seated := slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == name && n.MetadataMember })
+				return !names(t, log, name) && status.UnderReplicatedSegments == 0 && !seated
+			})
 		}
 	}
 	load.advance()
@@ -193,11 +197,8 @@ func TestRetiringALiveNodeAndADeadOne(t *testing.T) {
 	// The node that takes the request dies at once.
 	require.NoError(t, dial(t, c.Endpoints()[4:]).RetireNode(bounded(t), "n4"))
 	c.Node("n5").Kill()
-	await(t, "n4 has retired", func() bool {
-		p, err := c.client.Retirement(bounded(t), "n4")
-		require.NoError(t, err)
-		return p.Done
-	})
+	await(t, "n4 has retired", func() bool { return len(c.status(t).Nodes) == 4 })
+	require.False(t, must(c.client.Retirement(bounded(t), "n4"))(t).Done, "n5 is dead, so the cluster cannot lose another machine")
 	c.Node("n4").Kill()
 	require.Equal(t, "n5 has retired: the machine is safe to remove\n", cmd.finishes("node", "retire", "n5", "--wait"))
 	require.False(t, names(t, log, "n4") || names(t, log, "n5"))
@@ -281,8 +282,11 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 
 	cmd.ok("log", "accept-loss", "scratch", "--from", "0", "--yes")
 	cmd.ok("log", "delete", "scratch", "--yes")
-	cmd.finishes("node", "retire", "n4", "--wait")
-	cmd.finishes("node", "retire", "n5", "--wait")
+	for _, name := range []string{"n4", "n5"} {
+		_, stderr, exitCode := cmd.run([]string{"node", "retire", name, "--wait"})
+		require.Equal(t, 1, exitCode)
+		require.Contains(t, stderr, name+` has retired, but log "orders" would not survive the loss of n1`)
+	}
 	c.awaitHealthy(t)
 }
 

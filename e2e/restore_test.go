@@ -94,11 +94,11 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 
 func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {
 	t.Parallel()
-	c := start(t, five())
+	c := start(t, local.Config{Nodes: 6})
 	c.awaitAllHealthy(t)
-	gone, rest := c.Nodes()[:2], c.Nodes()[2:]
-	cmd, file := command{t: t, endpoints: c.Endpoints()[2:]}, filepath.Join(t.TempDir(), "backup")
-	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n3"}})
+	gone, rest := c.Nodes()[:3], c.Nodes()[3:]
+	cmd, file := command{t: t, endpoints: c.Endpoints()[3:]}, filepath.Join(t.TempDir(), "backup")
+	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n6"}})
 	c.createLog(t, "stopped", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}, "first")
 	load := startLoad(t, cmd.endpoints, "orders")
 	for _, p := range gone {
@@ -113,12 +113,12 @@ func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {
 	c.restore(t, rest, file, "--store-lost")
 	load.advance()
 	c.requireAgreement(t, "orders", load.finish())
-	c.awaitMembers(t, "n3", "n4", "n5")
+	c.awaitMembers(t, "n4", "n5", "n6")
 	c.awaitProblem(t, `log "stopped" was restored`)
 
 	// The log has gone on, so to take it for whole a second time would reuse its positions.
 	c.Kill()
-	require.Contains(t, cmd.fails("metadata", "restore", file, "--store-lost", "--name", "n3", "--dir", rest[0].Dir), "has served")
+	require.Contains(t, cmd.fails("metadata", "restore", file, "--store-lost", "--name", "n4", "--dir", rest[0].Dir), "has served")
 }
 
 func TestTheLastMemberIsBackedUpAfterARestart(t *testing.T) {

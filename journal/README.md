@@ -8,6 +8,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The handover](handover.md) | The next sequencer drives it, and planned swaps seal too |
 | [The metadata store's timing](metadata-timing.md) | Requests, not heartbeats, notice that etcd's leader is lost |
 | [Its members](metadata-members.md) | A first start takes every founder, and empty seats are filled by themselves |
+| [Five members](five-members.md) | Growing, shrinking, and what "safe to remove" means |
 | [The `etcd` protocol's members](etcd-members.md) | Inside the nodes, under the metadata store's guard, and only while a segment needs them |
 | [Vouching](vouching.md) | Other nodes tell an intact disk from an older copy |
 | [Older parts](older-parts.md) | A part of a data directory put back alone, and a rollback that restarts hide |

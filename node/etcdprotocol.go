@@ -40,6 +40,7 @@ func (r *run) startEtcdProtocol() error {
 	}
 	return r.loop.Do(context.Background(), func(*loop.Task) error {
 		r.engine.AddProblems(r.etcdCluster.Problems)
+		r.engine.AddMargin(func(t *loop.Task) error { return r.etcdCluster.Host().CheckMargin(t) })
 		return r.etcdCluster.Start(config)
 	})
 }

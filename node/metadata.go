@@ -54,6 +54,7 @@ func (r *run) startMembers() error {
 			Client: r.kv.Client(), Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
 		})
 		r.engine.AddProblems(r.members.Problems)
+		r.engine.AddMargin(r.members.CheckMargin)
 		r.loop.Go(r.search)
 		return nil
 	})

@@ -111,10 +111,10 @@ func (r *run) drain(ctx context.Context) {
 		return
 	}
 	_ = r.loop.Do(ctx, func(t *loop.Task) error {
-		if r.members != nil {
-			r.members.HandOver(t)
-		}
-		r.etcdCluster.Host().HandOver(t)
+		_ = loop.Each(t, []*members.Host{r.members, r.etcdCluster.Host()}, func(t *loop.Task, _ int, h *members.Host) error {
+			h.Leave(t, drainPatience)
+			return nil
+		})
 		r.engine.Drain(t, drainPatience)
 		return nil
 	})

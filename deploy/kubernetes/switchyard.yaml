@@ -63,7 +63,7 @@ spec:
             - --certs=/etc/switchyard/certs/$(POD)
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).switchyard:7400
-            - --founders=switchyard-0=switchyard-0.switchyard:7400,switchyard-1=switchyard-1.switchyard:7400,switchyard-2=switchyard-2.switchyard:7400
+            - --founders=switchyard-0=switchyard-0.switchyard:7400,switchyard-1=switchyard-1.switchyard:7400,switchyard-2=switchyard-2.switchyard:7400,switchyard-3=switchyard-3.switchyard:7400,switchyard-4=switchyard-4.switchyard:7400
             - --http-hosts=$(POD).switchyard.$(NAMESPACE).svc
             - --log-format=json
           env:

@@ -44,6 +44,9 @@ func (f *clientFlags) await(cmd *cobra.Command, done string, poll func(context.C
 			bar.clear()
 			return f.print(cmd, p, func(w io.Writer) { fmt.Fprintln(w, done) })
 		}
+		if p.Impossible != "" {
+			return fmt.Errorf("%s (%s left in %d segments)", p.Impossible, humanize.IBytes(p.BytesLeft), p.SegmentsLeft)
+		}
 		if advanced := bar.show(p, time.Now()); advanced || len(p.Stuck) == 0 {
 			moved = time.Now()
 		} else if time.Since(moved) > f.timeout {

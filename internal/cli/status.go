@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -22,7 +23,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the nodes, the logs, and what is stuck and why",
 		Long: `Show the cluster as one node sees it: nodes, logs, redundancy, and what is stuck
 and why. The command succeeds whenever a node answers, healthy or not. With
---wait it first waits for health, and fails if --timeout comes sooner.`,
+--wait it first waits until the cluster is healthy and could lose any one machine.
+It fails if --timeout comes sooner, or at once if waiting cannot help.`,
 		Example: `  switchyard status
   switchyard status --json | jq -e .healthy
   switchyard status --wait --timeout 10m   # between the steps of a rolling restart`,
@@ -30,7 +32,7 @@ and why. The command succeeds whenever a node answers, healthy or not. With
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags := addClientFlags(cmd)
-	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy")
+	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, and could lose any one machine")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
 			status, err := c.Status(ctx)
@@ -38,9 +40,9 @@ and why. The command succeeds whenever a node answers, healthy or not. With
 				return err
 			}
 			if *wait {
-				if status = awaitHealth(ctx, c, status); !status.Healthy {
+				if status, err = awaitHealth(ctx, c, status); err != nil {
 					// Any other error would be explained as a cluster that does not answer.
-					return api.Errorf(api.Error_CODE_UNSPECIFIED, "the cluster is still not healthy: %s", strings.Join(status.Problems, "; "))
+					return api.Errorf(api.Error_CODE_UNSPECIFIED, "%v", err)
 				}
 			}
 			return flags.print(cmd, status, func(w io.Writer) { printStatus(w, status) })
@@ -49,14 +51,30 @@ and why. The command succeeds whenever a node answers, healthy or not. With
 	return cmd
 }
 
-// awaitHealth returns the first healthy status, or the last that it got.
-func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusResponse) *api.StatusResponse {
-	for !status.Healthy && sleep.For(ctx, pollEvery) {
-		if next, err := c.Status(ctx); err == nil {
-			status = next
+// awaitHealth returns the first healthy status of a cluster that could lose any one machine.
+func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusResponse) (*api.StatusResponse, error) {
+	redundancy := new(api.Progress)
+	for {
+		if next, err := c.Redundancy(ctx); err == nil {
+			redundancy = next
 		}
+		if redundancy.Impossible != "" {
+			return nil, errors.New("the cluster cannot lose a machine: " + redundancy.Impossible)
+		}
+		if next, err := c.Status(ctx); err == nil {
+			if status = next; status.Healthy && redundancy.Done {
+				return status, nil
+			}
+		}
+		if !sleep.For(ctx, pollEvery) {
+			problems := status.Problems
+			if status.Healthy {
+				problems = redundancy.Stuck
+			}
+			return nil, errors.New("the cluster is still not healthy: " + strings.Join(problems, "; "))
+		}
+		redundancy.Done = false
 	}
-	return status
 }
 
 func printStatus(w io.Writer, status *api.StatusResponse) {

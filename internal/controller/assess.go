@@ -120,6 +120,9 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.fitBeside(sound)) {
 		return fault
 	}
+	if absent := s.AbsentWriters(open); len(absent) > 0 && s.Since(s.peers.Get(absent[0]).Since) > probation {
+		return &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s stayed away", absent[0])}
+	}
 	if fault == nil && s.crowded(open.Placement) {
 		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
 	}
@@ -127,6 +130,26 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 		return &cause{Kind: chain.ForFailure, Reason: "the standby was lost"}
 	}
 	return nil
+}
+
+// AbsentWriters names the replicas that took part in an open segment and are down, if enough are up to open another.
+//
+// Such a segment is worth replacing even with no spare node. If another replica restarted, nobody could
+// say what the two had acknowledged together. In the next segment the absent one is born sealed.
+func (c *Controller) AbsentWriters(open *chain.Segment) []string {
+	var absent []string
+	members, up := open.Placement.AllMembers(), 0
+	for _, m := range members {
+		if p := c.peers.Get(m.Node); p.Up {
+			up++
+		} else if p.Down && m.Run != 0 {
+			absent = append(absent, m.Node)
+		}
+	}
+	if 2*up <= len(members) {
+		return nil
+	}
+	return absent
 }
 
 func (s *steward) assessOther() *cause {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/gateway"
@@ -60,6 +61,7 @@ type Engine struct {
 	draining bool
 	// problems and warnings are the sources of what this node has to say in a survey.
 	problems, warnings []func() []string
+	margins            []func(*loop.Task) error
 	// storeAnswered is when the metadata store last passed a survey's check, and checked
 	// has the placements that have passed theirs since checkedSince.
 	storeAnswered, checkedSince time.Time
@@ -120,9 +122,25 @@ func (e *Engine) Join(t *loop.Task) error {
 func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
 	e.draining = true
 	e.Peers.Refresh()
-	for began := t.Now(); t.Since(began) < patience && e.needed(); {
+	// A node that stops at the same time as this one is no reason to wait.
+	var absent []string
+	for _, p := range e.Peers.All() {
+		if p.Down {
+			absent = append(absent, p.Name)
+		}
+	}
+	for began := t.Now(); t.Since(began) < patience && (e.needed() || e.sharesWith(absent)); {
 		t.Sleep(10 * time.Millisecond)
 	}
+}
+
+// sharesWith reports whether this node and one that is absent may have acknowledged appends to an
+// open segment together. If that one never returned, this one could not be vouched for after its restart.
+func (e *Engine) sharesWith(absent []string) bool {
+	return slices.ContainsFunc(e.Store.Chains(), func(c *chain.Chain) bool {
+		return slices.Contains(c.Open().Placement.Nodes(), e.Name) &&
+			slices.ContainsFunc(e.Controller.AbsentWriters(c.Open()), func(name string) bool { return slices.Contains(absent, name) })
+	})
 }
 
 // needed reports whether an open segment uses this node while another could take its place.

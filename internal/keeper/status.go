@@ -30,6 +30,8 @@ type Progress struct {
 	// Bytes is the size of those that are sealed.
 	Bytes uint64
 	Stuck []string
+	// Impossible, if set, says why the work cannot finish until an operator acts.
+	Impossible string
 }
 
 func (p *Progress) add(s *chain.Segment) {

@@ -7,7 +7,7 @@
 //	shape.json        what a later start must keep, since nodes remember their peers' addresses
 //	cluster.json      how to reach and restart each node; there from when all are ready until they stop
 //
-//	+0, +10, ...      nodes n1, n2, ..., of which the first three are founders
+//	+0, +10, ...      nodes n1, n2, ..., of which the first three or five are founders
 package local
 
 import (
@@ -30,7 +30,7 @@ const (
 	// DefaultNodes is how many nodes a new cluster has unless told otherwise.
 	DefaultNodes = 5
 
-	founders     = 3
+	minNodes     = 3
 	maxNodes     = RangeSize / nodeSpacing
 	nodeSpacing  = 10
 	portsPerNode = 7
@@ -167,11 +167,14 @@ func (c *Cluster) chooseShape(config Config) (shape, error) {
 		return shape{}, err
 	}
 	s := shape{Nodes: cmp.Or(config.Nodes, old.Nodes, DefaultNodes), Port: cmp.Or(config.Port, old.Port), Secure: config.Secure || old.Secure}
+	if s.Founders = cmp.Or(old.Founders, minNodes); old.Founders == 0 && s.Nodes >= DefaultNodes {
+		s.Founders = DefaultNodes // The metadata store would grow to as many anyway.
+	}
 	switch {
 	case old.Nodes > 0 && s.Secure != old.Secure:
 		return s, fmt.Errorf("%s holds a cluster that is not secure; use another folder", c.dir)
-	case s.Nodes < founders || s.Nodes > maxNodes:
-		return s, fmt.Errorf("a local cluster has %d to %d nodes, not %d", founders, maxNodes, s.Nodes)
+	case s.Nodes < minNodes || s.Nodes > maxNodes:
+		return s, fmt.Errorf("a local cluster has %d to %d nodes, not %d", minNodes, maxNodes, s.Nodes)
 	case s.Port < 0 || s.Port+RangeSize > 1<<16:
 		return s, fmt.Errorf("there are not %d ports from %d", RangeSize, s.Port)
 	case s.Nodes < old.Nodes || old.Port != 0 && s.Port != old.Port:
@@ -196,7 +199,7 @@ func (c *Cluster) plan(config Config, s shape) {
 	if len(config.Metadata) > 0 {
 		shared = append(shared, "--metadata", strings.Join(config.Metadata, ","))
 	} else {
-		shared = append(shared, "--founders", strings.Join(members[:founders], ","))
+		shared = append(shared, "--founders", strings.Join(members[:s.Founders], ","))
 	}
 	c.nodeArgs = slices.Concat(shared, config.NodeArgs)
 	for _, p := range c.nodes {

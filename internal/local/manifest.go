@@ -53,9 +53,10 @@ func (c *Cluster) Manifest() Manifest {
 }
 
 type shape struct {
-	Nodes  int  `json:"nodes"`
-	Port   int  `json:"port"`
-	Secure bool `json:"secure,omitempty"`
+	Nodes    int  `json:"nodes"`
+	Founders int  `json:"founders"`
+	Port     int  `json:"port"`
+	Secure   bool `json:"secure,omitempty"`
 }
 
 // writeJSON replaces the file in one step, since scripts poll for it.

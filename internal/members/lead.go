@@ -24,7 +24,7 @@ func (h *Host) lead(t *loop.Task) {
 		clear(h.missing)
 		return
 	}
-	if next, _ := plan(h.survey(h.State.Seats), h.State.Size); next == rest && len(h.mislabelled(h.State.Seats)) == 0 {
+	if next, _ := h.plan(h.survey(h.State.Seats)); next == rest && len(h.mislabelled(h.State.Seats)) == 0 {
 		return
 	}
 	seats, err := h.read(t)
@@ -40,13 +40,11 @@ func (h *Host) lead(t *loop.Task) {
 	if member == nil || !member.Leads() {
 		return
 	}
-	switch next, p := plan(h.survey(seats), h.State.Size); {
+	switch next, p := h.plan(h.survey(seats)); {
 	case next == add:
 		err = h.add(t, p.node)
 	case next == promote:
-		if err = t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Promote(ctx, p.id) }); err == nil {
-			h.Logger.Info("promoted a "+h.Kind.Member, "member", p.node)
-		}
+		err = h.promote(t, p)
 	case next == remove && p.id == member.ID():
 		h.HandOver(t)
 	case next == remove:
@@ -55,6 +53,10 @@ func (h *Host) lead(t *loop.Task) {
 	if err != nil {
 		h.Logger.Debug("cannot change "+h.Kind.Cluster+"'s members yet", "error", err)
 	}
+}
+
+func (h *Host) plan(places []place) (action, place) {
+	return plan(places, sizeFor(places, h.State.Size))
 }
 
 // survey lists the seats and then, in random order, the nodes without one.
@@ -72,7 +74,11 @@ func (h *Host) survey(seats []etcd.Seat) []place {
 			p.up, patience = false, patience+startPatience
 		}
 		if p.id, p.learner = s.ID, s.Learner; !p.up {
-			missing[s.ID] = cmp.Or(h.missing[s.ID], h.loop.Now())
+			since := h.loop.Now()
+			if peer := h.Peers.Get(p.node); peer.Down && !peer.Since.IsZero() {
+				since = peer.Since // A new leader does not begin to count again.
+			}
+			missing[s.ID] = cmp.Or(h.missing[s.ID], since)
 			if h.loop.Since(missing[s.ID]) > patience {
 				p.unwanted = "it stays away"
 			}
@@ -90,28 +96,29 @@ func (h *Host) survey(seats []etcd.Seat) []place {
 
 // shortfall says what the leader still has to do, if anything. Every member counts
 // the voters, since a status may find no leader, or miss its answer.
-func (h *Host) shortfall(seats []etcd.Seat, leads bool) string {
+func (h *Host) shortfall(places []place, leads bool) string {
 	var (
-		amiss            []string
-		voters, learners int
+		amiss                       []string
+		voters, learners, available int
 	)
-	for _, s := range seats {
-		voters, learners = voters+count(!s.Learner), learners+count(s.Learner)
+	for _, p := range places {
+		voters, learners = voters+count(p.id != 0 && !p.learner), learners+count(p.learner)
+		available += count(p.up && p.unwanted == "")
 	}
-	if voters != h.State.Size {
-		amiss = append(amiss, fmt.Sprintf("%d vote, not %d", voters, h.State.Size))
+	// Three voters are enough while the nodes that would make them five are down, which status says anyway.
+	if size := sizeFor(places, h.State.Size); voters > size || voters < min(size, max(fewVoters, available)) {
+		amiss = append(amiss, fmt.Sprintf("%d vote, not %d", voters, size))
 	}
 	if !leads {
 		return strings.Join(amiss, "; ")
 	}
-	places := h.survey(seats)
 	for _, p := range places {
 		if p.id != 0 && p.unwanted != "" {
 			amiss = append(amiss, fmt.Sprintf("%s needs replacing, as %s", p.node, p.unwanted))
 		}
 	}
-	if next, _ := plan(places, h.State.Size); len(amiss) > 0 && next == rest && learners == 0 {
-		amiss = append(amiss, "no node is free to take a seat, so add one with --join")
+	if next, _ := h.plan(places); len(amiss) > 0 && next == rest && learners == 0 {
+		amiss = append(amiss, "no node is free to take a seat, so bring back those that are down, or add one with --join")
 	}
 	return strings.Join(amiss, "; ")
 }
@@ -122,7 +129,7 @@ func (h *Host) place(n metastore.Node) place {
 		p.up = false // It answers pings, but cannot vote.
 	}
 	if n.State != metastore.Serving {
-		p.unwanted = "it is retiring"
+		p.unwanted, p.retiring = "it is retiring", true
 	} else if h.Peers.DiskFailedFor(n.Name) > h.ReplaceAfter {
 		p.unwanted = "its disk is slow or has failed"
 	}
@@ -162,7 +169,21 @@ func (h *Host) add(t *loop.Task, name string) error {
 	return err
 }
 
+func (h *Host) promote(t *loop.Task, p place) error {
+	if err := h.announce(t, p.id, true); err != nil {
+		return err
+	}
+	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Promote(ctx, p.id) })
+	if err == nil {
+		h.Logger.Info("promoted a "+h.Kind.Member, "member", p.node)
+	}
+	return err
+}
+
 func (h *Host) remove(t *loop.Task, s etcd.Seat, why string) error {
+	if err := h.announce(t, s.ID, false); err != nil {
+		return err
+	}
 	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Remove(ctx, s.ID) })
 	if err == nil {
 		h.Logger.Info("removed a "+h.Kind.Member, "member", s.Name, "why", why)

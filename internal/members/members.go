@@ -34,7 +34,7 @@ const (
 
 // State is what a node must remember of the store across restarts.
 type State struct {
-	// Size is how many members vote when all is well.
+	// Size is how many members founded the cluster.
 	Size int `json:"size"`
 	// Seats are the last that the node has read.
 	Seats []etcd.Seat `json:"seats"`
@@ -42,6 +42,8 @@ type State struct {
 	Founding bool `json:"founding,omitempty"`
 	// Own is the ID of the seat whose data the folder holds, or zero.
 	Own uint64 `json:"own,omitempty"`
+	// Changing is the last seat that was about to be promoted or removed, as it was before: see partners.go.
+	Changing etcd.Seat `json:"changing,omitzero"`
 }
 
 // Config is what a [Host] is made from.
@@ -98,6 +100,9 @@ type Host struct {
 func Start(l *loop.Loop, config Config) *Host {
 	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}}
 	h.trackLog()
+	h.Kind.expectMethod().Serve(h.Witness.Endpoint, h.expect)
+	h.Kind.hurryMethod().Handle(h.Witness.Endpoint, h.hurry)
+	h.Kind.votingMethod().Serve(h.Witness.Endpoint, h.confirmVoting)
 	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.relieve), l.Go(h.measureLog)}
 	return h
 }
@@ -157,7 +162,7 @@ func (h *Host) Problems() []string {
 		problems = append(problems, fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, h.held))
 	}
 	if h.member != nil && !h.diskFailed() {
-		if shortfall := h.shortfall(h.member.Seats(), h.member.Leads()); shortfall != "" {
+		if shortfall := h.shortfall(h.survey(h.member.Seats()), h.member.Leads()); shortfall != "" {
 			problems = append(problems, "of "+h.Kind.Cluster+"'s members, "+shortfall)
 		}
 	}

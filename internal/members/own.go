@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/etcd"
-	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -57,7 +56,7 @@ func (h *Host) owns(s etcd.Seat) bool {
 func (h *Host) resume(t *loop.Task) {
 	began, said := t.Now(), false
 	for h.State.Founding || h.owns(h.seat(h.State.Seats)) {
-		verdict := h.Witness.Verdict(h.group())
+		verdict := h.verdict()
 		if verdict.Vouched {
 			h.start(t, h.Member)
 			return
@@ -82,19 +81,6 @@ func (h *Host) giveUp(t *loop.Task) bool {
 	}
 	h.State.Founding, h.failure = false, errors.New("it has given up its seat")
 	return true
-}
-
-// group is those with whom this node's member may have made a majority. A learner
-// may have been promoted since the node last heard.
-func (h *Host) group() vouch.Group {
-	var g vouch.Group
-	for _, s := range h.State.Seats {
-		if !s.Learner || s.ID == h.State.Own {
-			g.Members = append(g.Members, s.Name)
-		}
-	}
-	g.Majority = len(g.Members)/2 + 1
-	return g
 }
 
 // reseat gets a node whose folder does not match its seat one step closer. It

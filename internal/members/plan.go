@@ -15,6 +15,7 @@ type place struct {
 	up bool
 	// unwanted says why it should lose its seat, or not be given one.
 	unwanted string
+	retiring bool
 }
 
 type action int
@@ -26,15 +27,51 @@ const (
 	remove
 )
 
+const (
+	// minVoters is how far a cluster shrinks. One voter would not survive its own disk.
+	minVoters = 2
+	// fewVoters survive the loss of one machine. With manyVoters, no two make a majority, so
+	// a member that restarts while another is dead needs only the living to vouch for it.
+	fewVoters, manyVoters = 3, 5
+)
+
+// sizeFor says how many should vote: five if there are five nodes, and otherwise three.
+// A cluster that was founded with more, or with fewer, keeps that size while it suits.
+// Where there are three zones it does not grow so that one of them would have a majority.
+func sizeFor(places []place, founders int) int {
+	zones := map[string]int{}
+	for _, p := range places {
+		if !p.retiring {
+			zones[p.zone]++
+		}
+	}
+	size, unzoned := min(founders, fewVoters), zones[""]
+	delete(zones, "")
+	for _, larger := range []int{fewVoters, manyVoters, founders} {
+		room := unzoned
+		for _, nodes := range zones {
+			if len(zones) >= fewVoters {
+				nodes = min(nodes, larger/2)
+			}
+			room += nodes
+		}
+		if larger <= room {
+			size = max(size, larger)
+		}
+	}
+	return size
+}
+
 // plan picks the next change towards size voters that are all wanted. Of the
 // nodes that are equally good for a seat, it takes the first.
 //
-// A member with no replacement keeps its seat, since it may yet return. One that
-// is up goes only once its replacement votes. One that is down goes first: it adds
-// nothing to a majority, and a learner waits long for its answer as it starts.
+// A member that is up goes only once its replacement votes, or if there can be none and
+// enough others vote. One that stays down goes first, even with no replacement. It adds
+// nothing to a majority, a learner waits long for its answer as it starts, and any
+// member that restarts would wait for its word.
 func plan(places []place, size int) (action, place) {
 	var voters, learners, spares []place
-	wanted, up, zones := 0, 0, map[string]int{}
+	wanted, up, sound, zones := 0, 0, 0, map[string]int{}
 	for _, p := range places {
 		switch {
 		case p.learner:
@@ -43,7 +80,7 @@ func plan(places []place, size int) (action, place) {
 			voters = append(voters, p)
 			up += count(p.up)
 			if p.unwanted == "" {
-				wanted++
+				wanted, sound = wanted+1, sound+count(p.up)
 				zones[p.zone] += count(p.zone != "")
 			}
 		case p.up && p.unwanted == "":
@@ -52,9 +89,16 @@ func plan(places []place, size int) (action, place) {
 	}
 
 	gone := slices.IndexFunc(voters, func(p place) bool { return !p.up && p.unwanted != "" })
+	leaving := slices.IndexFunc(voters, func(p place) bool { return p.unwanted != "" })
+	// A zone that has a majority gives up a seat to one that has at least two fewer.
+	spreads := func(p place) bool {
+		return p.zone != "" && slices.ContainsFunc(voters, func(v place) bool { return zones[v.zone] > max(size/2, zones[p.zone]+1) })
+	}
 	switch {
+	case gone >= 0 && len(voters) > minVoters && 2*up >= len(voters):
+		return remove, voters[gone]
 	case len(learners) > 0:
-		if p := learners[0]; p.unwanted != "" || wanted >= size {
+		if p := learners[0]; p.unwanted != "" || wanted >= size && !spreads(p) {
 			return remove, p
 		} else if p.up {
 			return promote, p
@@ -66,10 +110,12 @@ func plan(places []place, size int) (action, place) {
 		if !p.up || up > size {
 			return remove, p
 		}
-	case gone >= 0 && len(spares) > size-len(voters):
-		return remove, voters[gone]
-	case wanted < size && len(spares) > 0:
-		return add, slices.MinFunc(spares, func(a, b place) int { return zones[a.zone] - zones[b.zone] })
+	case wanted < size && len(spares) > 0, up == size && slices.ContainsFunc(spares, spreads):
+		return add, slices.MinFunc(spares, func(a, b place) int {
+			return cmp.Or(count(spreads(b))-count(spreads(a)), zones[a.zone]-zones[b.zone])
+		})
+	case leaving >= 0 && sound >= fewVoters && up == len(voters):
+		return remove, voters[leaving]
 	}
 	return rest, place{}
 }

@@ -33,6 +33,8 @@ var Rules = map[string]access.Need{
 	api.Admin_ListLogs_FullMethodName:  access.Known, // and see visibleLogs
 	api.Admin_Status_FullMethodName:    access.Known, // and see visibleStatus
 
+	api.Admin_GetRedundancy_FullMethodName: access.Known, // and the reasons need more
+
 	api.Admin_MoveSegments_FullMethodName: access.Admin, // and see mayArchive
 	api.Admin_SetPolicy_FullMethodName:    access.Admin,
 	api.Admin_GetProgress_FullMethodName:  access.Admin, // of a log; a node's names none

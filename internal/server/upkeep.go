@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/keeper"
@@ -41,7 +42,7 @@ func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest)
 func (s *Server) GetProgress(ctx context.Context, req *api.GetProgressRequest) (*api.Progress, error) {
 	p, err := call(ctx, s, func(t *loop.Task) (keeper.Progress, error) {
 		if node := req.GetNode(); node != "" {
-			return s.Engine.Keeper.Retirement(t, node)
+			return s.Engine.Retirement(t, node)
 		}
 		log, err := s.Engine.Logs.Latest(t, req.GetLog())
 		if err != nil {
@@ -49,7 +50,22 @@ func (s *Server) GetProgress(ctx context.Context, req *api.GetProgressRequest) (
 		}
 		return s.Engine.Keeper.Sending(t, log)
 	})
-	return &api.Progress{Done: p.Done, SegmentsLeft: uint64(p.Segments), BytesLeft: p.Bytes, Stuck: p.Stuck}, err
+	return describeProgress(p), err
+}
+
+func describeProgress(p keeper.Progress) *api.Progress {
+	return &api.Progress{Done: p.Done, SegmentsLeft: uint64(p.Segments), BytesLeft: p.Bytes, Stuck: p.Stuck, Impossible: p.Impossible}
+}
+
+// GetRedundancy implements [api.AdminServer].
+func (s *Server) GetRedundancy(ctx context.Context, _ *api.GetRedundancyRequest) (*api.Progress, error) {
+	p, err := call(ctx, s, func(t *loop.Task) (keeper.Progress, error) { return s.Engine.Redundancy(t), nil })
+	if !access.From(ctx).May(access.Metrics, "") { // As in a status, the reasons may name any log.
+		if p = (keeper.Progress{Done: p.Done, Impossible: p.Impossible}); p.Impossible != "" {
+			p.Impossible = "an access token that grants metrics shows why"
+		}
+	}
+	return describeProgress(p), err
 }
 
 // SetPolicy implements [api.AdminServer].

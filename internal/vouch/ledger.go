@@ -31,8 +31,6 @@ type Word struct {
 	Marks map[string]hearsay
 	// Wants, in a question, names the nodes that the speaker cannot hear for itself.
 	Wants []string `cbor:",omitempty"`
-	// Writing, in a question, says that the speaker's count stands for new writes.
-	Writing bool `cbor:",omitempty"`
 
 	// Holds, in an answer, lists the marks of the speaker's earlier runs that the question
 	// had and that its disk holds. Its present mark makes them redundant.
@@ -69,6 +67,8 @@ type Ledger struct {
 	now   int
 	// compared is [Record.Compared].
 	compared uint64
+	// recorded is the count of the last record, which may not be on the disk yet.
+	recorded uint64
 
 	// sighted has the tick at which this run last had each pair in sight.
 	sighted map[pair]int
@@ -129,6 +129,7 @@ func (l *Ledger) Tick(ticks int) {
 func (l *Ledger) Record() Record {
 	r := Record{Own: slices.Clone(l.own), Compared: l.compared, Heard: maps.Clone(l.heard), InSight: map[string][]string{}}
 	r.Own[len(r.Own)-1].Count++
+	l.recorded = history(r.Own).current().Count
 	for p := range l.sighted {
 		r.InSight[p.node] = append(r.InSight[p.node], p.other)
 	}
@@ -146,6 +147,14 @@ func (l *Ledger) Record() Record {
 func (l *Ledger) Saved(r Record) {
 	l.own = r.Own
 	l.heard[l.name] = l.heard[l.name].without(l.own.holds).with(l.own.current())
+}
+
+// identity is that of the disk, or zero if it has been refuted and so can answer for nothing.
+func (l *Ledger) identity() uint64 {
+	if l.refutedBy != "" {
+		return 0
+	}
+	return l.own.current().Disk
 }
 
 // Ask returns the question for a node.

@@ -16,9 +16,6 @@ const (
 	// that is sure to be noticed. Every node asks every other, so a large cluster ticks more slowly.
 	Tick        = 250 * time.Millisecond
 	tickPerNode = 10 * time.Millisecond
-	// A witness saves the count of a node that writes within this part of a tick.
-	// All count on the same beat, so the wait lets them share one save.
-	keepWithin = 8
 
 	// format is the version of a saved record.
 	format = 2
@@ -61,6 +58,8 @@ type Witness struct {
 	refuted bool
 	resting bool // the last tick found no writes, and none has been announced since
 	keeping bool // a save is due, for a count that has been heard
+	// owed are the answers to the nodes that wait for the next save to keep their counts.
+	owed []func(*receipt, error)
 
 	// found is what the last run recorded of each part, and parts measures those that this run tracks.
 	found map[string]Extents
@@ -104,6 +103,7 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		return nil, w.err
 	}
 	askMethod.Handle(e, w.answer)
+	keepMethod.Handle(e, w.keep)
 	handMethod.Handle(e, w.takeWord)
 	e.Go(w.count)
 	return w, nil
@@ -184,6 +184,9 @@ func (w *Witness) advance(t *loop.Task) {
 	for _, name := range w.ledger.nodes {
 		w.ask(name)
 	}
+	if !w.resting {
+		w.tell(w.ledger.nodes, false)
+	}
 }
 
 func (w *Witness) save() {
@@ -191,8 +194,8 @@ func (w *Witness) save() {
 		return
 	}
 	w.saving = true
-	record := w.ledger.Record()
-	record.Parts = w.measure()
+	record, owed := w.ledger.Record(), w.owed
+	record.Parts, w.owed = w.measure(), nil
 	timed := func(time.Duration, error) {}
 	if w.config.Timer != nil {
 		timed = w.config.Timer()
@@ -213,6 +216,9 @@ func (w *Witness) save() {
 		} else {
 			w.ledger.Saved(record)
 		}
+		for _, reply := range owed {
+			reply(&receipt{w.ledger.identity()}, w.err)
+		}
 		w.saved.Broadcast()
 		w.settle()
 	})
@@ -221,9 +227,7 @@ func (w *Witness) save() {
 func (w *Witness) ask(name string) {
 	asked, timeout := w.Now(), restTicks*w.tick()
 	w.asking[name] = true
-	question := w.ledger.Ask(name)
-	question.Writing = !w.resting
-	askMethod.Go(w.Endpoint, name, question, timeout, func(answer *Word, err error) {
+	askMethod.Go(w.Endpoint, name, w.ledger.Ask(name), timeout, func(answer *Word, err error) {
 		delete(w.asking, name)
 		// An answer that lay waiting while this process was frozen says nothing of the present.
 		if err != nil || w.Since(asked) > timeout {
@@ -242,13 +246,6 @@ func (w *Witness) answer(from string, question *Word, reply func(*Word, error)) 
 	reply(w.ledger.Answer(from, question), nil)
 	if p := w.ledger.peers[from]; p != nil && !p.answered && !w.asking[from] {
 		w.ask(from)
-	}
-	if question.Writing && !w.keeping {
-		w.keeping = true
-		w.After(w.tick()/keepWithin, func() {
-			w.keeping, w.ledger.news = false, true
-			w.settle()
-		})
 	}
 	w.settle()
 }

@@ -818,9 +818,12 @@ class Progress(_message.Message):
     SEGMENTS_LEFT_FIELD_NUMBER: _builtins.int
     BYTES_LEFT_FIELD_NUMBER: _builtins.int
     STUCK_FIELD_NUMBER: _builtins.int
+    IMPOSSIBLE_FIELD_NUMBER: _builtins.int
     done: _builtins.bool
     segments_left: _builtins.int
     bytes_left: _builtins.int
+    impossible: _builtins.str
+    """If set, why no amount of waiting will finish it, and what can be done."""
     @_builtins.property
     def stuck(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Why some of it cannot go on, and what can be done."""
@@ -832,14 +835,30 @@ class Progress(_message.Message):
         segments_left: _builtins.int = ...,
         bytes_left: _builtins.int = ...,
         stuck: _abc.Iterable[_builtins.str] | None = ...,
+        impossible: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bytes_left", b"bytes_left", "done", b"done", "segments_left", b"segments_left", "stuck", b"stuck"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bytes_left", b"bytes_left", "done", b"done", "impossible", b"impossible", "segments_left", b"segments_left", "stuck", b"stuck"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Progress: _TypeAlias = Progress  # noqa: Y015
+
+@_typing.final
+class GetRedundancyRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetRedundancyRequest: _TypeAlias = GetRedundancyRequest  # noqa: Y015
 
 @_typing.final
 class Policy(_message.Message):

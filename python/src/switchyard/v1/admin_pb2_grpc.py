@@ -90,6 +90,11 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.GetProgressRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.Progress.FromString,
                 _registered_method=True)
+        self.GetRedundancy = channel.unary_unary(
+                '/switchyard.v1.Admin/GetRedundancy',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.GetRedundancyRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.Progress.FromString,
+                _registered_method=True)
         self.SetPolicy = channel.unary_unary(
                 '/switchyard.v1.Admin/SetPolicy',
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.SetPolicyRequest.SerializeToString,
@@ -190,6 +195,13 @@ class AdminServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def GetRedundancy(self, request, context):
+        """GetRedundancy says what is left to do before the cluster could lose any one machine.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def SetPolicy(self, request, context):
         """SetPolicy replaces a log's policy.
         """
@@ -261,6 +273,11 @@ def add_AdminServicer_to_server(servicer, server):
             'GetProgress': grpc.unary_unary_rpc_method_handler(
                     servicer.GetProgress,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.GetProgressRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.Progress.SerializeToString,
+            ),
+            'GetRedundancy': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetRedundancy,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.GetRedundancyRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.Progress.SerializeToString,
             ),
             'SetPolicy': grpc.unary_unary_rpc_method_handler(
@@ -571,6 +588,33 @@ class Admin:
             target,
             '/switchyard.v1.Admin/GetProgress',
             switchyard_dot_v1_dot_admin__pb2.GetProgressRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.Progress.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetRedundancy(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/GetRedundancy',
+            switchyard_dot_v1_dot_admin__pb2.GetRedundancyRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.Progress.FromString,
             options,
             channel_credentials,

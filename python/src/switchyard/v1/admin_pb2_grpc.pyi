@@ -66,6 +66,8 @@ class AdminStub:
     """
     GetProgress: _grpc.UnaryUnaryMultiCallable[_admin_pb2.GetProgressRequest, _admin_pb2.Progress]
     """GetProgress says what is left of a RetireNode or a MoveSegments."""
+    GetRedundancy: _grpc.UnaryUnaryMultiCallable[_admin_pb2.GetRedundancyRequest, _admin_pb2.Progress]
+    """GetRedundancy says what is left to do before the cluster could lose any one machine."""
     SetPolicy: _grpc.UnaryUnaryMultiCallable[_admin_pb2.SetPolicyRequest, _admin_pb2.SetPolicyResponse]
     """SetPolicy replaces a log's policy."""
     AcceptLoss: _grpc.UnaryUnaryMultiCallable[_admin_pb2.AcceptLossRequest, _admin_pb2.AcceptLossResponse]
@@ -111,6 +113,8 @@ class AdminAsyncStub(AdminStub):
     """
     GetProgress: _aio.UnaryUnaryMultiCallable[_admin_pb2.GetProgressRequest, _admin_pb2.Progress]  # type: ignore[assignment]
     """GetProgress says what is left of a RetireNode or a MoveSegments."""
+    GetRedundancy: _aio.UnaryUnaryMultiCallable[_admin_pb2.GetRedundancyRequest, _admin_pb2.Progress]  # type: ignore[assignment]
+    """GetRedundancy says what is left to do before the cluster could lose any one machine."""
     SetPolicy: _aio.UnaryUnaryMultiCallable[_admin_pb2.SetPolicyRequest, _admin_pb2.SetPolicyResponse]  # type: ignore[assignment]
     """SetPolicy replaces a log's policy."""
     AcceptLoss: _aio.UnaryUnaryMultiCallable[_admin_pb2.AcceptLossRequest, _admin_pb2.AcceptLossResponse]  # type: ignore[assignment]
@@ -219,6 +223,14 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_admin_pb2.Progress, _abc.Awaitable[_admin_pb2.Progress]]:
         """GetProgress says what is left of a RetireNode or a MoveSegments."""
+
+    @_abc_1.abstractmethod
+    def GetRedundancy(
+        self,
+        request: _admin_pb2.GetRedundancyRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.Progress, _abc.Awaitable[_admin_pb2.Progress]]:
+        """GetRedundancy says what is left to do before the cluster could lose any one machine."""
 
     @_abc_1.abstractmethod
     def SetPolicy(

@@ -1,0 +1,47 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/internal/keeper"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// AddMargin adds a check that something other than the segments would survive the loss of any one machine.
+func (e *Engine) AddMargin(check func(*loop.Task) error) { e.margins = append(e.margins, check) }
+
+// Redundancy is done when the cluster could lose any one machine. A node that is down may yet return.
+func (e *Engine) Redundancy(t *loop.Task) keeper.Progress {
+	if err := e.Store.Sync(t); err != nil {
+		return keeper.Progress{Stuck: []string{"the metadata store does not answer"}}
+	}
+	p := e.Keeper.Repair(t)
+	for _, check := range e.margins {
+		if err := check(t); err != nil {
+			p.Done, p.Stuck = false, append(p.Stuck, err.Error())
+		}
+	}
+	if p.Impossible = cmp.Or(e.Keeper.TooFewNodes(false), e.Keeper.TooFewCopies(t)); p.Impossible != "" {
+		p.Done = false
+	}
+	return p
+}
+
+// Retirement is done when a node has retired, and the cluster could lose any one of the others.
+// An operator who removes the next machine as soon as this one is "safe to remove" loses nothing.
+func (e *Engine) Retirement(t *loop.Task, name string) (keeper.Progress, error) {
+	p, err := e.Keeper.Retirement(t, name)
+	if err != nil {
+		return p, err
+	}
+	state := name + " goes on retiring"
+	if p.Done {
+		p, state = e.Redundancy(t), name+" has retired"
+	}
+	// A log with one copy does not hold up the retirement, so that is said only at its end.
+	if why := cmp.Or(e.Keeper.TooFewNodes(true), p.Impossible); why != "" {
+		p.Done, p.Impossible = false, fmt.Sprintf("%s, but %s", state, why)
+	}
+	return p, nil
+}
