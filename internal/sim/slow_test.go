@@ -7,6 +7,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // throttle gives each node that matches an outgoing link of so many bytes a second for its appends.
@@ -71,10 +72,19 @@ func TestABriefBacklogMovesNothing(t *testing.T) {
 func TestALoadThatIsTooMuchForAnyLinkMovesEverMoreRarely(t *testing.T) {
 	tell(t, setting{nodes: 5, large: true}, func(s *story) {
 		s.throttle(messages("", "", ""), 2<<20)
-		for began := s.now; s.now-began < 25*time.Second; {
-			s.flood(s.n5, 16)
-		}
+		done := false
+		flooding := s.task.Go(func(t *loop.Task) {
+			for flooder := (&story{client: s.client, task: t}); !done; {
+				flooder.flood(s.n5, 16)
+			}
+		})
+		// The second move may follow the first after 8 s, and the third only 32 s after that.
+		s.soon(25*time.Second, "the log has moved twice", func() bool { return s.handovers(chain.ForSlow) == 2 })
+		s.wait(31 * time.Second)
 		s.expect(s.handovers(chain.ForSlow) == 2, "%d moves", s.handovers(chain.ForSlow))
+		done = true
+		s.heal()
+		s.soon(time.Minute, "the flood has ended", func() bool { return !flooding.Running() })
 	})
 }
 

@@ -19,7 +19,8 @@ const (
 // After a seal they are of no use, and the next segment's would queue behind them.
 const maxOutBytes = 16 << 20
 
-// The appender is choked while its own node's copy is this far ahead of the majority.
+// The appender is choked while its own node's copy is this far ahead of the majority, or maxLagTime
+// ahead: the gateways' windows stop opening on a slow link, and may keep the backlog below this.
 // A load that is too much for every disk holds that copy back with the others.
 const chokedBytes = 4 << 20
 
@@ -33,9 +34,11 @@ type appender struct {
 	// The appends from commit to next wait for a majority.
 	commit, next loglet.Offset
 	waiting      []func(error)
-	sent         int64 // bytes
-	err          error
-	closed       bool
+	// ahead has the times at which this node's own copy synced the batches from commit on.
+	ahead  []time.Time
+	sent   int64 // bytes
+	err    error
+	closed bool
 }
 
 // A stream is the batches on their way to one member, which takes them only in order.
@@ -97,6 +100,9 @@ func (a *appender) send(s *stream) {
 			switch err = reply.failure(err); {
 			case offset < s.synced:
 			case err == nil:
+				for s.member.Node == a.endpoint.Name && a.commit+loglet.Offset(len(a.ahead)) <= offset {
+					a.ahead = append(a.ahead, a.endpoint.Now())
+				}
 				s.synced, s.syncedBytes, s.progress = offset+1, sent, a.endpoint.Now()
 				a.send(s)
 			case s.err == nil:
@@ -125,6 +131,7 @@ func (a *appender) settle() {
 				}
 			}
 			a.commit++
+			a.ahead = a.ahead[min(1, len(a.ahead)):]
 			a.pop()(nil)
 		} else if synced+possible >= need {
 			return
@@ -169,7 +176,7 @@ func (a *appender) Choked() bool {
 			near++
 		}
 	}
-	return near < majority(a.placement)
+	return near < majority(a.placement) || len(a.ahead) > 0 && a.endpoint.Since(a.ahead[0]) > maxLagTime
 }
 
 func (a *appender) Close() { a.closed = true }
