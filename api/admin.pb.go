@@ -1854,7 +1854,7 @@ func (*GetRedundancyRequest) Descriptor() ([]byte, []int) {
 // log keeps somewhat more than it says. Zero means no limit.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Entries are trimmed once this many bytes follow them, or once they are this old.
+	// Entries are trimmed once what follows them takes this many bytes on a disk, or once they are this old.
 	RetainBytes uint64               `protobuf:"varint,1,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
 	RetainAge   *durationpb.Duration `protobuf:"bytes,2,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
 	// Cursors do not hold back the trimming of entries beyond these limits.

@@ -27,6 +27,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Lookups](lookups.md) | One old entry costs 23 KiB of disk reads, however it was batched |
 | [Classes](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
+| [Retention by size](footprint.md) | A limit counts the blocks that a disk writes, and an idle disk keeps one spare file |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [Full disks](full-disks.md) | Appends are refused before writes fail, so reads and tail checks go on |
 | [The archive](archive.md) | Objects that are a function of the batches alone |

@@ -5,7 +5,7 @@ log never fills one, and a policy of "keep a day" would keep a quiet log for eve
 
 **What was chosen.** The log's sequencer applies the policy once a second, and asks for a roll with an ordinary wish
 when the open segment is in the way: it is mostly trimmed (after 2 s if it holds 1 MiB, otherwise after 10 minutes), it
-has reached half of a limit of the policy, or it is due for the archive. A segment with no entries is never rolled, so
+has reached half of the policy's age or a quarter of [its size](footprint.md), or it is due for the archive. A segment with no entries is never rolled, so
 an idle log comes to rest. A log with no policy and nothing trimmed in its open segment has no timer at all.
 
 Age is counted from the seal, by [a majority of the clocks](clocks.md). That keeps entries up to half as long again as asked, and needs no

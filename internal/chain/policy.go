@@ -22,8 +22,8 @@ type Policy struct {
 	DedupBytes  uint64        `json:"dedup_bytes,omitempty"`
 }
 
-// A Limit is an amount of history. A segment is beyond it if Bytes have been
-// appended after it, or if it was sealed Age ago. Zero is no limit.
+// A Limit is an amount of history. A segment is beyond it if what follows it
+// takes Bytes on a disk, or if it was sealed Age ago. Zero is no limit.
 type Limit struct {
 	Bytes uint64        `json:"bytes,omitempty"`
 	Age   time.Duration `json:"age,omitempty"`
@@ -82,11 +82,11 @@ func (c *Chain) SetDate(below uint64, date time.Time) *Change {
 }
 
 // Retain trims what the policy does not keep, given a time that has certainly come,
-// and how much the open segment holds.
-func (c *Chain) Retain(now time.Time, openBytes uint64) *Change {
+// and the mark of the open segment.
+func (c *Chain) Retain(now time.Time, mark batch.Edge) *Change {
 	head := c.Head
-	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, openBytes))
-	head.Trim = max(c.Trim, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, openBytes)))
+	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, mark))
+	head.Trim = max(c.Trim, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, mark)))
 	if head.TrimWish == c.TrimWish && head.Trim == c.Trim {
 		return nil
 	}
@@ -94,13 +94,13 @@ func (c *Chain) Retain(now time.Time, openBytes uint64) *Change {
 }
 
 // horizon is the end of the last segment that is beyond a limit, or zero.
-func (c *Chain) horizon(l Limit, now time.Time, openBytes uint64) batch.Position {
+func (c *Chain) horizon(l Limit, now time.Time, mark batch.Edge) batch.Position {
 	if l == (Limit{}) {
 		return 0
 	}
 	beyond := sort.Search(c.Segments.Len()-1, func(i int) bool {
 		s := c.Segments.At(i)
-		return (l.Bytes == 0 || c.Segments.bytesAfter(s.Number)+openBytes < l.Bytes) && (l.Age == 0 || s.Age(now) < l.Age)
+		return (l.Bytes == 0 || c.Segments.footprintAfter(s.Number)+c.Open().Footprint(mark) < l.Bytes) && (l.Age == 0 || s.Age(now) < l.Age)
 	})
 	if beyond == 0 {
 		return 0

@@ -34,9 +34,9 @@ func (l Limit) lowered(was Limit) Limit {
 func (c *Chain) touched(l Limit, now time.Time, mark batch.Edge) batch.Position {
 	beyond := sort.Search(c.Segments.Len(), func(i int) bool {
 		s := c.Segments.At(i)
-		bytes := c.Segments.bytesAfter(s.Number) + mark.Bytes
+		bytes := c.Segments.footprintAfter(s.Number) + c.Open().Footprint(mark)
 		if s.End != nil {
-			bytes += s.End.Bytes
+			bytes += s.Footprint(*s.End)
 		}
 		return (l.Bytes == 0 || bytes <= l.Bytes) && (l.Age == 0 || now.Sub(s.Origin.Time) < l.Age)
 	})

@@ -21,8 +21,11 @@ type Segments struct {
 type branch struct {
 	children [2]*branch
 	segment  *Segment
-	bytes    uint64 // of the sealed segments under it
+	size     size // of the sealed segments under it
 }
+
+// A size counts the bytes of batches, and the space that they take: see [Segment.Footprint].
+type size struct{ bytes, footprint uint64 }
 
 // Len is how many segments there are.
 func (l Segments) Len() int {
@@ -53,13 +56,13 @@ func (l Segments) ChangedSince(old Segments) iter.Seq[*Segment] {
 }
 
 // Bytes is the size of the sealed segments.
-func (l Segments) Bytes() uint64 { return l.root.size() }
+func (l Segments) Bytes() uint64 { return l.root.total().bytes }
 
-// bytesAfter is the size of the sealed segments that follow the one with a number.
-func (l Segments) bytesAfter(number uint64) (bytes uint64) {
+// footprintAfter is the footprint of the sealed segments that follow the one with a number.
+func (l Segments) footprintAfter(number uint64) (bytes uint64) {
 	for b, h := l.root, l.height-1; h >= 0; h-- {
 		if number>>h&1 == 0 {
-			bytes += b.children[1].size()
+			bytes += b.children[1].total().footprint
 		}
 		b = b.children[number>>h&1]
 	}
@@ -100,14 +103,15 @@ func join(children [2]*branch) *branch {
 	if children == [2]*branch{} {
 		return nil
 	}
-	return &branch{children: children, bytes: children[0].size() + children[1].size()}
+	left, right := children[0].total(), children[1].total()
+	return &branch{children: children, size: size{left.bytes + right.bytes, left.footprint + right.footprint}}
 }
 
-func (b *branch) size() uint64 {
+func (b *branch) total() size {
 	if b == nil {
-		return 0
+		return size{}
 	}
-	return b.bytes
+	return b.size
 }
 
 func (b *branch) split() [2]*branch {
@@ -121,7 +125,7 @@ func (b *branch) with(s *Segment, height int) *branch {
 	if height == 0 {
 		leaf := &branch{segment: s}
 		if s.End != nil {
-			leaf.bytes = s.End.Bytes
+			leaf.size = size{s.End.Bytes, s.Footprint(*s.End)}
 		}
 		return leaf
 	}

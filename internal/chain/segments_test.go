@@ -44,7 +44,7 @@ func TestSegmentsBehaveAsASliceThatIsCopiedAtEachEdit(t *testing.T) {
 			var later uint64
 			for i, s := range slices.Backward(v.twin) {
 				require.Same(t, s, v.list.At(i))
-				require.Equal(t, later, v.list.bytesAfter(s.Number))
+				require.Equal(t, later, v.list.footprintAfter(s.Number))
 				later += s.End.Bytes
 			}
 			require.Equal(t, later, v.list.Bytes())

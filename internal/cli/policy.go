@@ -48,7 +48,7 @@ and changes nothing without --yes.`,
 		value := cmd.Flags().Duration(flag, 0, usage)
 		given(flag, func(p *api.Policy) { *field(p) = durationpb.New(*value) })
 	}
-	size("retain-bytes", "trim entries once this much follows them", func(p *api.Policy) *uint64 { return &p.RetainBytes })
+	size("retain-bytes", "trim entries once what follows them takes this much of a disk", func(p *api.Policy) *uint64 { return &p.RetainBytes })
 	age("retain-age", "trim entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.RetainAge })
 	size("cursor-bytes", "no cursor holds entries once this much follows them", func(p *api.Policy) *uint64 { return &p.CursorBytes })
 	age("cursor-age", "no cursor holds entries once they are this old", func(p *api.Policy) **durationpb.Duration { return &p.CursorAge })

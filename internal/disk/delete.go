@@ -65,7 +65,10 @@ func (c *copyFile) remove(t *loop.Task) error {
 		return fmt.Errorf("deleting copy %016x: %w", c.id, err)
 	}
 	if large {
-		s.addSpare(c.name(spareSuffix), c.size, c.format == newestFormat && !c.index.damaged)
+		// Only a busy copy reuses a file. While there is none, one spare is enough: otherwise
+		// a log that retains 4 MiB would leave on the disk all that it had written in SpareFor.
+		wanted := len(s.spares.kept) == 0 || s.loop.Since(s.spares.wanted) < s.opts.SpareFor
+		s.addSpare(c.name(spareSuffix), c.size, wanted && c.format == newestFormat && !c.index.damaged)
 	}
 	c.resize(0)
 	s.measure(t)
@@ -79,6 +82,9 @@ func (c *copyFile) remove(t *loop.Task) error {
 type spares struct {
 	kept   []*spare // for reuse, oldest first
 	doomed []*spare // to be freed
+
+	// wanted is when a busy copy last looked for a spare.
+	wanted time.Time
 
 	reaping bool
 	changed loop.Signal
@@ -116,6 +122,7 @@ func (s *Store) addSpare(name string, size int64, sound bool) {
 
 // takeSpare returns the largest spare, or nil.
 func (s *Store) takeSpare() *spare {
+	s.spares.wanted = s.loop.Now()
 	if len(s.spares.kept) == 0 {
 		return nil
 	}

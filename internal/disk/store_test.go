@@ -274,10 +274,23 @@ func TestFullDiskKeepsItsReserveAndRecoversByDeleting(t *testing.T) {
 	r.must(r.write(2, 0, 100))
 }
 
+func TestADiskWithNoBusyCopyKeepsOneSpare(t *testing.T) {
+	r := start(t, memfs.New())
+	for id := range uint64(2) {
+		r.must(r.write(id, 0, 50))
+		r.must(r.delete(id))
+	}
+	r.pass(r.opts.SpareFor / 2)
+	if spares := r.files(".spare"); len(spares) != 1 {
+		t.Errorf("the spares are %v", spares)
+	}
+}
+
 func TestSparesAreBoundedAndExpire(t *testing.T) {
 	fs := memfs.New()
 	r := start(t, fs)
 	for id := range uint64(5) {
+		r.must(r.prepare(id, true))
 		r.must(r.write(id, 0, 50))
 	}
 	for id := range uint64(5) {

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -52,6 +53,8 @@ type rig struct {
 	// requests counts the calls to the metadata store.
 	requests int
 	tail     batch.Position
+	// entryBytes, if set, shortens or lengthens the entries.
+	entryBytes int
 	// isolated names a node that reaches only the metadata store.
 	isolated string
 }
@@ -196,7 +199,9 @@ func (r *rig) grow(segments, entries int, on ...string) {
 	}
 }
 
-func entry(p batch.Position) []byte { return bytes.Repeat([]byte{byte(p)}, entryBytes) }
+func (r *rig) entry(p batch.Position) []byte {
+	return bytes.Repeat([]byte{byte(p)}, cmp.Or(r.entryBytes, entryBytes))
+}
 
 func (r *rig) append(entries int) {
 	r.t.Helper()
@@ -207,7 +212,7 @@ func (r *rig) append(entries int) {
 
 // tryAppend may be repeated after a failure, and still lands once.
 func (r *rig) tryAppend() error {
-	record := batch.Record{Writer: batch.NameWriter("", "w"), Sequence: uint64(r.tail), Count: 1, Entries: batch.PackEntries([][]byte{entry(r.tail)})}
+	record := batch.Record{Writer: batch.NameWriter("", "w"), Sequence: uint64(r.tail), Count: 1, Entries: batch.PackEntries([][]byte{r.entry(r.tail)})}
 	record.Sign()
 	answers, err := loop.Await(r.Task, func(done func([]writers.Answer, error)) {
 		r.home().Gateway.Append(r.log(), []batch.Record{record}, done)

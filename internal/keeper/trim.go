@@ -48,7 +48,7 @@ func (k *Keeper) trim(t *loop.Task, w *ward) error {
 		if change := k.drop(w, c); change != nil {
 			return change
 		}
-		return c.Retain(k.peers.Reached(), w.Mark().Bytes)
+		return c.Retain(k.peers.Reached(), w.Mark())
 	})
 	if own := k.sequencers.Sequencer(w.Log); err == nil && own != nil {
 		if reason := k.overdue(w, own); reason != "" {
@@ -100,16 +100,18 @@ func (k *Keeper) overdue(w *ward, own *sequencer.Sequencer) string {
 	if mark.Position == start || age < retainEvery {
 		return ""
 	}
+	footprint := own.Segment.Footprint(mark)
 	trimmed := c.Trim > start && c.Trim-start >= (mark.Position-start+1)/2
-	if trimmed && (age >= idleAge || age >= trimmedAge && mark.Bytes >= worthFreeing) {
+	if trimmed && (age >= idleAge || age >= trimmedAge && footprint >= worthFreeing) {
 		return "most of the segment was trimmed"
 	}
 	limits := []chain.Limit{c.Policy.Retain}
 	if c.TrimWish > c.Trim {
 		limits = append(limits, c.Policy.Cursors)
 	}
+	// A log holds its limit, the segment that straddles it, and an open segment that has yet to roll.
 	for _, l := range limits {
-		if l.Bytes > 0 && mark.Bytes >= l.Bytes/2 || l.Age > 0 && age >= l.Age/2 {
+		if l.Bytes > 0 && footprint >= l.Bytes/4 || l.Age > 0 && age >= l.Age/2 {
 			return "retention"
 		}
 	}

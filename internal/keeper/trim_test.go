@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -53,7 +54,8 @@ func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing
 			r.requireReadable()
 			return int(r.chain().Trim)
 		}
-		retain, cursors := chain.Limit{Bytes: 10 * entryBytes}, chain.Limit{Bytes: 22 * entryBytes}
+		const entryOnDisk = 12 << 10 // in whole blocks
+		retain, cursors := chain.Limit{Bytes: 10 * entryOnDisk}, chain.Limit{Bytes: 22 * entryOnDisk}
 		require.Equal(t, 0, trimPoint(chain.Policy{Cursors: cursors}), "a limit on cursors trimmed by itself")
 		require.Equal(t, 5, trimPoint(chain.Policy{Retain: retain}))
 		require.Equal(t, 16, trimPoint(chain.Policy{Retain: retain, Cursors: cursors}))
@@ -61,6 +63,35 @@ func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing
 		require.Equal(t, 28, trimPoint(chain.Policy{Retain: retain}))
 		r.awaitTidy()
 	})
+}
+
+// A disk pads each write to whole blocks, and here every append is a write of its own.
+func TestRetentionBySizeBoundsWhatIsOnTheDisk(t *testing.T) {
+	const limit = 4 << 20
+	for _, size := range []int{100, 4100, 20_000} {
+		t.Run(fmt.Sprint(size, " bytes an entry"), func(t *testing.T) {
+			story(t, keeper.Options{}, nodes(3), func(r *rig) {
+				r.entryBytes = size
+				r.create(chain.Layout{})
+				require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: limit}}))
+				var most, last int64
+				for range 5 * limit / (size + 4096) {
+					r.append(1)
+					r.Sleep(time.Duration(size+4096) * time.Second / (limit / 8))
+					files, _ := r.home().fs.List()
+					last = 0
+					for _, f := range files {
+						last += f.Size
+					}
+					most = max(most, last)
+				}
+				t.Logf("at most %d KiB, and at last %d KiB", most>>10, last>>10)
+				require.Less(t, most, int64(5*limit/2))
+				require.Greater(t, last, int64(limit))
+				r.requireReadable()
+			})
+		})
+	}
 }
 
 func TestRetentionByAgeNeverTrimsEarlyAndLetsAnIdleLogRest(t *testing.T) {

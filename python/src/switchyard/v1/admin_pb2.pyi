@@ -878,7 +878,7 @@ class Policy(_message.Message):
     DEDUP_WINDOW_FIELD_NUMBER: _builtins.int
     DEDUP_BYTES_FIELD_NUMBER: _builtins.int
     retain_bytes: _builtins.int
-    """Entries are trimmed once this many bytes follow them, or once they are this old."""
+    """Entries are trimmed once what follows them takes this many bytes on a disk, or once they are this old."""
     cursor_bytes: _builtins.int
     """Cursors do not hold back the trimming of entries beyond these limits."""
     archive_to: _builtins.str
