@@ -65,6 +65,10 @@ func query[T any](ctx context.Context, c *Client, call func(context.Context, *co
 			if len(asked) == len(ns.all) {
 				continue
 			}
+			if wait := retry.delay(&c.retries); wait > 0 {
+				next.Reset(wait)
+				continue
+			}
 			to, err := ns.acquire(nodesOf(asked)...)
 			if err != nil {
 				return none, err
@@ -88,6 +92,7 @@ func query[T any](ctx context.Context, c *Client, call func(context.Context, *co
 				for _, overtaken := range asked[:slices.Index(asked, r.from)] {
 					overtaken.fail(errStalled)
 				}
+				retry.succeeded(&c.retries)
 				return r.value, nil
 			}
 			if expired(ctx) {
@@ -141,6 +146,7 @@ func change[T any](ctx context.Context, c *Client, call func(context.Context, *c
 			to.release()
 			switch {
 			case err == nil:
+				retry.succeeded(&c.retries)
 				return value, nil
 			case ctx.Err() != nil:
 				return none, c.gaveUp(ctx)
@@ -149,7 +155,7 @@ func change[T any](ctx context.Context, c *Client, call func(context.Context, *c
 		}
 		wait := retry.failed(to, err)
 		to.release()
-		if !sleep(ctx, wait) {
+		if !retry.await(ctx, &c.retries, wait) {
 			return none, c.gaveUp(ctx)
 		}
 	}

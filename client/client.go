@@ -3,7 +3,8 @@
 // A [Client] talks to one node at a time, and moves to another when that one
 // dies, freezes or is cut off. Every call retries what is retryable, across
 // nodes, until its context ends, so give contexts a deadline. Appends carry
-// tokens, so however often one is retried, it lands at most once.
+// tokens, so however often one is retried, it lands at most once. Retries after
+// an overloaded node's refusals are rationed, so a call may wait for its turn.
 //
 // Everything here is safe for concurrent use.
 package client
@@ -30,6 +31,8 @@ import (
 // use one node, and what one of them learns of a failed node helps all.
 type Client struct {
 	nodes *nodes
+	// retries is for the calls that are neither reads nor appends.
+	retries retryBudget
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

@@ -14,6 +14,8 @@ type Log struct {
 	name   string
 	shared func() *Writer
 	checks tailChecks
+
+	readRetries, appendRetries retryBudget
 }
 
 // Name returns the log's name.

@@ -124,7 +124,7 @@ func (r *reader) run(ctx context.Context) error {
 		}
 		wait := r.retry.failed(from, err)
 		from.release()
-		if !sleep(ctx, wait) {
+		if !r.retry.await(ctx, &r.log.readRetries, wait) {
 			return c.gaveUp(ctx)
 		}
 	}
@@ -173,7 +173,8 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			// The first entry fixes both ends. If each node took the tail anew,
 			// a reader slower than the log might never reach it.
 			r.placed, r.to = true, r.response.end
-			r.retry, idleSince = retrier{}, time.Time{}
+			r.retry.succeeded(&r.log.readRetries)
+			idleSince = time.Time{}
 			if !r.yield(chunk, nil) {
 				return nil
 			}
@@ -190,7 +191,8 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			if !r.follow || r.tail.Load() > r.next {
 				return errStalled
 			}
-			r.retry, idleSince = retrier{}, time.Now()
+			r.retry.succeeded(&r.log.readRetries)
+			idleSince = time.Now()
 			checks.Go(func() { r.checkTail(ctx) })
 		}
 	}

@@ -202,7 +202,8 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 		w.finish(s.answered)
 		clear(s.answered)
 		s.answered = s.answered[:0]
-		*s.retry, s.timeouts, s.waitingSince = retrier{}, 0, time.Time{}
+		s.retry.succeeded(&s.w.log.appendRetries)
+		s.timeouts, s.waitingSince = 0, time.Time{}
 		s.followSequencer()
 	} else if err == nil && w.queue.sent > 0 {
 		err = s.checkStall()

@@ -331,7 +331,7 @@ func (w *Writer) run() {
 		wait := w.afterStream(s, err)
 		chosen = s.better
 		s.conn.release()
-		sleep(w.ctx, wait)
+		retry.await(w.ctx, &w.log.appendRetries, wait)
 	}
 }
 

@@ -8,7 +8,7 @@ from typing import TypeVar
 import grpc
 
 from switchyard import errors
-from switchyard._failures import RETRYABLE, Timeout, in_doubt
+from switchyard._failures import RETRYABLE, Stalled, in_doubt
 from switchyard._nodes import SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
 
 Request = TypeVar("Request")
@@ -37,9 +37,11 @@ async def call(
                     for waits in itertools.count(1):
                         await asyncio.wait([answer], timeout=SILENCE / 2)
                         if answer.done():
-                            return result(answer)
+                            response = result(answer)
+                            retry.succeeded()
+                            return response
                         if waits * SILENCE / 2 > limit:
-                            raise Timeout("the node is alive but makes no progress")
+                            raise Stalled("the node is alive but makes no progress")
                         await _probe(nodes, connection, retry.timeouts)
             except RETRYABLE as error:
                 await retry.failed(connection, error)

@@ -22,6 +22,10 @@ class Timeout(errors.Unknown):
     """The client's own verdict: the node is silent, or is alive but makes no progress."""
 
 
+class Stalled(Timeout):
+    """The node is alive but makes no progress, perhaps because it is overloaded."""
+
+
 def from_message(error: log_pb2.Error) -> errors.Error:
     return _BY_CODE.get(error.code, errors.Error)(error.message, error.value)
 

@@ -4,6 +4,7 @@ Moving is cheap and always safe, so the waits are a few times what a healthy nod
 """
 
 import asyncio
+import collections
 import contextlib
 import math
 import random
@@ -14,8 +15,9 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import grpc
 
 from switchyard import errors
+from switchyard._budget import TOKENS_PER_CALL, TOKENS_PER_RETRY, RetryBudget
 from switchyard._credentials import Credentials
-from switchyard._failures import Timeout, from_status
+from switchyard._failures import Stalled, Timeout, from_status
 from switchyard.v1 import admin_pb2_grpc, log_pb2_grpc
 
 if TYPE_CHECKING:
@@ -29,6 +31,7 @@ READ_SILENCE = 1.0  # the same for a reader, which gets one every 250 ms
 STALL = 2.0  # for progress from a node that is alive
 
 _TICKS = 4
+_LONGEST_BACKOFF = 8
 
 
 class Connection:
@@ -50,6 +53,8 @@ class Nodes:
         self.timeout = timeout
         self.endpoints = list(endpoints)  # the current one, and then the others by how long ago they failed
         self.closed = False
+        # Each log's reads and appends have their own, so that a log that is stuck costs no other its retries.
+        self.budgets: dict[str, RetryBudget] = collections.defaultdict(RetryBudget)
         self._current: Connection | None = None
         self._open: set[Connection] = set()
         self._closing: set[asyncio.Task[None]] = set()
@@ -123,15 +128,30 @@ class Nodes:
 class Retrier:
     """Follows the failures of one call since it last made progress."""
 
-    def __init__(self, nodes: Nodes) -> None:
-        self._nodes = nodes
+    def __init__(self, nodes: Nodes, kind: str = "") -> None:
+        self._nodes, self._budget = nodes, nodes.budgets[kind]
+        self._paid = False  # whether the last attempt took a token
         self.reset()
 
     def reset(self) -> None:
         self._failures = self._refusals = self.timeouts = 0
 
-    async def failed(self, connection: Connection, why: errors.Error) -> None:
-        """Blames the node as far as it deserves, and then waits, unless there is another node to try."""
+    def succeeded(self) -> None:
+        self._budget.earn(TOKENS_PER_RETRY if self._paid else TOKENS_PER_CALL)
+        self._paid = False
+        self.reset()
+
+    async def failed(self, connection: Connection, why: errors.Error, deadline: float = math.inf) -> None:
+        """Blames the node as far as it deserves, and then waits, unless there is another node to try.
+
+        After a refusal or a stall it also waits for the budget, but not beyond a deadline of the monotonic clock.
+        """
+        await self._blame(connection, why)
+        self._paid = isinstance(why, errors.Refused | Stalled)
+        while self._paid and not self._budget.spend() and not self._nodes.closed and time.monotonic() < deadline:
+            await backoff(_LONGEST_BACKOFF)
+
+    async def _blame(self, connection: Connection, why: errors.Error) -> None:
         if isinstance(why, errors.Refused):
             # An overloaded node is likely as good as any, unless it keeps refusing.
             self._refusals += 1
@@ -150,7 +170,7 @@ class Retrier:
 async def backoff(n: int) -> None:
     """The nth of a series of waits that grows to about half a second."""
     if n > 0:
-        await asyncio.sleep(0.002 * (1 << min(n, 8)) * random.uniform(0.5, 1))
+        await asyncio.sleep(0.002 * (1 << min(n, _LONGEST_BACKOFF)) * random.uniform(0.5, 1))
 
 
 @contextlib.contextmanager

@@ -1,13 +1,14 @@
 """Reading in order and without gaps, from whichever node is up."""
 
 import contextlib
+import math
 import time
 from collections.abc import AsyncGenerator
 from typing import NamedTuple
 
 from switchyard import errors
 from switchyard._call import call
-from switchyard._failures import RETRYABLE, Timeout
+from switchyard._failures import RETRYABLE, Stalled
 from switchyard._nodes import READ_SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
 from switchyard.v1 import log_pb2
 
@@ -24,7 +25,7 @@ class Reader:
         self._nodes, self._log, self._stop, self._follow = nodes, log, stop, follow
         self._next = start  # None until an entry has shown where the trim point is
         self._log_id = 0  # until the first response
-        self._retry = Retrier(nodes)
+        self._retry = Retrier(nodes, f"read {log}")
         self._tail = 0  # the highest that a check has shown
         self._progress = time.monotonic()
 
@@ -35,11 +36,12 @@ class Reader:
                 try:
                     async with contextlib.aclosing(self._stream(connection)) as stream:
                         async for chunk in stream:
+                            self._made_progress()  # The caller may take no more.
                             yield chunk
-                            self._made_progress()
+                            self._progress = time.monotonic()
                     return
                 except RETRYABLE as error:
-                    await self._retry.failed(connection, error)
+                    await self._retry.failed(connection, error, self._progress + (nodes.timeout or math.inf))
         raise nodes.gave_up(self._progress)
 
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
@@ -82,7 +84,7 @@ class Reader:
     async def _check_idle(self, position: int) -> None:
         """A node that is cut off looks just like an idle log. A tail check, which any node may answer, tells."""
         if not self._follow or self._tail > position:
-            raise Timeout("the node is alive but makes no progress")
+            raise Stalled("the node is alive but makes no progress")
         request = log_pb2.TailRequest(log=self._log)
         async with self._nodes.deadline():
             self._tail = (await call(self._nodes, lambda node: node.log.Tail, request)).tail
@@ -92,5 +94,5 @@ class Reader:
         return self._stop is not None and position >= self._stop
 
     def _made_progress(self) -> None:
-        self._retry.reset()
+        self._retry.succeeded()
         self._progress = time.monotonic()

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 from switchyard import errors
-from switchyard._failures import RETRYABLE, Timeout, from_message
+from switchyard._failures import RETRYABLE, Stalled, from_message
 from switchyard._nodes import SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
 from switchyard._queue import Queue
 from switchyard.v1 import log_pb2
@@ -66,11 +66,11 @@ class Stream:
                     nodes.observe(took)
                 if response.outcomes:
                     self._match(response.outcomes)
-                    retry.reset()
+                    retry.succeeded()
                     progress = time.monotonic()
                 elif queue.sent and time.monotonic() - progress > STALL:
                     retry.reset()  # The node was heard, so silence needs no more patience.
-                    raise Timeout("the node is alive but makes no progress")
+                    raise Stalled("the node is alive but makes no progress")
         finally:
             self._over = True
             call.cancel()

@@ -109,7 +109,7 @@ class Writer:
 
     async def _run(self) -> None:
         """Runs one stream after another."""
-        retry, births = Retrier(self._nodes), 0
+        retry, births = Retrier(self._nodes, f"append {self._log}"), 0
         while True:
             while not self._queue:
                 births = 0
