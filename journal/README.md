@@ -26,6 +26,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Catch-up](catch-up.md) | Readers that are behind share each read, and the hindmost goes first |
 | [Lookups](lookups.md) | One old entry costs 23 KiB of disk reads, however it was batched |
 | [Classes](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
+| [Overload](overload.md) | A node stays under a gigabyte whatever its clients do, and retries have a budget |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
 | [Retention by size](footprint.md) | A limit counts the blocks that a disk writes, and an idle disk keeps one spare file |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |

@@ -26,8 +26,10 @@ func (r *run) serveGRPC() error {
 	if r.members != nil {
 		leader = r.kv.Leader
 	}
-	r.server = server.New(server.Config{Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.folder.get().Cluster})
-	handshake, options, guards := r.guardClients()
+	r.server = server.New(server.Config{
+		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.folder.get().Cluster, Connections: r.connections,
+	})
+	handshake, options, guards := r.guardClients(r.connections)
 	guards.Ready = r.admit
 	lines := r.server.Lines(guards)
 	r.onClose(lines.Stop)
@@ -47,7 +49,7 @@ func (r *run) serveGRPC() error {
 	)...)
 	r.onClose(r.grpc.Stop)
 	r.serving.Go(func() {
-		if err := r.grpc.Serve(r.server.Counted(listener)); err != nil {
+		if err := r.grpc.Serve(r.connections.Listen(listener, true)); err != nil {
 			r.cancel(err)
 		}
 	})

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"net"
 
 	"github.com/switchyard-log/switchyard/internal/monitor"
+	"github.com/switchyard-log/switchyard/internal/overload"
 	"github.com/switchyard-log/switchyard/internal/web"
 )
 
@@ -13,15 +15,21 @@ func (r *run) serveHTTP() error {
 	if err != nil {
 		return err
 	}
+	r.connections = overload.New()
 	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
 	r.site = web.New(web.Config{
 		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Logger: r.config.Logger,
 		Identity: r.identity, Keyring: r.keyring, Card: nodesOnly(r.serveCard),
 	})
 	httpServer := r.site.Server()
-	httpServer.ConnContext = withConn
+	httpServer.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return withConn(r.connections.Attach(ctx, conn.LocalAddr(), conn.RemoteAddr()), conn)
+	}
 	r.onClose(func() { httpServer.Close() })
-	r.serving.Go(func() { r.cancel(httpServer.Serve(r.identity.ForHTTP(listener))) })
+	r.serving.Go(func() { r.cancel(httpServer.Serve(r.identity.ForHTTP(r.connections.Listen(listener, false)))) })
+	guarding, stop := context.WithCancel(r.ctx)
+	r.onClose(stop)
+	r.serving.Go(func() { r.connections.Guard(guarding, r.config.Logger) })
 	return nil
 }
 

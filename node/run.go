@@ -17,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/mesh"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/overload"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/server"
 	"github.com/switchyard-log/switchyard/internal/tcp"
@@ -52,6 +53,8 @@ type run struct {
 	server  *server.Server
 	grpc    *grpc.Server
 	site    *web.Site
+	// connections are the clients', on both ports.
+	connections *overload.Connections
 
 	etcdCluster *etcdcluster.Part
 

@@ -10,11 +10,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/line"
+	"github.com/switchyard-log/switchyard/internal/overload"
 	"github.com/switchyard-log/switchyard/internal/server"
 )
 
@@ -58,12 +60,17 @@ func (r *run) rememberSecurity() error {
 }
 
 // guardClients returns what guards the clients' port: the handshake, and the options for each transport.
-func (s security) guardClients() (credentials.TransportCredentials, []grpc.ServerOption, line.Guards) {
-	if s.identity == nil {
-		return insecure.NewCredentials(), nil, line.Guards{}
+func (s security) guardClients(connections *overload.Connections) (credentials.TransportCredentials, []grpc.ServerOption, line.Guards) {
+	handshake, options, guards := insecure.NewCredentials(), []grpc.ServerOption{grpc.InTapHandle(connections.Admit)}, line.Guards{Admit: connections.Admit}
+	if s.identity != nil {
+		gate := &access.Gate{Identity: s.identity, Keyring: s.keyring, Rules: server.Rules, Admitted: connections.Admit}
+		handshake, options, guards = s.identity.ForGRPC(), gate.Options(), gate.Guards()
 	}
-	gate := &access.Gate{Identity: s.identity, Keyring: s.keyring, Rules: server.Rules}
-	return s.identity.ForGRPC(), gate.Options(), gate.Guards()
+	guards.Unary, guards.Stream, guards.Reserve = overload.Unary(guards.Unary), overload.Stream(guards.Stream), overload.Reserve
+	metering := []grpc.ServerOption{
+		experimental.BufferPool(connections.Buffers()), grpc.ChainUnaryInterceptor(overload.Unary(nil)), grpc.ChainStreamInterceptor(overload.Stream(nil)),
+	}
+	return handshake, append(metering, options...), guards
 }
 
 type connKey struct{}

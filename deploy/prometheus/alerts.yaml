@@ -111,7 +111,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} keeps refusing appends."
+          summary: "{{ $labels.instance }} keeps refusing appends or reads."
 
       - alert: SwitchyardFlapping
         expr: sum(increase(switchyard_handover_pause_seconds_count{reason=~"takeover|failure"}[15m])) > 5 * count(max by (log) (switchyard_log_tail))

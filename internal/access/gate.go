@@ -24,6 +24,8 @@ type Gate struct {
 	Rules map[string]Need
 	// Log is the log that every call is about. If it is empty, each request names its own.
 	Log string
+	// Admitted, if set, sees each call whose headers have passed. A server can have only one tap handle.
+	Admitted tap.ServerInHandle
 }
 
 // Options puts TLS and the gate on a server.
@@ -39,10 +41,18 @@ func (g *Gate) Guards() line.Guards {
 	return line.Guards{Admit: g.admit, Unary: g.unary, Stream: g.stream}
 }
 
-// admit sees only a call's headers, so a stranger's messages are never held in
+func (g *Gate) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
+	ctx, err := g.authenticate(ctx, call)
+	if err != nil || g.Admitted == nil {
+		return ctx, err
+	}
+	return g.Admitted(ctx, call)
+}
+
+// authenticate sees only a call's headers, so a stranger's messages are never held in
 // memory. The context that it returns is the one that gRPC's own reads and writes
 // heed, so a lapse frees even a handler that is stuck on a caller who does not read.
-func (g *Gate) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
+func (g *Gate) authenticate(ctx context.Context, call *tap.Info) (context.Context, error) {
 	// etcd's clients use the second.
 	text := cmp.Or(strings.Join(call.Header["authorization"], ","), strings.Join(call.Header["token"], ","))
 	if node := nodeOf(ctx); node != "" && text == "" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/switchyard-log/switchyard/internal/heap"
 )
@@ -11,6 +12,10 @@ import (
 // A node at peak needs the floor to collect only twice a second. The ceiling keeps one
 // whose queues are all full, with what lies outside its heap, within 512 MiB.
 var nodeHeap = heap.Bounds{Floor: 256 << 20, Ceiling: 320 << 20, Percent: 100}
+
+// nodeMemoryLimit leaves room within 1 GiB for what the runtime does not manage: the program,
+// the buffers for large writes, and etcd's mapped files. Package overload keeps clients within it.
+const nodeMemoryLimit = 768 << 20
 
 // maxProcs is more cores than a node can use at the limit of a disk or a link.
 // With more, it only wakes more threads, and its collector crowds out its neighbours.
@@ -27,6 +32,9 @@ func limitProcs(n int) {
 // It is the command's business: a program that embeds a node has its own ideas.
 func tuneRuntime(ctx context.Context) {
 	limitProcs(maxProcs)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(nodeMemoryLimit)
+	}
 	if heap.Keep(ctx, nodeHeap) {
 		go heap.KeepWarm(ctx)
 	}

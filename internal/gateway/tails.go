@@ -3,11 +3,15 @@ package gateway
 import (
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
+
+// maxTailChecks bounds those that wait for one log. A check stays here even if its caller has left.
+const maxTailChecks = 1 << 16
 
 // tails lets the tail checks that are waiting share one question to the
 // sequencer. A check shares only a question that is asked after it arrived.
@@ -22,6 +26,10 @@ type tails struct {
 }
 
 func (c *tails) add(done func(*sequencer.Tail, error)) {
+	if len(c.waiting) >= maxTailChecks {
+		done(nil, api.Errorf(api.Error_REFUSED, "this node has more tail checks of log %q than it can hold; try again", c.log.Name()))
+		return
+	}
 	if len(c.waiting) == 0 {
 		c.progress = c.endpoint.Now()
 	}

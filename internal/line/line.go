@@ -72,10 +72,12 @@ type line struct {
 	in    *bufio.Reader
 	// credit is the most memory that a header alone is given. It grows by what has been received.
 	credit int
+	// reserve is [Guards.Reserve], if there is one.
+	reserve func(bytes int)
 }
 
 func newLine(conn net.Conn, codec encoding.CodecV2) line {
-	return line{conn, codec, bufio.NewReaderSize(conn, readBuffer), firstCredit}
+	return line{conn: conn, codec: codec, in: bufio.NewReaderSize(conn, readBuffer), credit: firstCredit}
 }
 
 // readPreface reports whether the other end began as a line does.
@@ -111,8 +113,15 @@ func (l *line) read(limit int, pool mem.BufferPool) (kind byte, payload mem.Buff
 // readOnCredit takes memory only as fast as bytes arrive, so a caller cannot hold much
 // by sending little. A busy line soon has the credit to read every message in place.
 func (l *line) readOnCredit(size int) (payload mem.SliceBuffer, err error) {
+	reserve := l.reserve
+	if reserve == nil || size <= firstCredit {
+		reserve = func(int) {}
+	}
+	defer reserve(0)
 	for len(payload) < size && err == nil {
-		grown := make(mem.SliceBuffer, min(size, len(payload)+l.credit))
+		length := min(size, len(payload)+l.credit)
+		reserve(length)
+		grown := make(mem.SliceBuffer, length)
 		var n int
 		n, err = io.ReadFull(l.in, grown[copy(grown, payload):])
 		payload, l.credit = grown, min(l.credit+n, api.MaxMessageBytes)

@@ -42,6 +42,8 @@ type Guards struct {
 	Stream grpc.StreamServerInterceptor
 	// Ready may turn away a call that has been admitted.
 	Ready func(ctx context.Context, method string) error
+	// Reserve is told of each large buffer before it is made for a call's message, and is given zero when the message is whole.
+	Reserve func(ctx context.Context, bytes int)
 }
 
 // A Server answers the lines that arrive at a gRPC server's port. See [Server.Beside].
@@ -151,6 +153,9 @@ func (s *Server) serveCall(ctx context.Context, l *line, call string, hangUp *ti
 	stream.ctx, stream.cancel = context.WithCancel(context.WithValue(ctx, lineKey{}, l))
 	m, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
 	if err == nil {
+		if s.guards.Reserve != nil {
+			l.reserve = func(bytes int) { s.guards.Reserve(stream.ctx, bytes) }
+		}
 		// What ends the call also frees a handler that waits for its caller.
 		running := context.AfterFunc(stream.ctx, func() { l.conn.SetDeadline(time.Now().Add(lastWords)) })
 		if err = m.handle(stream); !running() && err == nil {

@@ -33,7 +33,8 @@ var (
 	appendEntries = counter("append_entries_total", "Entries in acknowledged appends.")
 	appendBytes   = counter("append_bytes_total", "Bytes in acknowledged appends.")
 	appendWait    = prometheus.NewDesc("switchyard_append_wait_seconds", "How long the gateway held an append, handovers included.", nil, nil)
-	refusals      = counter("refusals_total", "Requests turned away because the node was overloaded.")
+	refusals      = counter("refusals_total", "Appends and reads turned away because the node was overloaded.")
+	evictions     = counter("evictions_total", "Connections of clients that were closed for the memory that they held.")
 	tailChecks    = counter("tail_checks_total", "Tail checks asked of this node's gateway.")
 	readEntries   = counter("read_entries_total", "Entries given to readers.")
 	readBytes     = counter("read_bytes_total", "Bytes given to readers.")
@@ -107,7 +108,8 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	m.pauses.Collect(out)
 	m.fsyncs.Collect(out)
 	var s sample
-	add(&s, connections, m.server.Connections())
+	add(&s, connections, m.server.Connections.Count())
+	add(&s, evictions, m.server.Connections.Evictions())
 	add(&s, refusals, m.server.Refusals())
 	add(&s, metadataRequests, m.metadata.Requests())
 	var fromLoop sample

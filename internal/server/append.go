@@ -17,7 +17,7 @@ import (
 // Append implements [api.LogServer].
 func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
 	// The request takes memory from here on, whatever it goes on to wait for.
-	share, err := s.budget.share(ctx, int64(proto.Size(req)+requestOverhead))
+	share, err := s.budget.share(ctx, req.Log, proto.Size(req)+requestOverhead)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +40,7 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 
 // ResetFence implements [api.LogServer].
 func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*api.ResetFenceResponse, error) {
-	share, err := s.budget.share(ctx, requestOverhead)
+	share, err := s.budget.share(ctx, req.Log, requestOverhead)
 	if err != nil {
 		return nil, err
 	}

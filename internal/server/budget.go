@@ -1,52 +1,122 @@
 package server
 
 import (
+	"container/list"
 	"context"
+	"hash/maphash"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/quota"
 )
 
 const (
-	// A node holds up to nodeBudget of unanswered appends, and one stream up to streamBudget of that.
-	nodeBudget   = 48 << 20
+	// A node holds up to nodeBudget of unanswered appends. One log has at most half of that
+	// (see package quota), and one stream up to streamBudget.
+	nodeBudget   = 96 << 20
 	streamBudget = 12 << 20
-	// Beyond that, appends wait their turn: up to maxWaiting of them, for up to maxWait.
-	maxWaiting = 48 << 20
+	// Beyond that, appends wait their turn: up to maxWaiting of them, shared in the same way, for up to maxWait.
+	maxWaiting = 96 << 20
 	maxWait    = time.Second
 	// requestOverhead is what an append costs beyond its bytes.
 	requestOverhead = 256
 )
 
-var errOverloaded = api.Errorf(api.Error_REFUSED, "this node is overloaded; try again")
+var errOverloaded = api.Errorf(api.Error_REFUSED, "this node has more appends to the log than it can hold; try again")
 
-// A budget bounds the memory of appends. It is first come, first served, and each
-// stream waits with one request at a time, so a greedy writer gets no more turns than any other.
+// A budget bounds the memory of appends. A log that is stuck keeps all that it is given,
+// so each log has a share, and waits only behind its own appends. Those are first come,
+// first served, and each stream waits with one request at a time, so a greedy writer gets
+// no more turns than any other.
 type budget struct {
-	held     *semaphore.Weighted
-	waiting  atomic.Int64
 	refusals atomic.Uint64
+
+	mu            sync.Mutex
+	held, waiting quota.Quota
+	// queues has one for each log with appends that wait, in the order in which they get a turn.
+	queues []*budgetQueue
 }
 
-func newBudget() *budget { return &budget{held: semaphore.NewWeighted(nodeBudget)} }
+// A budgetQueue is never empty.
+type budgetQueue struct {
+	log     logKey
+	waiters list.List // of *waiter
+}
 
-func (b *budget) acquire(ctx context.Context, bytes int64) error {
-	if b.held.TryAcquire(bytes) {
+type waiter struct {
+	bytes   int
+	granted chan struct{}
+}
+
+// A logKey stands for a log's name, which is all that is known of a request when it first takes memory.
+type logKey = uint64
+
+var logKeySeed = maphash.MakeSeed()
+
+func keyOf(log string) logKey { return maphash.String(logKeySeed, log) }
+
+func newBudget() *budget {
+	return &budget{held: quota.Quota{Size: nodeBudget}, waiting: quota.Quota{Size: maxWaiting}}
+}
+
+func (b *budget) acquire(ctx context.Context, log logKey, bytes int) error {
+	b.mu.Lock()
+	i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
+	if i < 0 && b.held.Take(log, bytes) {
+		b.mu.Unlock()
 		return nil
 	}
-	defer b.waiting.Add(-bytes)
-	if b.waiting.Add(bytes) > maxWaiting {
+	if !b.waiting.Take(log, bytes) {
+		b.mu.Unlock()
 		return b.refuse()
 	}
+	if i < 0 {
+		i, b.queues = len(b.queues), append(b.queues, &budgetQueue{log: log})
+	}
+	q, w := b.queues[i], &waiter{bytes, make(chan struct{})}
+	place := q.waiters.PushBack(w)
+	b.mu.Unlock()
+
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	if b.held.Acquire(ctx, bytes) != nil {
+	select {
+	case <-w.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	select {
+	case <-w.granted:
+		return nil
+	default:
+		b.leave(q, place)
+		b.grant() // The next may be smaller.
 		return b.refuse()
 	}
-	return nil
+}
+
+func (b *budget) leave(q *budgetQueue, place *list.Element) {
+	b.waiting.Add(q.log, -q.waiters.Remove(place).(*waiter).bytes)
+	if q.waiters.Len() == 0 {
+		b.queues = slices.DeleteFunc(b.queues, func(other *budgetQueue) bool { return other == q })
+	}
+}
+
+// grant lets in the first append of one log after another, for as long as any fits.
+func (b *budget) grant() {
+	for passed := 0; passed < len(b.queues); passed++ {
+		q := b.queues[0]
+		b.queues = append(b.queues[1:], q)
+		if w := q.waiters.Front().Value.(*waiter); b.held.Take(q.log, w.bytes) {
+			b.leave(q, q.waiters.Front())
+			close(w.granted)
+			passed = -1
+		}
+	}
 }
 
 func (b *budget) refuse() error {
@@ -54,21 +124,27 @@ func (b *budget) refuse() error {
 	return errOverloaded
 }
 
-func (b *budget) release(bytes int64) { b.held.Release(bytes) }
+func (b *budget) release(log logKey, bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held.Add(log, -bytes)
+	b.grant()
+}
 
 // A share is part of the budget, which goes back when its last holder drops it.
 type share struct {
 	budget  *budget
-	bytes   int64
+	log     logKey
+	bytes   int
 	holders atomic.Int32
 }
 
 // share is acquire for memory that may have several holders. The caller is the first.
-func (b *budget) share(ctx context.Context, bytes int64) (*share, error) {
-	if err := b.acquire(ctx, bytes); err != nil {
+func (b *budget) share(ctx context.Context, log string, bytes int) (*share, error) {
+	s := &share{budget: b, log: keyOf(log), bytes: bytes}
+	if err := b.acquire(ctx, s.log, bytes); err != nil {
 		return nil, err
 	}
-	s := &share{budget: b, bytes: bytes}
 	s.hold()
 	return s, nil
 }
@@ -77,6 +153,9 @@ func (s *share) hold() { s.holders.Add(1) }
 
 func (s *share) drop() {
 	if s.holders.Add(-1) == 0 {
-		s.budget.release(s.bytes)
+		s.budget.release(s.log, s.bytes)
 	}
 }
+
+// Refusals is how many appends and reads have been turned away for lack of room.
+func (s *Server) Refusals() uint64 { return s.budget.refusals.Load() }

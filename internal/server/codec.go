@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
@@ -12,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/line"
 )
 
 // codec speaks ordinary protobuf, but lets encoded entries pass through as they
@@ -21,8 +23,8 @@ type codec struct{}
 func (codec) Name() string { return grpcproto.Name }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
-	if chunk, ok := v.(*gateway.Chunk); ok {
-		return encodeChunk(chunk), nil
+	if response, ok := v.(*readResponse); ok {
+		return response.encode(), nil
 	}
 	return encoding.GetCodecV2(grpcproto.Name).Marshal(v)
 }
@@ -31,7 +33,13 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if req, ok := v.(*appendRequest); ok {
 		return req.decode(keep(data))
 	}
-	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, v)
+	message, ok := v.(proto.Message)
+	if !ok {
+		return fmt.Errorf("%T is not a protocol buffer", v)
+	}
+	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer whole.Free()
+	return unmarshal(whole.ReadOnlyData(), message)
 }
 
 // keep returns a message in memory that no pool will take back.
@@ -54,20 +62,44 @@ const (
 	responseEnd      = 4
 )
 
-// encodeChunk encodes an api.ReadResponse that shares the chunk's memory.
-func encodeChunk(c *gateway.Chunk) mem.BufferSlice {
-	numbers := appendNumber(nil, responsePosition, uint64(c.Position))
+// A readResponse is an api.ReadResponse that shares a chunk's memory.
+//
+// gRPC's SendMsg returns once a message is queued, which may be for ever. So the
+// response's last buffer is from a pool that is the response itself, and it closes
+// written when the transport gives that buffer back.
+type readResponse struct {
+	*gateway.Chunk
+	written chan struct{}
+}
+
+// trailerBytes is a capacity that gRPC thinks worth giving back to a pool.
+const trailerBytes = 2 << 10
+
+func (r *readResponse) Get(length int) *[]byte { return line.Buffers.Get(length) }
+
+func (r *readResponse) Put(b *[]byte) {
+	line.Buffers.Put(b)
+	close(r.written)
+}
+
+// EncodedSize is for package overload.
+func (r *readResponse) EncodedSize() int { return r.Bytes }
+
+func (r *readResponse) encode() mem.BufferSlice {
+	c, trailer := r.Chunk, r.Get(trailerBytes)
+	numbers := appendNumber((*trailer)[:0], responsePosition, uint64(c.Position))
 	if c.LogID != 0 {
 		numbers = appendNumber(numbers, responseLogID, c.LogID)
 	}
 	if c.End != nil {
 		numbers = appendNumber(numbers, responseEnd, uint64(*c.End))
 	}
-	pieces := append(make(mem.BufferSlice, 0, 1+len(c.Pieces)), mem.SliceBuffer(numbers))
+	pieces := make(mem.BufferSlice, 0, len(c.Pieces)+1)
 	for _, entries := range c.Pieces {
 		pieces = append(pieces, mem.SliceBuffer(entries))
 	}
-	return pieces
+	*trailer = numbers
+	return append(pieces, mem.NewBuffer(trailer, r))
 }
 
 func appendNumber(b []byte, field protowire.Number, value uint64) []byte {
@@ -81,10 +113,15 @@ type appendRequest struct {
 	records []batch.Record
 	// invalid is why the batch after the last record was refused.
 	invalid error
+	size    int
 }
+
+// EncodedSize is for package overload.
+func (req *appendRequest) EncodedSize() int { return req.size }
 
 func (req *appendRequest) decode(message []byte) error {
 	var others []byte
+	req.size = len(message)
 	for len(message) > 0 {
 		field, kind, n := protowire.ConsumeField(message)
 		if n < 0 {
@@ -101,7 +138,7 @@ func (req *appendRequest) decode(message []byte) error {
 		}
 		message = message[n:]
 	}
-	return proto.Unmarshal(others, &req.AppendStreamRequest)
+	return unmarshal(others, &req.AppendStreamRequest)
 }
 
 func (req *appendRequest) decodeBatch(encoded []byte) error {
@@ -112,7 +149,10 @@ func (req *appendRequest) decodeBatch(encoded []byte) error {
 	// Every encoder puts the entries first, but none has to.
 	leading, count, size := batch.LeadingEntries(encoded)
 	var rest api.Batch
-	if err := proto.Unmarshal(encoded[len(leading):], &rest); err != nil {
+	if err := unmarshal(encoded[len(leading):], &rest); err == errTooManyFields {
+		req.invalid = err
+		return nil
+	} else if err != nil {
 		return err
 	}
 	record, err := newRecord(leading, count, size, &rest)

@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/overload"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -15,13 +16,26 @@ const readHeartbeat = 250 * time.Millisecond
 
 // Read implements [api.LogServer].
 func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
-	return s.ReadChunks(stream.Context(), req, func(chunk *gateway.Chunk) error { return stream.SendMsg(chunk) })
+	ctx := stream.Context()
+	return s.ReadChunks(ctx, req, func(chunk *gateway.Chunk) error {
+		response := &readResponse{chunk, make(chan struct{})}
+		if err := stream.SendMsg(response); err != nil || chunk.Count == 0 {
+			return err
+		}
+		select {
+		case <-response.written:
+			return nil
+		case <-ctx.Done():
+			return public(ctx.Err())
+		}
+	})
 }
 
-// ReadChunks is Read for any transport. An empty chunk is a heartbeat.
+// ReadChunks is Read for any transport. An empty chunk is a heartbeat. Send must not return while it
+// has the chunk's memory, and must fail once the connection that ctx names is closed.
 func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func(*gateway.Chunk) error) error {
-	// The task reads no further than its read-ahead until a chunk is taken, so a
-	// reader that stalls holds up nobody else.
+	// A chunk counts against the node's memory for readers until it is taken, and the task
+	// reads no further than its read-ahead meanwhile. So a reader that stalls holds up nobody else.
 	type offer struct {
 		chunk gateway.Chunk
 		taken func(error)
@@ -30,7 +44,11 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	var task *loop.Task
 	s.Loop.Post(func() {
 		task = s.Loop.Go(func(t *loop.Task) {
-			ended <- s.read(t, req, caller(ctx), func(chunk gateway.Chunk) {
+			wanted := gateway.Range{
+				From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Follow: req.Follow, Client: caller(ctx),
+				Evict: func() { go overload.From(ctx).Evict() },
+			}
+			ended <- s.read(t, req, wanted, func(chunk gateway.Chunk) {
 				_ = t.Wait(func(taken func(error)) { offers <- offer{chunk, taken} })
 			})
 		})
@@ -41,11 +59,15 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	defer heartbeat.Stop()
 	var next *batch.Position
 	for quiet := true; ; {
-		var chunk gateway.Chunk
+		var (
+			chunk gateway.Chunk
+			taken func(error)
+		)
 		select {
 		case o := <-offers:
-			s.Loop.Post(func() { o.taken(nil) })
-			chunk = o.chunk
+			if chunk, taken = o.chunk, o.taken; chunk.Count == 0 { // It holds nothing, so the task need not wait.
+				s.Loop.Post(func() { o.taken(nil) })
+			}
 			next, quiet = new(chunk.Position+batch.Position(chunk.Count)), false
 		case <-heartbeat.C:
 			if !quiet || next == nil {
@@ -54,6 +76,9 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 			}
 			chunk.Position = *next
 		case err := <-ended:
+			if api.AsError(err).GetCode() == api.Error_REFUSED {
+				s.budget.refusals.Add(1)
+			}
 			return public(err)
 		case <-ctx.Done():
 			return public(ctx.Err())
@@ -61,19 +86,21 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 		if err := send(&chunk); err != nil {
 			return err
 		}
+		if chunk.Count > 0 {
+			s.Loop.Post(func() { taken(nil) })
+		}
 	}
 }
 
-func (s *Server) read(t *loop.Task, req *api.ReadRequest, client string, deliver func(gateway.Chunk)) error {
+func (s *Server) read(t *loop.Task, req *api.ReadRequest, wanted gateway.Range, deliver func(gateway.Chunk)) error {
 	log, err := s.findPinned(t, ref(req))
 	if err != nil {
 		return err
 	}
-	wanted := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Follow: req.Follow, Client: client}
 	began := false
 	for chunk, err := range s.Engine.Gateway.Read(t, log, wanted) {
 		if err != nil && !began && log.Deleted {
-			return s.read(t, req, client, deliver) // Another log may have had the name all along.
+			return s.read(t, req, wanted, deliver) // Another log may have had the name all along.
 		} else if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/line"
+	"github.com/switchyard-log/switchyard/internal/overload"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -30,6 +31,8 @@ type Config struct {
 	// Keyring, if there is access control, is kept filled with the tokens of the cluster that has this identity.
 	Keyring *access.Keyring
 	Cluster string
+	// Connections are the clients'.
+	Connections *overload.Connections
 }
 
 // A Server implements the API's services.
@@ -41,8 +44,6 @@ type Server struct {
 
 	budget  *budget
 	writers writerPool
-
-	connections connections
 }
 
 // New returns a server for an engine.
@@ -67,6 +68,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 		grpc.WriteBufferSize(32 << 10),
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(4096),
+		grpc.MaxHeaderListSize(16 << 10),
 		grpc.ConnectionTimeout(10 * time.Second),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

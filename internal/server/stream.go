@@ -28,6 +28,7 @@ type appendStream struct {
 	*Server
 	stream api.Log_AppendStreamServer
 	log    *virtuallog.Log
+	logKey logKey
 	writer *writer
 	// mayRaiseFence is set if the caller has the grant for that.
 	mayRaiseFence bool
@@ -152,6 +153,7 @@ func (a *appendStream) pace(sent bool) {
 
 func (a *appendStream) open(ctx context.Context, req *appendRequest) (err error) {
 	a.log, err = a.findFor(ctx, req.Log, req.Writer)
+	a.logKey = keyOf(req.Log)
 	a.mayRaiseFence = access.From(ctx).May(access.Fence, req.Log)
 	a.mu.Lock()
 	a.unproven = a.log
@@ -185,7 +187,7 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 		w.stamp(&records[i], terms)
 		cost += len(records[i].Entries) + requestOverhead
 	}
-	if err := a.budget.acquire(ctx, int64(cost)); err != nil {
+	if err := a.budget.acquire(ctx, a.logKey, cost); err != nil {
 		return err
 	}
 	a.mu.Lock()
@@ -193,7 +195,7 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	a.mu.Unlock()
 	a.Loop.Post(func() {
 		a.Engine.Gateway.Append(a.log, records, func(answers []writers.Answer, err error) {
-			a.budget.release(int64(cost))
+			a.budget.release(a.logKey, cost)
 			a.answer(w, cost, answers, err)
 		})
 	})

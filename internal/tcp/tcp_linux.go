@@ -30,3 +30,17 @@ func GiveUpAfter(conn net.Conn, limit time.Duration) {
 		}
 	}
 }
+
+// Traffic returns how many bytes this process has read from a connection, and written to it.
+func Traffic(socket syscall.RawConn) (read, written int64, known bool) {
+	_ = socket.Control(func(fd uintptr) {
+		// In this order, bytes that move meanwhile make read too low and written too high.
+		unacknowledged, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		unread, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+		if known = err == nil; known {
+			read, written = int64(info.Bytes_received)-int64(unread), int64(info.Bytes_acked)+int64(unacknowledged)
+		}
+	})
+	return read, written, known
+}

@@ -3,10 +3,11 @@ package web
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"io"
 	"net/http"
 	"os"
-	"sync/atomic"
+	"sync"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -15,10 +16,11 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/apijson"
+	"github.com/switchyard-log/switchyard/internal/quota"
 )
 
-// maxBodyBytes bounds the bodies of all requests in hand together.
-const maxBodyBytes = 64 << 20
+// maxBodyBytes bounds the bodies of all requests in hand together. One log's have at most half.
+const maxBodyBytes = 96 << 20
 
 // A call is one request to the API, with its whole body.
 type call struct {
@@ -55,7 +57,7 @@ func (s *Site) call(handle func(*call) (any, error)) http.HandlerFunc {
 			fail(w, errStarting)
 			return
 		}
-		charged := &chargedReader{Reader: http.MaxBytesReader(w, r.Body, api.MaxMessageBytes), total: &s.bodyBytes}
+		charged := &chargedReader{Reader: http.MaxBytesReader(w, r.Body, api.MaxMessageBytes), all: &s.bodies, log: maphash.String(logSeed, r.PathValue("log"))}
 		defer charged.refund()
 		body, err := readBody(charged)
 		if err == nil {
@@ -97,19 +99,35 @@ func readBody(r io.Reader) ([]byte, error) {
 // so that a client cannot take up the node's room without sending anything.
 type chargedReader struct {
 	io.Reader
-	total *atomic.Int64
-	own   int64
+	all *bodies
+	log uint64
+	own int
 }
+
+// bodies counts the bytes of the requests in hand, by log.
+type bodies struct {
+	sync.Mutex
+	quota.Quota
+}
+
+var logSeed = maphash.MakeSeed()
 
 func (r *chargedReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
-	if r.own += int64(n); n > 0 && r.total.Add(int64(n)) > maxBodyBytes {
+	r.all.Lock()
+	defer r.all.Unlock()
+	if n > 0 && !r.all.Take(r.log, n) {
 		return n, api.Errorf(api.Error_REFUSED, "this node is overloaded; try again")
 	}
+	r.own += n
 	return n, err
 }
 
-func (r *chargedReader) refund() { r.total.Add(-r.own) }
+func (r *chargedReader) refund() {
+	r.all.Lock()
+	defer r.all.Unlock()
+	r.all.Add(r.log, -r.own)
+}
 
 func reply(w http.ResponseWriter, status int, value any) {
 	w.Header().Set("Content-Type", "application/json")

@@ -57,8 +57,7 @@ type Site struct {
 	registry *prometheus.Registry
 	node     atomic.Pointer[node]
 	draining atomic.Bool
-	// bodyBytes is the size of the request bodies in hand.
-	bodyBytes atomic.Int64
+	bodies   bodies
 }
 
 // A node is what a site has once its node serves.
@@ -70,6 +69,7 @@ type node struct {
 // New returns the site of a node that is starting.
 func New(config Config) *Site {
 	s := &Site{config: config, registry: prometheus.NewRegistry()}
+	s.bodies.Size = maxBodyBytes
 	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "switchyard_serving", Help: "0 while the node is starting or stopping."},

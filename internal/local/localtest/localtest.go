@@ -55,6 +55,12 @@ func Ports(t testing.TB) int {
 	return ports.First
 }
 
+// Race reports whether the test, and so each of its nodes, has the race detector.
+func Race() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )(.*\n){1,80}`)
 
 func checkLogs(t testing.TB, dir string) {
@@ -100,7 +106,7 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 
 	path, flags := filepath.Join(root, "bin", "test", "switchyard"), []string{"build", "-buildvcs=false"}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if Race() {
 		path, flags = path+"-race", append(flags, "-race")
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {

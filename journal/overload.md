@@ -1,0 +1,45 @@
+# A gigabyte, whatever the clients do
+
+**Question.** How is a node's memory bounded when most of what a client can take lies inside gRPC, and how does an overload end?
+**Answer.** Budgets with a share for each log, then a guard that closes the connections which hold most. Clients ration their retries.
+**Commits.** `server, overload: no log and no connection takes a node's memory`; `client, python: retries after refusals have a budget`.
+
+## The problem
+
+One budget served the appends of all logs, so the ordinary writers of a stuck log stopped the healthy ones. And that budget was the only bound. Each row is a test in `e2e/greed_test.go`, with the most that the node had resident.
+
+| The client | Before (MiB) | After |
+|---|--:|--:|
+| Starts 2,000 reads by gRPC and 200 by HTTP, and takes nothing | 7,864 | 339, 348 |
+| Sends all but the last byte of a 4 MiB request on each of 400 lines | 2,532 | |
+| Sends 3 MiB on each of 600 streams whose responses it never takes | 2,178 | |
+| Opens 192,000 streams and sends nothing | 2,419 | |
+| Sends 40 requests of two million empty entries | 5,474 | |
+| Those four, one after another, on one node | | 789 to 811 |
+
+## Budgets
+
+Appends, HTTP's bodies and [reads](read-classes.md) now each have a budget of which a log may hold only as much as is still free. The budget for appends was doubled, so that a node with one log holds what it did before.
+With *k* stuck logs, 1/(*k*+1) of it stays free. Logs that get stuck one after another leave less at first, half of a half, until their appends time out after five seconds.
+
+gRPC's `SendMsg` returns once a message is queued, and keeps it even after the handler has returned. So a read's memory is given back only when gRPC frees the response's last buffer, and to evict a reader is to close its connection.
+A request's fields are counted before it is decoded.
+
+## The guard
+
+| Option | Result |
+|---|---|
+| Fixed limits on connections, streams and windows | By arithmetic, 15,000 honest connections with a window of 4 MiB are already 60 GB. Any limits whose product fits would refuse honest clients |
+| Count each connection's bytes in a wrapper | gRPC then cannot see the socket, and keeps a read buffer for every idle connection |
+| Close connections when a collection finds too much live | 846 MiB with eight senders, but 1,039 with a hundred. A collection came too late |
+| Estimate what each connection holds, every 25 ms | 1,084 MiB. The senders kept the guard's goroutine off the processors for up to half a second |
+| **The same, but whoever takes memory counts it first, and waits if the guard is 48 MiB behind** | Chosen. The runtime's limit of 768 MiB then holds |
+| Decode only two large requests at once | Tried for the empty entries, and dropped: the requests of closed connections still queued for their turn, without bound |
+
+A connection's estimate is what its socket has read, by `TCP_INFO`, less what its handlers have consumed; the same for what it is sent; and a sum for each call. It can be wrong, and an honest client then reconnects and retries.
+Outside Linux only the calls and the lines' buffers are counted. A program that embeds a node gets the guard only if it sets a memory limit.
+
+## Retries
+
+A retry after a refusal or a stall takes a token, of which a client has 100 for each log's reads and as many for its appends. Unlike gRPC's and the AWS SDK's budgets, an empty one does not fail the call, since
+the clients promise to retry until the deadline. That leaves a backlog, and at ten tokens a second 10,000 waiting calls would take a quarter of an hour to drain. So a retry that succeeds earns two.
