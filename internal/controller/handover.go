@@ -92,7 +92,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, steps *
 	// 3. Extend the chain. Every node, this one too, takes its part from the chain that results.
 	next.Origin.Time, proposed = t.Now(), true
 	return s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
-		if c.Open().ID == old.ID && end.Position < c.Trim {
+		if c.Open().ID == old.ID && end.Position < c.Trim && old.Forfeit == nil {
 			// This chain is stale, and the segment has been deleted since.
 			return nil, fmt.Errorf("the seal found the tail %d, below the trim point %d", end.Position, c.Trim)
 		}

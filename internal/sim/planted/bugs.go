@@ -150,7 +150,7 @@ var bugs = []bug{
 		{"internal/keeper/trim.go", "own != nil && !own.Started.IsZero() {", "own != nil {"},
 	}},
 	{"late-sealer-panics", "", []edit{
-		{"internal/controller/handover.go", " && end.Position < c.Trim {", " && false {"},
+		{"internal/controller/handover.go", " && end.Position < c.Trim &&", " && false &&"},
 	}},
 	{"deletion-does-not-seal", "", []edit{
 		{"internal/controller/logs.go", "c.seal(t, log, open); err != nil", "c.seal(t, log, open); false && err != nil"},
