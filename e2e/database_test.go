@@ -44,7 +44,7 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 		return revision
 	}
 	db := run.start(args...)
-	revision := awaitPut()
+	awaitPut()
 
 	// The database's users can use it, and cannot touch its log.
 	kv := pb.NewKVClient(dialTLS(t, endpoint, c.trust))
@@ -65,6 +65,19 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 			requireError(t, api.Error_FORBIDDEN, err)
 		}
 	}
+
+	// To raise the fence takes a grant of its own. If someone does, the log's admin undoes it.
+	raise := func(grants ...string) error {
+		_, err := c.as(t, c.issue(t, "app", grants...).option()).Log("config").NewWriter().Append(bounded(t), client.Batch{Fence: 1})
+		return err
+	}
+	requireError(t, api.Error_FORBIDDEN, raise("read:config", "append:config"))
+	awaitPut()
+	require.NoError(t, raise("admin:config"))
+	_, err = put(writer)
+	require.ErrorContains(t, err, "fence")
+	must(log.ResetFence(bounded(t), 0, 0))(t)
+	revision := must(put(writer))(t)
 
 	// Whoever may append can still stop it: with an entry of an unknown kind, or with an unknown operation.
 	for _, poison := range []string{"\xffSR\x09" + strings.Repeat("\x00", 16), "\xffSR\x01" + strings.Repeat("\x00", 16) + "\x7f"} {

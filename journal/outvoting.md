@@ -41,3 +41,14 @@ What is confirmed is the state, not the bytes. A snapshot that restores to anoth
 An idle log and a cut link look the same to a reader, so the config database checks the tail ten times in each `--log-timeout`. etcd ends only the watches that require a leader. Here the others
 end too, with an error on which clients resume elsewhere, because with twelve replicas there usually is somewhere else. During an outage of the whole log that would be a reconnect
 loop, so a watch opened meanwhile is held until the next timeout.
+
+## The general check
+
+The simulator does not run the client library, so replicas have random faults of their own, in `TestChaos`. Its state machine carries a flag, outside the digest, that says
+whether the state is really wrong. That is how it can tell a wrong answer that is excused, before the next check, from one that is not.
+
+`make planted` puts eleven bugs into `replica` and two into `configdb`. At first the chaos missed one, a stale read of a replica whose `Apply` had failed, because its callers
+left as soon as the replica stopped. Now one reads once more.
+
+Of the first ten runs of three rounds, one failed, on a bug in the log itself. The replicas had trimmed into the open segment, that segment was lost, and the handover then
+refused for ever to end it below the trim point.

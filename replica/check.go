@@ -74,17 +74,14 @@ func (cs checks) with(c *check) checks {
 	return slices.Delete(cs, 0, 1)
 }
 
-// essential is what must outlive a restart: a dispute, and the check whose reports
-// may still be on their way.
+// essential is what must outlive a restart: a dispute, and the last few checks, whose
+// reports may still be on their way.
 func (cs checks) essential() checks {
-	if len(cs) == 0 {
-		return nil
+	recent := cs[max(0, len(cs)-4):]
+	if dispute := cs.dispute(); dispute != nil && !slices.Contains(recent, dispute) {
+		return append(checks{dispute}, recent...)
 	}
-	newest := cs[len(cs)-1]
-	if dispute := cs.dispute(); dispute != nil && dispute != newest {
-		return checks{dispute, newest}
-	}
-	return checks{newest}
+	return recent
 }
 
 // turnout is the most replicas that any open check has counted.

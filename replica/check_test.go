@@ -39,5 +39,6 @@ func TestADisputeLastsUntilItIsOutnumbered(t *testing.T) {
 		}
 		require.Len(t, cs, openChecks)
 		require.Equal(t, c.want, verdict(cs), "%s, long after", name)
+		require.Equal(t, c.want, verdict(cs.essential()), "%s, long after, and a restart", name)
 	}
 }

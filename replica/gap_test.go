@@ -21,10 +21,12 @@ type fragile struct {
 	*database
 	nodes   *switchyardtest.Cluster
 	segment uint64
+	// segmentBytes is the size at which secure segments roll.
+	segmentBytes uint64
 }
 
-func newFragile(t *testing.T, config replica.Config) *fragile {
-	nodes := switchyardtest.Start(t, switchyardtest.Nodes(4))
+func newFragile(t *testing.T, config replica.Config, options ...switchyardtest.Option) *fragile {
+	nodes := switchyardtest.Start(t, append(options, switchyardtest.Nodes(4))...)
 	if config.RecoveryDelay == 0 {
 		config.RecoveryDelay = 200 * time.Millisecond
 	}
@@ -43,10 +45,12 @@ func (db *fragile) swap(layout *api.Layout) (segment *api.Segment) {
 
 // expose sends what is appended from now on to n4 alone, until secure.
 func (db *fragile) expose() {
-	db.segment = db.swap(&api.Layout{Replicas: 1, Nodes: []string{"n4"}}).Number
+	db.segment = db.swap(&api.Layout{Protocol: "quorum", SegmentBytes: 1 << 30, Replicas: 1, Nodes: []string{"n4"}}).Number
 }
 
-func (db *fragile) secure() { db.swap(&api.Layout{Replicas: 3, Nodes: []string{"n1", "n2", "n3"}}) }
+func (db *fragile) secure() {
+	db.swap(&api.Layout{SegmentBytes: db.segmentBytes, Replicas: 3, Nodes: []string{"n1", "n2", "n3"}})
+}
 
 // lose kills n4, and accepts the loss of what was exposed.
 func (db *fragile) lose() (from, to uint64) {
@@ -179,4 +183,21 @@ func TestWhatFollowsALossIsKept(t *testing.T) {
 	db.lose()
 	db.nodes.Restart("n1", "n2", "n3")
 	db.requireAlike(7, db.start(new(tally)), db.start(new(tally)))
+}
+
+func TestALogThatIsTrimmedIntoItsLostEndGoesOn(t *testing.T) {
+	t.Parallel()
+	db := newFragile(t, replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, SingleReplica: true})
+	m := db.start(new(tally))
+	db.expose()
+	m.add(3)
+	trimPoint := m.snapshot()
+	m.add(3)
+	m.snapshot()
+	db.awaitTrim(trimPoint)
+	m.Close()
+	db.lose()
+	m = db.start(new(tally))
+	m.add(1)
+	require.Equal(t, 7, m.count())
 }

@@ -44,7 +44,7 @@ const (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
-	fmt.Println("| Bug | Model | Seeds | Stories | `verify` |\n|---|---|---|---|---|")
+	fmt.Println("| Bug | Model | Seeds | Stories | `verify` | Databases |\n|---|---|---|---|---|---|")
 	var errs []error
 	if out, err := run("go", "test", "./internal/sim", "-run", "^Test", "-seeds", fmt.Sprint(*seeds)); err != nil {
 		log.Fatalf("the simulator fails with no bug planted:\n%s", out)
@@ -71,6 +71,9 @@ func (b bug) try() error {
 	if err != nil {
 		return err
 	}
+	if b.inDatabase() {
+		return b.tryOnDatabase(overlay)
+	}
 	simulator := filepath.Join(dir, "sim")
 	if out, err := run("go", "test", "-overlay", overlay, "-vet=off", "-c", "-o", simulator, "./internal/sim"); err != nil {
 		return fmt.Errorf("it does not build: %s", out)
@@ -84,7 +87,7 @@ func (b bug) try() error {
 	if err != nil {
 		return err
 	}
-	ofCode := []string{sweep(simulator), tellStories(simulator), verified}
+	ofCode := []string{sweep(simulator), tellStories(simulator), verified, skipped}
 	fmt.Printf("| `%s` | %s | %s |\n", b.name, model, strings.Join(ofCode, " | "))
 	// A model's verdict is about the model, so it cannot excuse the others.
 	if !slices.ContainsFunc(ofCode, func(verdict string) bool { return verdict != missed && verdict != skipped }) {
