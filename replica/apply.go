@@ -134,6 +134,10 @@ func (r *Replica[R]) hear(k kind, body []byte) {
 		if message, ok := parseMessage[claim](body); ok {
 			r.hearClaim(message)
 		}
+	case kindSaved:
+		if message, ok := parseMessage[saved](body); ok && message.Size > 0 {
+			r.SnapshotSize = message.Size
+		}
 	case kindStuck:
 		if message, ok := parseMessage[stuck](body); ok && r.Position > r.born {
 			r.help(message)

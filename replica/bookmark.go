@@ -43,10 +43,12 @@ type bookmark struct {
 	point
 	Plan   plan   `json:",omitempty"`
 	Checks checks `json:",omitempty"`
+	// SnapshotSize is that of the last snapshot that any replica has announced.
+	SnapshotSize int64 `json:",omitempty"`
 }
 
 func (b *bookmark) encode() []byte {
-	encoded, _ := json.Marshal(bookmark{b.point, b.Plan, b.Checks.essential()})
+	encoded, _ := json.Marshal(bookmark{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize})
 	return encoded
 }
 

@@ -29,9 +29,10 @@ func frameCRC(previous uint32, frame []byte) uint32 {
 }
 
 type frameWriter struct {
-	to    io.Writer
-	frame []byte
-	crc   uint32
+	to      io.Writer
+	frame   []byte
+	crc     uint32
+	written int64
 }
 
 func newFrameWriter(to io.Writer) *frameWriter {
@@ -46,6 +47,7 @@ func (w *frameWriter) Write(data []byte) (written int, err error) {
 			err = w.flush()
 		}
 	}
+	w.written += int64(written)
 	return written, err
 }
 

@@ -34,7 +34,11 @@ type stuck struct {
 }
 
 // saved says that a replica has written a confirmed snapshot, or is writing it.
-type saved struct{ Position uint64 }
+type saved struct {
+	Position uint64
+	// Size is the snapshot's, files included, once it is written.
+	Size int64 `json:",omitempty"`
+}
 
 // recoveryRounds divides RecoveryDelay. The delay is counted in round trips through
 // the log, so time in which a replica could not have heard the others does not count.
@@ -43,7 +47,7 @@ const recoveryRounds = 10
 // help answers a stuck replica from beyond the gap. The lock is held for writing.
 func (r *Replica[R]) help(other stuck) {
 	if position := r.saved.Load(); position > other.Position {
-		r.tell(kindSaved, saved{position})
+		r.tell(kindSaved, saved{Position: position})
 	} else if r.turn.began <= other.Since {
 		r.turn.urgent = true
 	}
@@ -131,7 +135,7 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 		return true, nil
 	case c.spoiled != nil:
 		return true, c.rebuild(0)
-	case !errors.Is(err, ErrNoSnapshot) && !errors.Is(err, errDamaged):
+	case !errors.Is(err, ErrNoSnapshot) && !errors.Is(err, errDamaged) && !errors.Is(err, errWrongDigest):
 		return false, err
 	}
 	if chosen, ok := c.Plan.omitted(c.gap.To - 1); ok {
@@ -202,7 +206,7 @@ func (c *crossing[R]) save(ctx context.Context, writing *sync.WaitGroup) {
 // exchange is one round trip through the log: the replica has its say, and hears the others.
 func (c *crossing[R]) exchange(decide bool) error {
 	own, newest := c.ownReport(), max(c.base, c.saving.Load())
-	messages := [][]byte{encodeMessage(kindStuck, stuck{own, c.since}), encodeMessage(kindSaved, saved{newest})}
+	messages := [][]byte{encodeMessage(kindStuck, stuck{own, c.since}), encodeMessage(kindSaved, saved{Position: newest})}
 	if decide && newest <= c.lost[0].From {
 		messages = [][]byte{encodeMessage(kindCorrection, correction{Omit: c.lost, MadeAt: c.ahead.next})}
 	}

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"iter"
+
+	"github.com/switchyard-log/switchyard/blob"
 )
 
 // A StateMachine is a database whose commands have results of type R. The replica
@@ -105,6 +108,10 @@ type Image struct {
 	// Write, unless nil, writes what [Source.Read] will return. It is called at most
 	// once, and not at all if no other replica confirms the state.
 	Write func(io.Writer) error
+	// Dir, unless empty, is a directory whose files belong to the snapshot, such as a
+	// checkpoint of hard links. They must not change until Release. Only those parts
+	// that the store lacks are written, and [Source.Fetch] brings them back.
+	Dir string
 	// Release, unless nil, is called once, when the image is no longer needed.
 	Release func()
 }
@@ -117,7 +124,11 @@ func (im Image) release() {
 
 // A Source is a snapshot that is being restored.
 type Source struct {
+	ctx    context.Context
+	store  blob.Store
+	body   io.Closer
 	stream io.Reader
+	files  []file
 }
 
 // Read reads what [Image.Write] wrote.

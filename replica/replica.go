@@ -47,8 +47,10 @@ type Config struct {
 	// Cursor names the cursor that guards those snapshots, by default "snapshots".
 	// Replicas must have the same one if they share a store, and only then.
 	Cursor string
-	// A snapshot is due after SnapshotBytes of commands, by default 1 GiB, or after
-	// SnapshotInterval if there were any, by default five minutes.
+	// A snapshot is due after SnapshotBytes of commands, or after SnapshotInterval if
+	// there were any, by default five minutes. Without SnapshotBytes both go by the
+	// size of the last snapshot: it takes twice that in commands, and at least 1 GiB,
+	// or the interval and a sixteenth of that size.
 	SnapshotBytes    int64
 	SnapshotInterval time.Duration
 	// Trim trims the log behind the snapshots. A new replica then needs them to start.
@@ -66,7 +68,6 @@ type Config struct {
 
 // The defaults of a [Config].
 const (
-	DefaultSnapshotBytes  = 1 << 30
 	DefaultReportInterval = 5 * time.Second
 	DefaultRecoveryDelay  = 10 * time.Second
 )
@@ -93,6 +94,9 @@ type Replica[R any] struct {
 	saved atomic.Uint64
 	// snapshotting holds a value while the replica tries to take a snapshot.
 	snapshotting chan struct{}
+	// incumbent says that the last turn was this replica's, and gave a snapshot.
+	incumbent atomic.Bool
+	hashed    hashedFiles
 
 	ctx     context.Context // ends, with the reason, when the replica stops
 	stop    context.CancelCauseFunc
@@ -114,6 +118,8 @@ type Replica[R any] struct {
 	turn      turn
 	attempt   *attempt
 	restores  int
+	// misfits names the snapshots that have restored to the wrong digest.
+	misfits map[string]bool
 }
 
 // Start brings machine up to the log's tail, and then keeps it there. Unless it is
@@ -131,7 +137,6 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	}
 	config.Name = cmp.Or(config.Name, rand.Text()[:8])
 	config.Cursor = cmp.Or(config.Cursor, "snapshots")
-	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, DefaultSnapshotBytes)
 	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, 5*time.Minute)
 	config.ReportInterval = cmp.Or(config.ReportInterval, DefaultReportInterval)
 	config.RecoveryDelay = cmp.Or(config.RecoveryDelay, DefaultRecoveryDelay)
@@ -139,7 +144,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
-		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{},
+		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
 	}
 	r.proposals.init()
 	r.judge()

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -110,32 +113,49 @@ func (r *Replica[R]) restore(ctx context.Context, least uint64) error {
 	return err
 }
 
-func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
+// open reads a snapshot up to the state machine's bytes. The caller closes the source's body.
+func (r *Replica[R]) open(ctx context.Context, name string) (h header, _ *Source, err error) {
 	body, err := r.config.Snapshots.Get(ctx, name)
+	if err != nil {
+		return h, nil, err
+	}
+	source := &Source{ctx: ctx, store: r.config.Snapshots, body: body, stream: newFrameReader(body)}
+	if err = binary.Read(source, binary.LittleEndian, &h); err == nil && h.Format != snapshotFormat {
+		err = fmt.Errorf("%w: its format is %d, and this version knows only %d", ErrWrongSnapshot, h.Format, snapshotFormat)
+	}
+	var list []byte
+	if err == nil {
+		list, err = io.ReadAll(io.LimitReader(source, int64(h.ListBytes)))
+	}
+	if err = cmp.Or(err, json.Unmarshal(list, &source.files)); err != nil {
+		body.Close()
+		return h, nil, err
+	}
+	return h, source, nil
+}
+
+func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
+	if r.misfits[name] { // To try again would spoil the state again.
+		return errWrongDigest
+	}
+	h, source, err := r.open(ctx, name)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	frames := newFrameReader(body)
-	var h header
-	if err := binary.Read(frames, binary.LittleEndian, &h); err != nil {
-		return err
-	}
-	if h.Format != snapshotFormat {
-		return fmt.Errorf("%w: its format is %d, and this version knows only %d", ErrWrongSnapshot, h.Format, snapshotFormat)
-	}
+	defer source.body.Close()
 	if err := r.checkOrigin(ctx, h.Point, ErrWrongSnapshot); err != nil {
 		return err
 	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := r.machine.Restore(&Source{stream: frames}); err != nil {
+	if err := r.machine.Restore(source); err != nil {
 		return err
 	}
 	if digest := r.machine.Digest(); digest.Version == h.Digest.Version && digest != h.Digest {
 		// A durable machine would resume from the wrong state at its next start.
 		r.spoiled = errors.Join(errWrongDigest, r.machine.Reset())
+		r.misfits[name] = true
 		return r.spoiled
 	}
 	r.restores++
@@ -146,7 +166,7 @@ func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
 
 // startFrom notes that the machine's state has been replaced. The lock is held for writing.
 func (r *Replica[R]) startFrom(p point) {
-	r.bookmark = bookmark{point: p, Plan: r.Plan.from(p.Position)}
+	r.bookmark = bookmark{point: p, Plan: r.Plan.from(p.Position), SnapshotSize: r.SnapshotSize}
 	r.digest, r.spoiled, r.unchecked = r.machine.Digest(), nil, true
 	r.turn = turn{since: time.Now()}
 	clear(r.diverged)

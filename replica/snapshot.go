@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -20,13 +21,16 @@ var errNotMyTurn = errors.New("another replica is taking the snapshot")
 // beyond the ReportInterval that it may have to wait in any case.
 const confirmTimeout = 10 * time.Second
 
-const snapshotFormat = 2
+const snapshotFormat = 3
 
-// A snapshot is a header and then the state machine's bytes, all in frames.
+// A snapshot is a header, the list of its files in JSON, and then the state machine's
+// bytes, all in frames.
 type header struct {
 	Format uint64
 	Point  point
 	Digest Digest
+	// ListBytes is the length of the list.
+	ListBytes uint64
 }
 
 // A capture is a snapshot that has not been written.
@@ -39,7 +43,7 @@ type capture struct {
 // capture needs the lock held for writing.
 func (r *Replica[R]) capture() capture {
 	image, err := r.machine.Snapshot()
-	return capture{header{snapshotFormat, r.point, r.digest}, image, err}
+	return capture{header{Format: snapshotFormat, Point: r.point, Digest: r.digest}, image, err}
 }
 
 // An attempt is filled in when the replica comes to its own claim, and that has won.
@@ -96,6 +100,7 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 		r.saved.Store(before)
 		return 0, err
 	}
+	r.incumbent.Store(true)
 	if err := stillSound(); err != nil {
 		return 0, err
 	}
@@ -163,38 +168,52 @@ func (r *Replica[R]) awaitReports(ctx, trust context.Context, enough func(waited
 
 // write puts a capture in the store, unless veto fails just before its last byte.
 func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) error {
+	if c.err != nil {
+		return c.err
+	}
 	began := time.Now()
+	u, err := r.upload(ctx, c.image.Dir, c.Point.Position)
+	if err != nil {
+		return fmt.Errorf("write a snapshot's files: %w", err)
+	}
 	from, to := io.Pipe()
-	written := make(chan struct{})
+	frames, written := newFrameWriter(to), make(chan struct{})
 	go func() {
 		defer close(written)
-		to.CloseWithError(c.writeTo(to, veto))
+		err := c.writeTo(frames, u.files)
+		if err == nil {
+			err = cmp.Or(veto(), r.stillWhole(ctx, u))
+		}
+		if err == nil {
+			err = frames.Close()
+		}
+		to.CloseWithError(err)
 	}()
-	err := r.config.Snapshots.Put(ctx, fmt.Sprintf(snapshotName, c.Point.Position), from)
+	err = r.config.Snapshots.Put(ctx, fmt.Sprintf(snapshotName, c.Point.Position), from)
 	from.Close()
 	<-written
 	if err != nil {
 		return fmt.Errorf("write a snapshot: %w", err)
 	}
-	r.config.Logger.Info("wrote a snapshot", "position", c.Point.Position, "took", time.Since(began))
+	size := frames.written
+	for _, f := range u.files {
+		for _, p := range f.Pieces {
+			size += p.Size
+		}
+	}
+	r.tell(kindSaved, saved{c.Point.Position, size})
+	r.config.Logger.Info("wrote a snapshot", "position", c.Point.Position, "bytes", size, "took", time.Since(began))
 	return nil
 }
 
-func (c capture) writeTo(w io.Writer, veto func() error) error {
-	if c.err != nil {
-		return c.err
-	}
-	frames := newFrameWriter(w)
-	if err := binary.Write(frames, binary.LittleEndian, c.header); err != nil {
+func (c capture) writeTo(w io.Writer, files []file) error {
+	list, _ := json.Marshal(files)
+	c.ListBytes = uint64(len(list))
+	if err := binary.Write(w, binary.LittleEndian, c.header); err != nil {
 		return err
 	}
-	if c.image.Write != nil {
-		if err := c.image.Write(frames); err != nil {
-			return err
-		}
-	}
-	if err := veto(); err != nil {
+	if _, err := w.Write(list); err != nil || c.image.Write == nil {
 		return err
 	}
-	return frames.Close()
+	return c.image.Write(w)
 }

@@ -38,7 +38,7 @@ func (r *Replica[R]) release(ctx context.Context) error {
 	for _, position := range positions[kept:] {
 		err = errors.Join(err, r.config.Snapshots.Delete(ctx, fmt.Sprintf(snapshotName, position)))
 	}
-	return err
+	return errors.Join(err, r.collect(ctx, positions[:kept]))
 }
 
 // setCursor may race with another replica's and set the cursor back, which only

@@ -29,8 +29,17 @@ type claim struct {
 	MadeAt uint64
 }
 
-func (t *turn) due(c *Config) bool {
-	return t.urgent || t.bytes >= c.SnapshotBytes || t.bytes > 0 && time.Since(t.since) >= c.SnapshotInterval
+// leastSnapshotBytes keeps a small state from being written all the time.
+const leastSnapshotBytes = 1 << 30
+
+// due weighs the commands since the last snapshot against its size, so that writing
+// snapshots costs a fixed share of writing the log, however large the state is.
+func (t *turn) due(c *Config, size int64) bool {
+	enough, some := c.SnapshotBytes, int64(0)
+	if enough == 0 {
+		enough, some = max(leastSnapshotBytes, 2*size), size/16
+	}
+	return t.urgent || t.bytes >= enough || t.bytes > some && time.Since(t.since) >= c.SnapshotInterval
 }
 
 // claimed takes no notice of a claim that was made in an earlier turn, however late it lands.
@@ -45,19 +54,27 @@ func (t *turn) claimed(position, madeAt uint64) (won bool) {
 func (r *Replica[R]) hearClaim(c claim) {
 	check := r.openCheck()
 	won := c.Cursor == r.config.Cursor && r.turn.claimed(r.Position-1, c.MadeAt)
+	if won {
+		r.incumbent.Store(false)
+	}
 	if a := r.attempt; won && c.Incarnation == r.proposals.proposer && a != nil && a.check == nil {
 		a.capture, a.check = r.capture(), check
 	}
 }
 
 func (r *Replica[R]) takeTurns() {
-	due := func() bool { return r.turn.due(&r.config) && r.mayWrite(r.Trust()) == nil }
+	due := func() bool { return r.turn.due(&r.config, r.SnapshotSize) && r.mayWrite(r.Trust()) == nil }
 	for sleep.For(r.ctx, pollInterval) {
 		r.mu.RLock()
 		now := due()
 		r.mu.RUnlock()
 		if !now {
 			continue
+		}
+		// Two replicas' files seldom have the same bytes, so snapshots of them are
+		// incremental only while one replica writes them all. It gets a head start.
+		if _, durable := r.machine.(Durable); durable && !r.incumbent.Load() {
+			sleep.For(r.ctx, min(r.config.ReportInterval, time.Second))
 		}
 		_, err := r.snapshot(r.ctx, due)
 		if err != nil && !errors.Is(err, errNotMyTurn) && r.ctx.Err() == nil {

@@ -32,7 +32,7 @@ type dbFlags struct {
 }
 
 func newDBCommand() *cobra.Command {
-	f := dbFlags{history: configdb.DefaultHistoryBytes, snapshotEvery: replica.DefaultSnapshotBytes}
+	f := dbFlags{history: configdb.DefaultHistoryBytes}
 	cmd := &cobra.Command{
 		Use:   "db",
 		Short: "Run one replica of the config database, which speaks etcd's v3 API",
@@ -60,7 +60,7 @@ needs admin on it.`,
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` for this replica's own snapshots; unused with --snapshots")
 	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:2379", "the `host:port` for etcd's clients")
 	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
-	cmd.Flags().Var(&f.snapshotEvery, "snapshot-every", "the `size` of the writes between two snapshots")
+	cmd.Flags().Var(&f.snapshotEvery, "snapshot-every", "the `size` of the writes between two snapshots (default: twice the last snapshot, and at least 1GiB)")
 	cmd.Flags().Var(&f.history, "history", "the `size` of the past revisions to keep")
 	cmd.Flags().BoolVar(&f.single, "single-replica", false, "this is the only replica: write snapshots and trim with no other to confirm its state")
 	cmd.Flags().DurationVar(&f.checkEvery, "check-every", replica.DefaultReportInterval, "how often the replicas compare their checksums")
