@@ -2,7 +2,7 @@ TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD   := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 
-.PHONY: build release demo test python lint unit sim planted fuzz spec bench kestrel compare-etcd generate clean
+.PHONY: build release demo test python lint unit sim planted fuzz spec bench kestrel compare-etcd generate tidy clean
 
 build: ## Build bin/switchyard.
 	$(BUILD) -o bin/switchyard ./cmd/switchyard
@@ -34,6 +34,12 @@ CORES    ?= $(shell tools/cores.sh)
 PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 
+# These bring dependencies that the binary does without. After a change to go.mod, run 'make tidy'.
+MODULES := replica/raftfsm examples/pebblekv
+
+tidy: ## Tidy go.mod, and those of the modules that depend on this one.
+	@for module in . $(MODULES); do go -C $$module mod tidy || exit 1; done
+
 # No test has an account with AWS, so none should go looking for this machine's.
 unit: export AWS_EC2_METADATA_DISABLED = true
 unit:
@@ -42,6 +48,7 @@ unit:
 	@for tool in etcdctl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	go -C tools/diskrig mod download
 	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m ./...
+	@for module in $(MODULES); do go -C $$module test -race ./... || exit 1; done
 
 SEEDS ?= 2000
 

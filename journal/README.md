@@ -57,6 +57,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The command line](command-line.md) | Why conditional appends go one at a time, and other choices |
 | [The replica library](replica.md) | A digest finds divergence, and one cursor guards a store of snapshots |
 | [A replica that may be wrong](outvoting.md) | Replicas vote through the log, and a snapshot is confirmed before it is written |
+| [State on disk](state-on-disk.md) | A machine saves a bookmark with each batch, and its snapshots share pieces with the one before last |
 | [Corrections](corrections.md) | One kind of entry takes a database past a bad entry, and past a loss |
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |

@@ -1,0 +1,33 @@
+# State on disk
+
+**The question:** what does a database that keeps its state on disk need from `replica`?
+**The answer:** batches, an opaque bookmark to save with each, and snapshots that refer to files. A snapshot shares unchanged pieces with the one before last.
+**The commits:** "replica: snapshots of files, incremental and due by size", "examples, raftfsm: a database on Pebble, and hashicorp/raft's FSM".
+
+## The problem
+
+A trial with SQLite found that every start overwrote an up-to-date file from the snapshot, or without a store applied everything twice. Each command was a transaction, and
+each snapshot a full copy, due after every GiB of commands however large the state was. Nothing below was measured at scale: the tests count pieces and commands.
+
+## A bookmark, not a position
+
+Dragonboat's on-disk machine returns the last index that it applied. Here a replica also has to remember its rolling checksum, that it was outvoted, and a correction that it is half way
+through. A file of the library's own could hold those, but could not commit with the machine's transaction. So the machine saves a few hundred opaque bytes.
+
+At first the bookmark moved only with commands, and an idle replica restored a snapshot that it did not need, because the log had been trimmed past its last command. A claim now moves it too.
+
+## Pieces
+
+- **By file name**, as RocksDB's backups go, is wrong here: two replicas have different tables with the same name. It also does nothing for a database in one file. Pieces go by their hash.
+  A file with the same inode, size and time as at the last snapshot is not read again.
+- **Sharing with the newest snapshot** gives the smallest increments, but one damaged piece would take both snapshots that are kept, and the log is trimmed behind them. Sharing with the
+  one that is about to be deleted keeps the two apart. Each increment then covers two intervals, and the store holds two copies, as it did before.
+- **A piece is written afresh after 16 to 31 reuses.** Nothing reads a piece until a restore, so damage would otherwise be handed down for ever. To delete a piece that failed its hash was rejected:
+  one replica with bad memory would delete both snapshots.
+- **Collection needs no lock.** A piece's name has the position of the snapshot that wrote it, and only pieces from before the oldest kept snapshot are deleted. A writer that is overtaken during its upload gives up,
+  since the pieces that it reused may be gone.
+- **The last writer gets a head start of a second** at the next turn. With turns taken at random, each LSM tree's snapshot would be compared with another replica's tables, and share almost nothing.
+
+## The adapter for hashicorp/raft
+
+An FSM may discard its state before it reads a snapshot, where `Restore` here must fail and change nothing. So the adapter reads the snapshot to a temporary file first, which checks it.
