@@ -1,8 +1,8 @@
 package server
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -72,7 +72,10 @@ func (s *Server) warnOfPolicy(t *loop.Task, name string, policy chain.Policy) er
 	}
 	tail, _ := s.tailOf(t, log)
 	c := log.Chain
-	if to := c.Endangered(policy, cmp.Or(s.Engine.Peers.Reached(), t.Now()), tail); to > c.Trim {
+	// What the majority's clocks have reached is as old as the last pings, so by that time the newest
+	// segments have no age yet. A warning must err the other way, and so takes the later clock.
+	now := slices.MaxFunc([]time.Time{s.Engine.Peers.Reached(), t.Now()}, time.Time.Compare)
+	if to := c.Endangered(policy, now, tail); to > c.Trim {
 		return unconfirmed("log %q is already beyond the limits of this policy, which would trim up to %s for good", name, describeEntries(c, to))
 	}
 	return nil
