@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -69,8 +70,8 @@ func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 			"or see 'switchyard log accept-loss'", log)
 	}
 	chosen := p.chooseFounders()
-	if len(chosen) < founders {
-		return fmt.Errorf("the etcd protocol needs %d nodes for its members, and only %d are fit", founders, len(chosen))
+	if fit := len(slices.DeleteFunc(slices.Clone(chosen), p.unfit)); len(chosen) < founders || fit <= founders/2 {
+		return fmt.Errorf("the etcd protocol needs %d nodes for its members, a majority of them fit, and has %d, of which %d are", founders, len(chosen), fit)
 	}
 	next := metastore.EtcdCluster{Generation: last.Generation + 1, Token: fmt.Sprintf("%016x", t.NewID())}
 	for _, n := range chosen {
@@ -84,13 +85,15 @@ func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 }
 
 // chooseFounders spreads them over the zones. Where it has a choice it keeps them off
-// the metadata store's disks, whose fsyncs every failover waits for.
+// the metadata store's disks, whose fsyncs every failover waits for. It takes an unfit node
+// only for want of another, so that a cluster of three with one node down can still swap.
+// That is no worse than a founder which fails just after it was chosen.
 func (p *Part) chooseFounders() (chosen []metastore.Node) {
-	fit := slices.DeleteFunc(p.store.Nodes(), func(n metastore.Node) bool {
-		peer := p.config.Members.Peers.Get(n.Name)
-		return n.State != metastore.Serving || !peer.Up || peer.Disk != n.Disk || peer.Draining || peer.Sick != ""
-	})
+	serving := slices.DeleteFunc(p.store.Nodes(), func(n metastore.Node) bool { return n.State != metastore.Serving })
 	cost := func(n metastore.Node) (cost int) {
+		if p.unfit(n) {
+			return math.MaxInt
+		}
 		for _, other := range chosen {
 			if n.Zone != "" && other.Zone == n.Zone {
 				cost += 2
@@ -101,11 +104,16 @@ func (p *Part) chooseFounders() (chosen []metastore.Node) {
 		}
 		return cost
 	}
-	for len(fit) > 0 && len(chosen) < founders {
-		slices.SortStableFunc(fit, func(a, b metastore.Node) int { return cost(a) - cost(b) })
-		chosen, fit = append(chosen, fit[0]), fit[1:]
+	for len(serving) > 0 && len(chosen) < founders {
+		slices.SortStableFunc(serving, func(a, b metastore.Node) int { return cmp.Compare(cost(a), cost(b)) })
+		chosen, serving = append(chosen, serving[0]), serving[1:]
 	}
 	return chosen
+}
+
+func (p *Part) unfit(n metastore.Node) bool {
+	peer := p.config.Members.Peers.Get(n.Name)
+	return !peer.Up || peer.Disk != n.Disk || peer.Draining || peer.Sick != ""
 }
 
 // retireIfIdle begins the retirement of a cluster that has no user now, nor after a
