@@ -28,7 +28,9 @@ const (
 	// The request is malformed, and will never succeed.
 	Error_INVALID Error_Code = 1
 	// The batch is over the limit.
-	Error_TOO_LARGE        Error_Code = 2
+	Error_TOO_LARGE Error_Code = 2
+	// At the end of an AppendStream, value is 1 if none of the stream's unanswered
+	// batches reached the log before it was deleted.
 	Error_NO_SUCH_LOG      Error_Code = 3
 	Error_LOG_EXISTS       Error_Code = 4
 	Error_NO_SUCH_PROTOCOL Error_Code = 5

@@ -155,11 +155,22 @@ func (a *appendStream) open(ctx context.Context, req *appendRequest) (err error)
 	a.log, err = a.findFor(ctx, req.Log, req.Writer)
 	a.logKey = keyOf(req.Log)
 	a.mayRaiseFence = access.From(ctx).May(access.Fence, req.Log)
-	a.mu.Lock()
-	a.unproven = a.log
-	a.mu.Unlock()
+	if req.Writer.GetLogId() == 0 {
+		a.mu.Lock()
+		a.unproven = a.log
+		a.mu.Unlock()
+	}
 	if err == nil && req.Writer != nil {
 		a.writer, err = callersWriter(ctx, req.Writer)
+	}
+	return neverSent(err)
+}
+
+// neverSent adds to a NO_SUCH_LOG that the stream's unanswered batches did not reach the log
+// before it was deleted. No reader has seen them, so they may go to a later log of the name.
+func neverSent(err error) error {
+	if e := api.AsError(err); e.GetCode() == api.Error_NO_SUCH_LOG {
+		return api.Errorf(e.Code, "%s", e.Message).With(1)
 	}
 	return err
 }
@@ -194,8 +205,12 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	a.heldBytes, a.heldBatches = a.heldBytes+cost, a.heldBatches+len(records)
 	a.mu.Unlock()
 	a.Loop.Post(func() {
+		deleted := a.log.Deleted
 		a.Engine.Gateway.Append(a.log, records, func(answers []writers.Answer, err error) {
 			a.budget.release(a.logKey, cost)
+			if deleted {
+				err = neverSent(err)
+			}
 			a.answer(w, cost, answers, err)
 		})
 	})

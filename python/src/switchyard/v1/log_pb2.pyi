@@ -687,6 +687,9 @@ class Error(_message.Message):
         TOO_LARGE: Error._Code.ValueType  # 2
         """The batch is over the limit."""
         NO_SUCH_LOG: Error._Code.ValueType  # 3
+        """At the end of an AppendStream, value is 1 if none of the stream's unanswered
+        batches reached the log before it was deleted.
+        """
         LOG_EXISTS: Error._Code.ValueType  # 4
         NO_SUCH_PROTOCOL: Error._Code.ValueType  # 5
         NO_SUCH_NODE: Error._Code.ValueType  # 6
@@ -738,6 +741,9 @@ class Error(_message.Message):
     TOO_LARGE: Error.Code.ValueType  # 2
     """The batch is over the limit."""
     NO_SUCH_LOG: Error.Code.ValueType  # 3
+    """At the end of an AppendStream, value is 1 if none of the stream's unanswered
+    batches reached the log before it was deleted.
+    """
     LOG_EXISTS: Error.Code.ValueType  # 4
     NO_SUCH_PROTOCOL: Error.Code.ValueType  # 5
     NO_SUCH_NODE: Error.Code.ValueType  # 6
