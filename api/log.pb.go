@@ -54,7 +54,8 @@ const (
 	// 1 if this attempt is certain not to have landed.
 	Error_EXPIRED Error_Code = 14
 	// The node is overloaded, or the log has no room to remember the answer. This
-	// attempt did not land. Try again.
+	// attempt did not land. Try again. At the end of an AppendStream, value is 1
+	// if it was the oldest unanswered batch that the log had no room for.
 	Error_REFUSED Error_Code = 15
 	// The node cannot tell what happened. Try again, with the same token.
 	Error_UNKNOWN Error_Code = 16

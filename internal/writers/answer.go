@@ -44,7 +44,7 @@ func (a Answer) Err() *api.Error {
 		return fail("the log has forgotten this writer; start a new one")
 	case api.Error_REFUSED:
 		return fail("the log's deduplication table has no room for more of this principal's writers or unsettled answers; " +
-			"try again later, and reuse writers and settle their answers")
+			"try again later, and reuse writers and settle their answers").With(1)
 	}
 	return fail("the writer's birth is beyond the latest that this log has given, %d", a.Value)
 }

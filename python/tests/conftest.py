@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -38,9 +39,10 @@ class Cluster:
             self.signal(name, signal.SIGCONT)
 
     def command(self, *args: str) -> str:
-        """Runs the command line as a secured cluster's admin."""
-        flags = ["--endpoints", ",".join(self.endpoints()), "--ca", self.manifest["ca"]]
-        flags += ["--access-token-file", self.manifest["access_token_file"]]
+        """Runs the command line, as the admin if the cluster is secured."""
+        flags = ["--endpoints", ",".join(self.endpoints())]
+        if self.manifest.get("ca"):
+            flags += ["--ca", self.manifest["ca"], "--access-token-file", self.manifest["access_token_file"]]
         return subprocess.run([BINARY, *args, *flags], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
@@ -77,4 +79,4 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 @pytest.fixture
 def log(cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[switchyard.Log]:
     with switchyard.Client(cluster.endpoints()) as client:
-        yield client.create_log(request.node.name)
+        yield client.create_log(re.sub(r"\W", "-", request.node.name))

@@ -33,8 +33,8 @@ def test_threads_share_a_log_and_batches_stay_whole(log: switchyard.Log) -> None
     assert [(read[p], read[p + 1]) for p in positions] == [(b"%d a" % i, b"%d b" % i) for i in range(300)]
 
 
-def test_a_failed_condition_does_not_stop_the_batches_behind_it(log: switchyard.Log) -> None:
-    with log.writer() as writer:
+def test_an_independent_writers_failure_does_not_stop_the_batches_behind_it(log: switchyard.Log) -> None:
+    with log.writer(independent=True) as writer:
         first = writer.send(b"first", expect_tail=0, fence=2)
         late = writer.send(b"late", expect_tail=0, fence=2)
         deposed = writer.send(b"deposed", fence=1)

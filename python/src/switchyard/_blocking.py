@@ -99,11 +99,19 @@ class Log:
     def __init__(self, log: aio.Log) -> None:
         self._log, self.name = log, log.name
 
-    def writer(self, name: str | None = None, sequence: int = 0, *, buffer_bytes: int = BUFFER_BYTES) -> "Writer":
-        return Writer(self._log.writer(name, sequence, buffer_bytes=buffer_bytes))
+    def writer(
+        self,
+        name: str | None = None,
+        sequence: int = 0,
+        *,
+        birth: int | None = None,
+        independent: bool = False,
+        buffer_bytes: int = BUFFER_BYTES,
+    ) -> "Writer":
+        return Writer(self._log.writer(name, sequence, birth=birth, independent=independent, buffer_bytes=buffer_bytes))
 
-    def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0) -> int:
-        return _run(self._log.append(*entries, expect_tail=expect_tail, fence=fence))
+    def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
+        return _run(self._log.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))
 
     def read(self, start: int | None = None, stop: int | None = None, *, follow: bool = False) -> Generator[Entry]:
         with contextlib.closing(self.read_chunks(start, stop, follow=follow)) as chunks:
@@ -131,6 +139,9 @@ class Log:
     def trim(self, before: int) -> int:
         return _run(self._log.trim(before))
 
+    def reset_fence(self, generation: int, fence: int = 0) -> int:
+        return _run(self._log.reset_fence(generation, fence))
+
     def set_cursor(self, name: str, position: int) -> None:
         _run(self._log.set_cursor(name, position))
 
@@ -150,7 +161,9 @@ class Writer:
     def __init__(self, writer: aio.Writer) -> None:
         self._writer = writer
 
-    def send(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0) -> concurrent.futures.Future[int]:
+    def send(
+        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0
+    ) -> concurrent.futures.Future[int]:
         """The future's callbacks run on the client's thread, so they must not block."""
         position: concurrent.futures.Future[int] = concurrent.futures.Future()
         position.set_running_or_notify_cancel()
@@ -162,13 +175,15 @@ class Writer:
                 position.set_result(answer.result())
 
         async def send() -> None:
-            (await self._writer.send(*entries, expect_tail=expect_tail, fence=fence)).add_done_callback(relay)
+            (
+                await self._writer.send(*entries, expect_tail=expect_tail, fence=fence, generation=generation)
+            ).add_done_callback(relay)
 
         _run(send())
         return position
 
-    def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0) -> int:
-        return _run(self._writer.append(*entries, expect_tail=expect_tail, fence=fence))
+    def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
+        return _run(self._writer.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))
 
     def flush(self) -> None:
         _run(self._writer.flush())

@@ -101,20 +101,44 @@ class Log:
 
     def __init__(self, nodes: Nodes, open_writers: set[Writer], name: str) -> None:
         self._nodes, self._open_writers, self.name = nodes, open_writers, name
-        self._shared = self.writer()
+        self._shared = self.writer(independent=True)
 
-    def writer(self, name: str | None = None, sequence: int = 0, *, buffer_bytes: int = BUFFER_BYTES) -> Writer:
+    def writer(
+        self,
+        name: str | None = None,
+        sequence: int = 0,
+        *,
+        birth: int | None = None,
+        independent: bool = False,
+        buffer_bytes: int = BUFFER_BYTES,
+    ) -> Writer:
         """A new writer, whose sends wait while it holds `buffer_bytes` unanswered.
 
         With a name, its sends get the tokens (name, sequence), (name, sequence+1) and so on. A program that restarts
         can then send the same batches again: those that landed get their old positions. A name starts at sequence 0,
         and must have one writer at a time. Without one, the tokens last as long as the writer does.
-        """
-        return Writer(self._nodes, self._open_writers, self.name, name, sequence, buffer_bytes)
 
-    async def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0) -> int:
-        """`Writer.append` on a writer that all callers share, so that concurrent appends travel together."""
-        return await self._shared.append(*entries, expect_tail=expect_tail, fence=fence)
+        A name holds for the log's deduplication window after its last append. For longer, give the `birth` that
+        `bounds` gave before the name's first append. No batch then lands twice, however late it is sent again: once
+        the log has forgotten the writer, every batch fails with `Expired`.
+
+        An `independent` writer is for callers that share it unknowingly: no batch's failure stops another, and the
+        writer goes on to a later log of the same name.
+        """
+        return Writer(
+            self._nodes,
+            self._open_writers,
+            self.name,
+            name=name,
+            sequence=sequence,
+            birth=birth,
+            independent=independent,
+            buffer_bytes=buffer_bytes,
+        )
+
+    async def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
+        """`Writer.append` on an independent writer that all callers share, so concurrent appends travel together."""
+        return await self._shared.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation)
 
     async def read(
         self, start: int | None = None, stop: int | None = None, *, follow: bool = False
@@ -140,13 +164,22 @@ class Log:
         return (await self.bounds()).tail
 
     async def bounds(self) -> log_pb2.TailResponse:
-        """The tail, with the trim point and the fence."""
+        """The tail, with the trim point, the fence and its generation, and a birth for a named writer."""
         return await _call(self._nodes, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.name))
 
     async def trim(self, before: int) -> int:
         """Discards the entries before a position, and returns the trim point, which a cursor may hold lower."""
         request = log_pb2.TrimRequest(log=self.name, log_id=await self._identify(), before=before)
         return (await _call(self._nodes, lambda node: node.log.Trim, request, changes=True)).trim_point
+
+    async def reset_fence(self, generation: int, fence: int = 0) -> int:
+        """Ends a generation of the fence, unless that has ended already, and returns the one that the log is in.
+
+        The next generation starts at `fence`, and shuts out every batch of the earlier ones.
+        """
+        log_id = await self._identify()
+        request = log_pb2.ResetFenceRequest(log=self.name, log_id=log_id, generation=generation, fence=fence)
+        return (await _call(self._nodes, lambda node: node.log.ResetFence, request, changes=True)).generation
 
     async def set_cursor(self, name: str, position: int) -> None:
         """Creates or moves a named cursor, which holds trimming back."""

@@ -7,6 +7,8 @@ from switchyard import errors
 from switchyard.v1 import log_pb2
 
 RETRYABLE = (errors.Refused, errors.Unknown)
+# As a batch's outcome, these say that it has used its token, and that the log has stopped its pipeline.
+FAILED_CONDITION = (errors.WrongTail, errors.Fenced, errors.Forbidden)
 
 _BY_CODE = {kind.code: kind for kind in errors.Error.__subclasses__() if kind.code}
 
@@ -38,6 +40,12 @@ def from_status(failure: grpc.aio.AioRpcError) -> errors.Error:
             if detail.Unpack(error := log_pb2.Error()):
                 return from_message(error)
     return _BY_STATUS.get(failure.code(), errors.Unknown)(failure.details() or failure.code().name)
+
+
+def stopped_by(cause: errors.Error) -> errors.Stopped:
+    error = errors.Stopped(f"the batch was not appended, because an earlier one of this writer failed: {cause}")
+    error.__cause__ = cause
+    return error
 
 
 def in_doubt(cause: errors.Error) -> errors.Unknown:

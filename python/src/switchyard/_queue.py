@@ -3,9 +3,12 @@
 import asyncio
 import collections
 import dataclasses
+import time
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from switchyard import errors
+from switchyard._failures import FAILED_CONDITION, in_doubt, stopped_by
 from switchyard.v1 import log_pb2
 
 MAX_BATCH_BYTES = 1 << 20
@@ -24,17 +27,30 @@ _ENTRY_OVERHEAD = 4
 _SEND_OVERHEAD = 256
 
 
+class Conditions(NamedTuple):
+    expect_tail: int | None
+    fence: int
+    generation: int
+
+
+@dataclasses.dataclass(slots=True)
+class Pipeline:
+    """A run of a writer's batches, which ends with the first that fails."""
+
+    failure: errors.Error | None = None
+
+
 @dataclasses.dataclass(slots=True)
 class Batch:
     """One token's worth of sends. Once sent it never changes, for a token must always carry the same bytes."""
 
-    expect_tail: int | None
-    fence: int
+    conditions: Conditions
     entries: list[bytes] = dataclasses.field(default_factory=list)
     size: int = 0
     # Each send's answer, and the offset of its first entry.
     sends: list[tuple[asyncio.Future[int], int]] = dataclasses.field(default_factory=list)
-    attempts: int = 0
+    attempts: int = 0  # those that may have landed
+    first_sent: float | None = None
     ends_request: bool = False
 
     def finish(self, outcome: int | errors.Error) -> None:
@@ -48,9 +64,17 @@ class Batch:
 
 
 class Queue:
-    def __init__(self, *, join: bool, sequence: int) -> None:
+    def __init__(self, *, join: bool, independent: bool, sequence: int) -> None:
         self._join = join  # whether sends may share a batch
+        self.independent = independent
         self.sequence = sequence  # of the oldest batch
+        self.pipeline, self._pipeline_start = Pipeline(), sequence
+        self.generation: int | None = None  # of the batches that name none; None if any will do
+        # An earlier run of a named writer used the tokens below this. No later batch is sent until those are answered,
+        # so that none lands behind one that turns out to have other bytes.
+        self.replay_end = 0
+        # How many batches may be unanswered. It is one after a refusal, and each answer adds one.
+        self._allowance = MAX_UNANSWERED
         # What the current stream has been sent, and what comes after it.
         self.sent: collections.deque[Batch] = collections.deque()
         self.due: collections.deque[Batch] = collections.deque()
@@ -65,20 +89,26 @@ class Queue:
         return (self.sent or self.due)[0]
 
     @property
+    def in_doubt(self) -> bool:
+        """Whether any batch may have landed. None can have, unless the oldest has."""
+        return bool(self) and self.oldest.attempts > 0
+
+    @property
     def memory(self) -> int:
         return self._bytes + (self.pushed - self.popped) * _SEND_OVERHEAD
 
-    def push(self, entries: Sequence[bytes], expect_tail: int | None, fence: int, answer: asyncio.Future[int]) -> None:
+    def push(self, entries: Sequence[bytes], conditions: Conditions, answer: asyncio.Future[int]) -> None:
         size = sum(map(len, entries)) + len(entries) * _ENTRY_OVERHEAD
         last = self.due[-1] if self._join and self.due else None
         if (
             last is None
-            or last.attempts > 0
-            or (last.expect_tail, expect_tail, last.fence) != (None, None, fence)
+            or last.first_sent is not None
+            or last.conditions != conditions
+            or conditions.expect_tail is not None
             or last.size + size > _FULL_BYTES
             or len(last.entries) + len(entries) > MAX_BATCH_ENTRIES
         ):
-            self.due.append(last := Batch(expect_tail, fence))
+            self.due.append(last := Batch(conditions))
         last.sends.append((answer, len(last.entries)))
         last.entries += entries
         last.size += size
@@ -86,24 +116,38 @@ class Queue:
         self.pushed += 1
 
     @property
+    def _room(self) -> int:
+        """How many more batches may be sent before one is answered."""
+        replays = self.replay_end - self.sequence
+        return (min(replays, self._allowance) if replays > 0 else self._allowance) - len(self.sent)
+
+    @property
     def ready(self) -> bool:
         """Whether a request should go now."""
-        if not self.due or len(self.sent) >= MAX_UNANSWERED or self._sent_bytes >= _MAX_SENT_BYTES:
+        if not self.due or self._room <= 0 or self._sent_bytes >= _MAX_SENT_BYTES:
             return False
         full = len(self.due) >= _FULL_BATCHES or self._bytes - self._sent_bytes >= _FULL_BYTES
         return full or self._requests < _FEW_REQUESTS
 
     def take(self, request: log_pb2.AppendStreamRequest) -> None:
         """Fills the next request."""
-        size = 0
-        for _ in range(min(len(self.due), _FULL_BATCHES, MAX_UNANSWERED - len(self.sent))):
+        request.settled, request.pipeline_start = self.sequence, self._pipeline_start
+        request.independent = self.independent
+        size, now = 0, time.monotonic()
+        for _ in range(min(len(self.due), _FULL_BATCHES, self._room)):
             if request.batches and size + self.due[0].size > _FULL_BYTES:
                 break
             batch = self.due.popleft()
-            sequence = self.sequence + len(self.sent)
+            expect_tail, fence, generation = batch.conditions
             request.batches.add(
-                entries=batch.entries, sequence=sequence, expect_tail=batch.expect_tail, fence=batch.fence
+                entries=batch.entries,
+                sequence=self.sequence + len(self.sent),
+                expect_tail=expect_tail,
+                fence=fence,
+                generation=generation if fence or generation else self.generation,
             )
+            if batch.attempts == 0:
+                batch.first_sent = now
             batch.attempts += 1
             batch.ends_request = False
             size += batch.size
@@ -122,8 +166,51 @@ class Queue:
             batch = self.due.popleft()
         self.sequence += 1
         self._bytes -= batch.size
+        self._allowance = min(self._allowance + 1, MAX_UNANSWERED)
         self.popped += len(batch.sends)
         return batch
+
+    def refused(self) -> None:
+        """Notes that the current stream's attempt at the oldest batch did not land.
+
+        Those behind it still count, since one could land as soon as the oldest has, by way of another node.
+        """
+        self._allowance = 1
+        if self.sent:
+            self.sent[0].attempts -= 1
+
+    def turned_away(self) -> None:
+        """Notes that nothing has landed of what the current stream was sent and has not answered."""
+        for batch in self.sent:
+            batch.attempts -= 1
+
+    def stop_after(self, cause: errors.Error) -> bool:
+        """Stops the pipeline because a batch, which has left the queue, has failed. Returns whether the log has too.
+
+        After a failed condition the log itself stops whatever was sent behind it, and leaves those sequence numbers
+        free. After any other failure, what was sent is in doubt.
+        """
+        certain = isinstance(cause, (*FAILED_CONDITION, errors.Stopped))
+        if isinstance(cause, errors.Stopped):  # The failure was in an earlier run of a named writer.
+            self.sequence -= 1
+        if certain:
+            for batch in (*self.sent, *self.due):
+                batch.attempts = 0
+        self.pipeline.failure = cause
+        self.fail_all(stopped_by(cause))
+        return certain
+
+    def fail_all(self, error: errors.Error) -> None:
+        """Fails every batch, which stops a pipeline. Those that cannot have landed leave their tokens to the next."""
+        free = self.sequence
+        while self:
+            batch, outcome = self.pop(), error
+            if batch.attempts > 0:
+                free, outcome = self.sequence, error if isinstance(error, errors.Unknown) else in_doubt(error)
+            batch.finish(outcome)
+            if not self.independent and self.pipeline.failure is None:
+                self.pipeline.failure = outcome
+        self.sequence = self._pipeline_start = free
 
     def rewind(self) -> None:
         """Makes everything due again, for a new stream."""
@@ -133,6 +220,6 @@ class Queue:
 
     def restart(self) -> None:
         """Gives every batch a new token. None may be in doubt under its old one."""
-        self.sequence = 0
+        self.sequence = self._pipeline_start = 0
         for batch in self.due:
             batch.attempts = 0

@@ -6,7 +6,8 @@ from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 from switchyard import errors
-from switchyard._failures import RETRYABLE, Stalled, from_message
+from switchyard._failures import FAILED_CONDITION, RETRYABLE, Stalled, from_message
+from switchyard._identity import Identity
 from switchyard._nodes import SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
 from switchyard._queue import Queue
 from switchyard.v1 import log_pb2
@@ -14,6 +15,10 @@ from switchyard.v1 import log_pb2
 
 class Spent(Exception):
     """The writer needs a new identity, and nothing is in doubt under the old one."""
+
+
+class Restart(Exception):
+    """The writer needs a new stream, through no fault of the node."""
 
 
 class Changes:
@@ -35,14 +40,13 @@ class Changes:
 
 
 class Stream:
-    def __init__(self, nodes: Nodes, queue: Queue, changes: Changes, log: str, identity: log_pb2.Writer) -> None:
-        self._nodes, self._queue, self._changes = nodes, queue, changes
-        self._greeting = log_pb2.AppendStreamRequest(log=log, writer=identity)
-        self._named = not identity.HasField("birth")
+    def __init__(self, nodes: Nodes, queue: Queue, changes: Changes, identity: Identity) -> None:
+        self._nodes, self._queue, self._changes, self._identity = nodes, queue, changes, identity
+        self._greeting = log_pb2.AppendStreamRequest(log=identity.log, writer=identity.writer)
         self._over = False
         self._spent = False  # the log takes nothing more from this identity
-        # While this holds, an error of the stream's means that it was turned away at the door.
-        self.untouched = queue.oldest.attempts == 0
+        self._stale = False  # the stream is ending so that the writer can renew its birth
+        self._heard = False
 
     async def run(self, connection: Connection, retry: Retrier) -> None:
         """Raises why the stream ended, with the queue rewound."""
@@ -53,15 +57,15 @@ class Stream:
             progress = time.monotonic()
             while True:
                 with running(anext(responses, None)) as reading:
-                    from_idle = self.untouched or not queue.sent
+                    from_idle = not self._heard or not queue.sent
                     while not queue and not reading.done():
                         either: list[asyncio.Future[Any]] = [reading, self._changes.next()]
                         await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
                         progress = time.monotonic()
                     took = await outwait(reading, nodes.patience(SILENCE, retry.timeouts))
                 if (response := result(reading)) is None:
-                    raise errors.Unknown("the node ended the stream")
-                self.untouched = False
+                    raise Restart if self._stale else errors.Unknown("the node ended the stream")
+                self._heard = True
                 if from_idle:
                     nodes.observe(took)
                 if response.outcomes:
@@ -71,6 +75,17 @@ class Stream:
                 elif queue.sent and time.monotonic() - progress > STALL:
                     retry.reset()  # The node was heard, so silence needs no more patience.
                     raise Stalled("the node is alive but makes no progress")
+        except errors.Refused as error:
+            if error.value == 1:
+                queue.refused()
+            raise
+        except errors.Unknown:
+            raise
+        except errors.Error as error:
+            # A log may be deleted just after it took a batch. Any other error that comes first comes from the door.
+            if error.value == 1 if isinstance(error, errors.NoSuchLog) else not self._heard:
+                queue.turned_away()
+            raise
         finally:
             self._over = True
             call.cancel()
@@ -83,30 +98,42 @@ class Stream:
             if not queue.ready or (self._spent and queue.due[0].attempts == 0):
                 await asyncio.wait([self._changes.next()])
                 continue
-            if not self._named:
-                request.settled = queue.sequence
-            request.independent = True
+            # The first request goes in any case, or a round trip of half the window would stop the writer for good.
+            if request is not self._greeting and not queue.sent and self._identity.stale:
+                self._stale = True
+                return
             queue.take(request)
             yield request
             request = log_pb2.AppendStreamRequest()
 
     def _match(self, outcomes: Sequence[log_pb2.Outcome]) -> None:
         """Hands out answers, as far as they are final."""
-        queue = self._queue
+        queue, identity = self._queue, self._identity
         if len(outcomes) > len(queue.sent):
             raise errors.Unknown("the node answered batches that it was not sent")
         self._changes.announce()
         for outcome in outcomes:
-            if not outcome.HasField("error"):
-                queue.pop().finish(outcome.position)
-                continue
-            error = from_message(outcome.error)
+            error = from_message(outcome.error) if outcome.HasField("error") else None
             if isinstance(error, RETRYABLE):
                 raise error
-            if not self._named and isinstance(error, errors.Expired | errors.OutOfSequence):
-                if isinstance(error, errors.Expired) and error.value == 1 and queue.oldest.attempts == 1:
-                    raise Spent  # This batch never landed, so none behind it did: all can take new tokens.
+            if (
+                isinstance(error, errors.Expired)
+                and (error.value, queue.oldest.attempts) == (1, 1)
+                and not identity.named
+            ):
+                raise Spent  # This batch never landed, so none behind it did: all can take new tokens.
+            batch = queue.pop()
+            identity.used(batch.first_sent or 0)
+            batch.finish(outcome.position if error is None else error)
+            if error is None or isinstance(error, errors.AlreadyLanded):
+                continue
+            if not queue.independent:
+                answers_due = bool(queue.sent)
+                if not queue.stop_after(error):
+                    raise Spent
+                if answers_due:
+                    raise Restart  # At once, so that no batch of the next pipeline goes on this stream.
+            elif isinstance(error, errors.Expired) or not (identity.named or isinstance(error, FAILED_CONDITION)):
                 self._spent = True
-            queue.pop().finish(error)
-        if self._spent and (not queue or queue.oldest.attempts == 0):
+        if self._spent and not queue.in_doubt:
             raise Spent

@@ -78,7 +78,7 @@ class WrongTail(Error):
 
 
 class Fenced(Error):
-    """The log's fence, which is the value, is above the batch's."""
+    """The log's fence, which is the value, is above the batch's, or is in another generation."""
 
     code = log_pb2.Error.FENCED
 

@@ -715,7 +715,8 @@ class Error(_message.Message):
         """
         REFUSED: Error._Code.ValueType  # 15
         """The node is overloaded, or the log has no room to remember the answer. This
-        attempt did not land. Try again.
+        attempt did not land. Try again. At the end of an AppendStream, value is 1
+        if it was the oldest unanswered batch that the log had no room for.
         """
         UNKNOWN: Error._Code.ValueType  # 16
         """The node cannot tell what happened. Try again, with the same token."""
@@ -769,7 +770,8 @@ class Error(_message.Message):
     """
     REFUSED: Error.Code.ValueType  # 15
     """The node is overloaded, or the log has no room to remember the answer. This
-    attempt did not land. Try again.
+    attempt did not land. Try again. At the end of an AppendStream, value is 1
+    if it was the oldest unanswered batch that the log had no room for.
     """
     UNKNOWN: Error.Code.ValueType  # 16
     """The node cannot tell what happened. Try again, with the same token."""

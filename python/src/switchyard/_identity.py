@@ -1,0 +1,80 @@
+"""Who a log knows a writer as, and which log that is."""
+
+import secrets
+import time
+
+from switchyard import errors
+from switchyard._call import call
+from switchyard._nodes import Nodes
+from switchyard._queue import Queue
+from switchyard.v1 import log_pb2
+
+_LAST_SEQUENCE = (1 << 64) - 1
+
+
+class Identity:
+    def __init__(self, nodes: Nodes, queue: Queue, log: str, name: str | None, birth: int | None) -> None:
+        self._nodes, self._queue, self.log = nodes, queue, log
+        self._name, self._birth = name, birth  # if the caller chose them
+        self.named = name is not None
+        self.writer: log_pb2.Writer | None = None  # None while it needs a birth
+        self.log_id = 0
+        # The log remembers the writer for at least the window after its last use, which is by time.monotonic.
+        self._window = self._last_use = 0.0
+        self._wall_clock_offset = 0.0
+
+    def used(self, when: float) -> None:
+        self._last_use, self._wall_clock_offset = max(self._last_use, when), time.time() - time.monotonic()
+
+    @property
+    def stale(self) -> bool:
+        """Whether the writer should take a new birth before it sends more.
+
+        Suppose that the log has forgotten an idle writer, and its next append is sent twice because of a failover. The
+        second attempt is EXPIRED, and nobody can tell whether the first one landed. So the writer renews its birth
+        first, while nothing is in doubt. A wrong clock here can cause that error again, but never a wrong answer.
+        """
+        if self._window == 0 or self._birth is not None or self._queue.in_doubt:
+            return False
+        # The monotonic clock stands still while a machine is suspended, and the wall clock does not.
+        return max(time.monotonic(), time.time() - self._wall_clock_offset) - self._last_use > self._window / 2
+
+    async def ensure(self) -> None:
+        """Gives the writer an identity if it has none, or if the log may have forgotten it.
+
+        gRPC may lose the reason why a stream was turned away, which leaves its batches in doubt. So while none is, a
+        tail check tries the door first.
+        """
+        queue = self._queue
+        if self.writer is not None and queue.in_doubt:
+            return
+        began = time.monotonic()
+        bounds = await call(self._nodes, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.log))
+        if self.log_id not in (0, bounds.log_id) and not queue.independent:
+            raise errors.NoSuchLog(f"log {self.log!r} has been deleted, and another has its name")
+        if self.writer is not None and self.log_id == bounds.log_id and not self.stale:
+            return
+        writer = log_pb2.Writer(
+            name=self._name or secrets.token_urlsafe(16),
+            birth=bounds.birth if self._birth is None else self._birth,
+            log_id=bounds.log_id,
+            replays=self.named,
+        )
+        if self.named:
+            queue.replay_end = await self._next_sequence(writer)
+        else:
+            queue.restart()
+        if self.log_id == 0 and not queue.independent:
+            queue.generation = bounds.generation
+        self.writer, self.log_id = writer, bounds.log_id
+        self._window, self._last_use = bounds.dedup_window_ms / 1000, 0
+        self.used(began)
+
+    async def _next_sequence(self, writer: log_pb2.Writer) -> int:
+        """Asks the log how many tokens a named writer has used, by sending one that is out of sequence."""
+        request = log_pb2.AppendRequest(log=self.log, writer=writer, batch=log_pb2.Batch(sequence=_LAST_SEQUENCE))
+        try:
+            await call(self._nodes, lambda node: node.log.Append, request)
+        except errors.OutOfSequence as error:
+            return error.value
+        raise errors.Invalid(f"writer {writer.name!r} has used all its sequence numbers")
