@@ -63,6 +63,7 @@ func TestAMemberOfTheEtcdProtocolDoesNotVoteFromALesserDisk(t *testing.T) {
 	t.Parallel()
 	lesser := map[string]func(*testing.T, *local.Process) func() error{
 		"empty": disks["empty"], "older": disks["older"],
+		"only the member's data older": func(t *testing.T, p *local.Process) func() error { return must(p.Snapshot("etcd"))(t) },
 		"only the member's data gone": func(_ *testing.T, p *local.Process) func() error {
 			return func() error { return os.RemoveAll(filepath.Join(p.Dir, "etcd")) }
 		},

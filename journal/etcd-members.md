@@ -2,7 +2,7 @@
 
 **The question:** how does the `etcd` protocol become as safe as `quorum`, without a cost to clusters that never use it?
 **The answer:** its members run inside the nodes, under the code that guards the metadata store's, from its first use until its last segment has gone.
-**The commits:** "members: a host serves either of two embedded etcd clusters"; "etcd protocol: its members run inside the nodes, under the metadata store's guard".
+**The commits:** "members: a host serves either of two embedded etcd clusters"; "etcd protocol: its members run inside the nodes, under the metadata store's guard"; "verify, sim: the etcd protocol's members come back on lesser disks".
 
 ## The problem
 
@@ -48,3 +48,19 @@ Every node remembers it, and puts it back into a store that is behind.
 - On three nodes, the test with an older disk failed: the member voted. Its disk had gone back to the moment at which its only witness in reach went down, which is the
   first of [the exceptions](../docs/guarantees.md) and holds for every protocol. The test has a fourth node, which is no member but hears the count.
 - Reads were linearizable, so one surviving member could serve nothing, where one copy of a `quorum` segment is enough. A batch never changes, so any member's copy is now taken.
+
+## The general checks
+
+`verify`'s `wipe` and `roll-back` now hit members too, since members are nodes. But a lesser disk does harm only when it makes a majority with members that are behind, and
+etcd refuses a second founding if it can ask a peer as it starts. `etcd-wipe` and `etcd-roll-back` arrange both, by cutting only that protocol's ports.
+
+The simulator cannot run an etcd server, which has goroutines, sockets, timers and a memory-mapped file of its own, and `members.Host` calls that server directly. So it models only how far each
+member's Raft log reaches, on the simulated disk, and lets the shipped `MayFound` and the shipped witness say who votes. It fails a run in which a majority may vote without a committed
+write. It does not run the founding, the replacement or the retirement. The race between a retirement and a handover has a scripted test in `metastore`.
+
+| Planted bug | The simulator, 500 seeds | `verify`, 20 s |
+|---|---|---|
+| A founder founds again on an empty disk | seed 40 | caught: reads never finished |
+| A member keeps its seat when its disk is refuted | missed: that line is in package `node`, which it does not run | RESULT2 |
+
+The two faults were one at first, with a coin to choose the disk, and 20 s of it missed the second bug.

@@ -168,13 +168,9 @@ func (p *Part) adopt(t *loop.Task, record metastore.EtcdCluster) error {
 	state := State{Cluster: record}
 	if record.Exists() {
 		state.Members.Size = len(record.Founders)
+		state.Members.Founding = record.MayFound(p.config.Members.Member.Name, p.config.Disk)
 		for _, f := range record.Founders {
 			state.Members.Seats = append(state.Members.Seats, etcd.Seat{Name: f.Name, Peer: p.config.Members.Peer(f.Address)})
-			// A founder that has lost its disk has forgotten that it ever started. It has another
-			// identity now, so it waits for the others to give it a new seat, and does not vote.
-			if f.Name == p.config.Members.Member.Name && f.Disk == p.config.Disk {
-				state.Members.Founding = true
-			}
 		}
 	}
 	err := t.Block(diskTimeout, func(context.Context) error {

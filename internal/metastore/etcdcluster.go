@@ -38,6 +38,13 @@ type Founder struct {
 // Exists reports whether the cluster has been founded, and not yet retired.
 func (c EtcdCluster) Exists() bool { return c.Generation > 0 && c.State != Retired }
 
+// MayFound reports whether a node may start one of the first members, on no data. A founder that
+// has lost its disk has forgotten that it ever did. It has another identity now, so it may not:
+// it waits for a majority of the others to give it a new seat.
+func (c EtcdCluster) MayFound(node string, disk uint64) bool {
+	return slices.ContainsFunc(c.Founders, func(f Founder) bool { return f.Name == node && f.Disk == disk })
+}
+
 // EtcdCluster returns the newest record that this node has heard of.
 func (s *Store) EtcdCluster() EtcdCluster { return s.etcdCluster }
 

@@ -14,23 +14,23 @@ import (
 )
 
 const (
-	// Two of a node's ports are those of the metadata store.
-	portsPerNode, firstMetadataPort = 7, 3
+	// A node's last four ports are two for the metadata store, and two for the etcd protocol.
+	portsPerNode, firstMetadataPort, firstEtcdPort = 7, 3, 5
 	// outsider is the origin of a connection that a client made. It is never cut.
 	outsider = "client"
 )
 
-// A Link is one direction between two nodes, for the metadata store's traffic or for the rest.
+// A Link is one direction between two nodes, for the metadata store's traffic, the etcd protocol's, or the rest.
 type Link struct {
-	From, To string
-	Metadata bool
+	From, To       string
+	Metadata, Etcd bool
 }
 
 // Links lists every link from some nodes to others.
 func Links(from, to []*local.Process) (all []Link) {
 	for _, a := range from {
 		for _, b := range to {
-			all = append(all, Link{a.Name, b.Name, false}, Link{a.Name, b.Name, true})
+			all = append(all, Link{From: a.Name, To: b.Name}, Link{From: a.Name, To: b.Name, Metadata: true}, Link{From: a.Name, To: b.Name, Etcd: true})
 		}
 	}
 	return all
@@ -64,7 +64,7 @@ type relay struct {
 // mayUse errs towards yes for a relay that is still being traced.
 func (r *relay) mayUse(l Link) bool {
 	calls := func(from, to string) bool { return r.link.To == to && (r.link.From == from || r.link.From == "") }
-	return r.link.Metadata == l.Metadata && (calls(l.From, l.To) || calls(l.To, l.From))
+	return r.link.Metadata == l.Metadata && r.link.Etcd == l.Etcd && (calls(l.From, l.To) || calls(l.To, l.From))
 }
 
 // New returns a network with no nodes.
@@ -97,7 +97,7 @@ func (n *Network) Front(name string, port int) (int, error) {
 					return
 				}
 				n.workers.Go(func() {
-					n.relay(caller, Link{To: name, Metadata: i == firstMetadataPort || i == firstMetadataPort+1}, port+i)
+					n.relay(caller, Link{To: name, Metadata: i >= firstMetadataPort && i < firstEtcdPort, Etcd: i >= firstEtcdPort}, port+i)
 				})
 			}
 		})

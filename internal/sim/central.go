@@ -20,6 +20,7 @@ const (
 type central struct {
 	w        *world
 	segments map[uint64]*centralSegment
+	members  etcdMembers
 }
 
 type centralSegment struct {
@@ -33,9 +34,12 @@ func (s *centralSegment) add(batches [][]byte) {
 	}
 }
 
-func newCentral(w *world) *central { return &central{w, map[uint64]*centralSegment{}} }
+func newCentral(w *world) *central {
+	return &central{w, map[uint64]*centralSegment{}, etcdMembers{w: w}}
+}
 
 func (c *central) segment(p loglet.Placement) *centralSegment {
+	c.members.step()
 	if c.segments[p.ID] == nil {
 		c.segments[p.ID] = new(centralSegment)
 	}

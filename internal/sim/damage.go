@@ -52,7 +52,7 @@ func (m *machine) wipe() {
 }
 
 // backUp returns the folder as a power cut would leave it now.
-func (m *machine) backUp() folder { return folder{m.fs.Crash(m.w.Rand), m.disk, m.counter} }
+func (m *machine) backUp() folder { return folder{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd} }
 
 // restore gives a machine that is down its disk as it once was.
 func (m *machine) restore(earlier folder) {
@@ -102,9 +102,13 @@ func (m *machine) restorePart(earlier folder) {
 	pick(m.w.dice, (*machine).restoreSegments, (*machine).restoreCopy, (*machine).restoreCounter)(m, earlier)
 }
 
-func (m *machine) restoreSegments(earlier folder) { m.restore(folder{earlier.fs, m.disk, m.counter}) }
+func (m *machine) restoreSegments(earlier folder) {
+	m.restore(folder{earlier.fs, m.disk, m.counter, m.etcd})
+}
 
-func (m *machine) restoreCounter(earlier folder) { m.restore(folder{m.fs, m.disk, earlier.counter}) }
+func (m *machine) restoreCounter(earlier folder) {
+	m.restore(folder{m.fs, m.disk, earlier.counter, m.etcd})
+}
 
 // restoreCopy puts back all the files of one copy, or removes them if it had none then.
 func (m *machine) restoreCopy(earlier folder) {
@@ -126,7 +130,7 @@ func (m *machine) restoreCopy(earlier folder) {
 			fs.CopyFrom(earlier.fs, f.Name)
 		}
 	}
-	m.restore(folder{fs, m.disk, m.counter})
+	m.restore(folder{fs, m.disk, m.counter, m.etcd})
 }
 
 func must(err error) {

@@ -45,6 +45,7 @@ type folder struct {
 	disk uint64
 	// counter is its witness's record.
 	counter []byte
+	etcd    etcdFolder
 }
 
 func (w *world) newFolder() folder { return folder{fs: memfs.New(), disk: w.Uint64() | 1} }

@@ -47,6 +47,8 @@ var (
 	Refuted     = mark("an older disk was refuted")
 	OlderPart   = mark("a part of a folder was put back alone")
 
+	EtcdReseated = mark("a member of the etcd protocol got a new seat for a lesser disk")
+
 	RetryAnswered = mark("a retry got the answer of an earlier attempt")
 	Forgotten     = mark("a retry came after its answer was forgotten")
 	Expired       = mark("a writer expired")

@@ -104,6 +104,8 @@ var faultKinds = []faultKind{
 		}
 		return p.Name + " killed", n.kill([]*local.Process{p})
 	}},
+	{name: "etcd-wipe", weight: 1, inject: (*nemesis).wipeEtcdMember},
+	{name: "etcd-roll-back", weight: 1, inject: (*nemesis).rollBackEtcdMember},
 	{name: "wrong-clock", weight: 2, survivable: true, inject: (*nemesis).wrongClock},
 	{name: "migrate", weight: 2, inject: (*nemesis).migrate},
 	{name: "archive", weight: 2, inject: (*nemesis).archive},

@@ -167,6 +167,14 @@ var bugs = []bug{
 		{"internal/keeper/plan.go", "s.Age(k.peers.Reached())", "s.Age(k.Now())"},
 	}},
 
+	// The etcd protocol's members.
+	{"etcd-member-founds-on-an-empty-disk", "", []edit{
+		{"internal/metastore/etcdcluster.go", "f.Name == node && f.Disk == disk", "f.Name == node"},
+	}},
+	{"etcd-member-keeps-its-seat-on-an-older-disk", "", []edit{
+		{"node/folder.go", "{&m.Members, &m.Etcd.Members}", "{&m.Members}"},
+	}},
+
 	// Moves.
 	{"switch-before-the-copy", "", []edit{
 		{"internal/keeper/move.go", "if k.fillable(m) || !s.Placement.Has(m) {", "if k.fillable(m) {"},
@@ -204,4 +212,10 @@ var bugs = []bug{
 	{"stale-view-takes-over", "", []edit{
 		{"internal/controller/takeover.go", "s.Since(lost.Suspected) < newSilence", "true"},
 	}},
+}
+
+// onlyFaults names the faults that verify is given for some bugs. A run of seconds draws too few to be sure of a rare one.
+var onlyFaults = map[string]string{
+	"etcd-member-founds-on-an-empty-disk":         "etcd-wipe",
+	"etcd-member-keeps-its-seat-on-an-older-disk": "etcd-roll-back",
 }

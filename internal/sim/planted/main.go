@@ -83,7 +83,7 @@ func (b bug) try() error {
 	if err != nil {
 		return err
 	}
-	verified, err := verify(dir, overlay)
+	verified, err := verify(dir, overlay, onlyFaults[b.name])
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,7 @@ func tellStories(simulator string) string {
 }
 
 // verify names the first promise that it finds broken.
-func verify(dir, overlay string) (string, error) {
+func verify(dir, overlay, faults string) (string, error) {
 	if *verifyFor == 0 {
 		return skipped, nil
 	}
@@ -186,8 +186,11 @@ func verify(dir, overlay string) (string, error) {
 	if out, err := run("go", "build", "-overlay", overlay, "-o", binary, "./cmd/switchyard"); err != nil {
 		return "", fmt.Errorf("it does not build: %s", out)
 	}
-	out, err := exec.Command(binary, "verify", "--json", "--seed", "1", "--duration", verifyFor.String(), "--patience", "20s",
-		"--dir", filepath.Join(dir, "cluster")).Output()
+	args := []string{"verify", "--json", "--seed", "1", "--duration", verifyFor.String(), "--patience", "20s", "--dir", filepath.Join(dir, "cluster")}
+	if faults != "" {
+		args = append(args, "--faults", faults)
+	}
+	out, err := exec.Command(binary, args...).Output()
 	var report struct{ Examples []struct{ Promise string } }
 	if json.Unmarshal(out, &report) != nil {
 		return "", fmt.Errorf("verify gave no verdict: %w", err)
