@@ -600,7 +600,7 @@ type SwapRequest struct {
 	Layout *Layout                `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Any random number. A retry that repeats it waits for the same swap.
 	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Going down to one replica needs this. See Error.UNCONFIRMED.
+	// Going down to one replica needs this, and so does a protocol that cannot carry the load. See Error.UNCONFIRMED.
 	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -184,7 +184,7 @@ func rotation(i, n int) (nodes []string) {
 }
 
 func (r *rig) swap(layout *api.Layout) func() error {
-	return func() error { _, err := r.log.Swap(r.ctx, layout); return err }
+	return func() error { _, err := r.log.Swap(r.ctx, layout, client.Confirmed); return err }
 }
 
 func etcd(r *rig) error {

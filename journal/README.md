@@ -6,6 +6,7 @@ One page for each decision: the problem, what was tried, and what failed.
 |---|---|
 | [One loop](one-loop.md) | A node's logic runs on one loop, so that the simulator drives the code that ships |
 | [The handover](handover.md) | The next sequencer drives it, and planned swaps seal too |
+| [Before a seal](before-a-seal.md) | A write proves the store, a trial proves the next protocol, and its capacity is checked |
 | [The metadata store's timing](metadata-timing.md) | Requests, not heartbeats, notice that etcd's leader is lost |
 | [Its members](metadata-members.md) | A first start takes every founder, and empty seats are filled by themselves |
 | [Five members](five-members.md) | Growing, shrinking, and what "safe to remove" means |

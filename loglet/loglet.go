@@ -106,6 +106,15 @@ type Appender interface {
 	Close()
 }
 
+// A Limited protocol has a capacity that adding machines does not raise. An operator
+// is warned before a swap or a migration that would go beyond it.
+type Limited interface {
+	Capacity() Capacity
+}
+
+// A Capacity is what a protocol can be relied on to take, of all its logs together.
+type Capacity struct{ BytesPerSecond, Bytes uint64 }
+
 // Choked reports whether an appender's batches are queueing to leave its node.
 // One that can tell has a method of this name, and its log then leaves a slow machine.
 func Choked(a Appender) bool {

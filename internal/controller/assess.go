@@ -60,7 +60,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 	if own.Choked() {
 		s.noteChoke()
 	}
-	c := s.log.Chain
+	wish := s.wish()
 	switch {
 	case errors.Is(own.Err, loglet.ErrSealed) || errors.Is(own.Err, sequencer.ErrClosed):
 		if s.Since(own.Stopped) < sealGrace && s.stuck == nil {
@@ -72,16 +72,16 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 			return nil
 		}
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
-	case c.Wish == nil && s.tooSlow():
+	case wish == nil && s.tooSlow():
 		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
 	case own.Stalled() > stallLimit:
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
 	case own.Started.IsZero():
 		return nil
-	case c.Wish != nil && c.Wish.Reason == "":
+	case wish != nil && wish.Reason == "":
 		return &cause{Kind: chain.ForSwap, Reason: "swap"}
-	case c.Wish != nil:
-		return &cause{Kind: chain.ForUpkeep, Reason: c.Wish.Reason}
+	case wish != nil:
+		return &cause{Kind: chain.ForUpkeep, Reason: wish.Reason}
 	case own.Full():
 		return &cause{Kind: chain.ForFull, Reason: "the segment was full"}
 	case s.Since(s.log.Opened) < minLifetime:

@@ -52,6 +52,7 @@ type steward struct {
 	// strain is what speaks against the log's sequencer, and moves how often it has left a slow one.
 	strain strain
 	moves  offences
+	trial  trial
 
 	// All of this is about the open segment, which has this ID.
 	segment  uint64
@@ -94,7 +95,7 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 	if open := log.Chain.Open(); open.ID != s.segment || log.Deleted {
 		s.handover.Cancel()
 		s.noteHandover(open)
-		*s = steward{Controller: c, log: log, strain: s.strain, moves: s.moves, segment: open.ID, declined: map[string]bool{}}
+		*s = steward{Controller: c, log: log, strain: s.strain, moves: s.moves, trial: s.trial, segment: open.ID, declined: map[string]bool{}}
 		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	}
 	if log.Deleted {
@@ -118,6 +119,7 @@ func (c *Controller) review(log *virtuallog.Log) {
 }
 
 func (s *steward) review() {
+	s.reviewTrial()
 	if !s.handover.Running() && s.assess() != nil {
 		s.begin(s.assess, func(error) {})
 	}
@@ -127,9 +129,13 @@ func (s *steward) review() {
 // new open segment cancels the attempt, whoever made it.
 func (s *steward) begin(assess func() *cause, failed func(error)) {
 	s.handover = s.Go(func(t *loop.Task) {
+		wished := s.wish() != nil
 		err := s.attempt(t, assess)
 		if !t.Running() {
 			return
+		}
+		if wished && err != nil {
+			s.trial.passed = 0 // Its protocol may have died since.
 		}
 		if s.stuck == nil {
 			s.stuckSince = t.Now()
@@ -148,6 +154,9 @@ func (s *steward) begin(assess func() *cause, failed func(error)) {
 func (c *Controller) Problems() []string {
 	var problems []string
 	for _, s := range c.stewards {
+		if problem := s.trialProblem(); problem != "" {
+			problems = append(problems, problem)
+		}
 		if s.stuck != nil && s.assess() != nil {
 			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; bring back the nodes that are down, or swap the log to other nodes or another protocol",
 				s.log.Name(), c.Since(s.stuckSince).Round(time.Second), c.Name, s.stuck))

@@ -20,6 +20,8 @@ type takeOverRequest struct {
 	Kind    chain.Kind
 	Reason  string
 	Busy    bool
+	// Tried is the ID of the last wish that has passed its trial.
+	Tried uint64
 }
 
 // nextSequencer names the node that should drive the handover. Only a working
@@ -29,7 +31,7 @@ func (s *steward) nextSequencer(cause *cause) string {
 	if own == nil || own.Err != nil {
 		return s.Name
 	}
-	if wish := s.log.Chain.Wish; wish != nil && len(wish.Nodes) > 0 {
+	if wish := s.wish(); wish != nil && len(wish.Nodes) > 0 {
 		if name := wish.Nodes[0]; s.fitness(name) <= onProbation && !s.declined[name] {
 			return name
 		}
@@ -64,7 +66,7 @@ func (s *steward) lastResort() string {
 
 func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
 	s.peers.Watch(to)
-	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy()}
+	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.trial.passed}
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
 		return takeOverMethod.Call(t, s.Endpoint, to, request, delegateTimeout)
 	})
@@ -93,6 +95,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 		if req.Kind == chain.ForSlow {
 			c.convict(nodeRun{from, log.Chain.Open().Run}) // Before the replicas are chosen.
 		}
+		s.trial.passed = req.Tried
 		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {
 			err = failure
 			log.Changed.Broadcast()

@@ -20,7 +20,6 @@ const sealPatience = time.Millisecond
 // attempt replaces the open segment, or has the next sequencer do so.
 func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
 	steps := &stopwatch{last: t.Now()}
-	// A seal with no store to finish it would stop a log that may still be working.
 	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
 		return err
 	}
@@ -32,7 +31,7 @@ func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
 	if next := s.nextSequencer(cause); next != s.Name {
 		return s.delegate(t, next, cause)
 	}
-	if err := s.handOver(t, cause, s.log.Chain.Wish, steps); err == nil || s.log.Chain.Wish == nil || !s.broken() {
+	if err := s.handOver(t, cause, s.wish(), steps); err == nil || s.wish() == nil || !s.broken() {
 		return err
 	}
 	// A wish that cannot be met must not keep a broken log from mending.
@@ -78,6 +77,14 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, steps *
 		s.sequencers.Warm(t, s.log)
 	}
 	steps.lap("warm", t.Now())
+
+	// A seal with no store to finish it would stop a log that may still be working.
+	if !s.broken() {
+		if err := s.logs.Store.CheckWritable(t); err != nil {
+			return err
+		}
+		steps.lap("check", t.Now())
+	}
 
 	// 2. Seal, and find a tail to propose.
 	if cause.Since.IsZero() {

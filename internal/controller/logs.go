@@ -207,6 +207,9 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 // acknowledge appends to a log that is gone.
 func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) error {
 	for !log.Deleted {
+		if err := c.logs.Store.CheckWritable(t); err != nil {
+			return err
+		}
 		open := log.Chain.Open()
 		if _, err := c.seal(t, log, open); err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)

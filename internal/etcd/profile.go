@@ -50,6 +50,9 @@ var tunings = [...]tuning{
 	},
 }
 
+// Quota is the size of the database at which a cluster refuses writes.
+func (p Profile) Quota() uint64 { return uint64(tunings[p].quota) }
+
 func (p Profile) tune(c *embed.Config) {
 	t := tunings[p]
 	c.TickMs, c.ElectionMs = 200, 1000 // only a backstop: see election.go

@@ -6,6 +6,7 @@
 //
 //	cluster                    the identity of a cluster whose store is an operator's own
 //	restore                    the backup that the store began as, if any
+//	probe                      rewritten to learn whether the store takes writes
 //	live/nodes/NAME            a node
 //	live/etcd                  the founding of the etcd protocol's cluster
 //	live/access/DIGEST         an access token

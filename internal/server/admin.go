@@ -50,6 +50,11 @@ func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapRespo
 		if err := s.warnOfSwap(t, req.Log, req.Layout); err != nil && !req.Confirmed {
 			return nil, err
 		}
+		if !req.Confirmed {
+			if err := s.warnOfCapacity(t, req.Log, req.Layout.GetProtocol(), false); err != nil {
+				return nil, err
+			}
+		}
 		segment, err := s.Engine.Swap(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
 		if err != nil {
 			return nil, err

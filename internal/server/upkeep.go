@@ -32,6 +32,11 @@ func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest)
 		if err := s.warnOfMigration(t, req.Log, req.Protocol); err != nil && !req.Confirmed {
 			return nil, err
 		}
+		if !req.Confirmed {
+			if err := s.warnOfCapacity(t, req.Log, req.Protocol, true); err != nil {
+				return nil, err
+			}
+		}
 		to := chain.Destination{Protocol: req.Protocol, Location: req.Location, Mirror: req.Mirror}
 		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), caller(ctx))
 		return &api.MoveSegmentsResponse{Before: uint64(before)}, err

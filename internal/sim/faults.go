@@ -94,6 +94,7 @@ var faults = []fault{
 		})
 	}},
 	{"store-outage", func(w *world, _ *machine) func() { return w.cut(across(storeName)) }},
+	{"store-full", func(w *world, _ *machine) func() { return w.store.fill() }},
 	{"central-outage", func(w *world, _ *machine) func() { return w.cut(across(centralName)) }},
 	{"stale-chain", func(w *world, m *machine) func() {
 		return w.cut(func(x *message) bool {

@@ -25,6 +25,8 @@ type process struct {
 	draining bool // or about to
 	paused   gate
 	dead     bool
+	// wrote is when it last heard that the store had taken a write of its own, and resumed when its last pause ended.
+	wrote, resumed time.Duration
 	// calls are those of clients, who hear of its death.
 	calls []clientCall
 
@@ -114,7 +116,10 @@ func (p *process) drain() {
 	switch {
 	case p.dead:
 	case p.paused.shut > 0:
-		p.paused.pass(p.drain)
+		p.paused.pass(func() {
+			p.resumed = p.w.now
+			p.drain()
+		})
 	case rest:
 		p.w.after(p.w.around(p.w.plan.Latency/2), p.drain)
 	default:

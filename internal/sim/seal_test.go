@@ -143,7 +143,7 @@ func tellOfALateSealer(t *testing.T, trimmer string) {
 		s.succeed(s.trim(s.task, s.machine(trimmer), 1, forever))
 		s.soon(time.Second, "n4 has heard of the trim", func() bool { return s.n4.node.engine.Logs.Get(s.name).Chain.Trim == 1 })
 		var wake func()
-		s.at(messages("quorum.prepare", "n4", ""), func() bool {
+		s.at(messages("store.probe.reply", "", "n4"), func() bool {
 			wake = s.pause(s.n4) // It is about to seal.
 			s.hold(func(m *message) bool { return m.to == "n4" && (m.from == storeName || m.method == "metastore.hint") })
 			return false
@@ -242,7 +242,7 @@ func TestASwapWhoseDriverDiesIsFinishedAsWished(t *testing.T) {
 			return true
 		})
 		s.succeed(s.swap(s.task, s.n3, chain.Wish{Layout: chain.Layout{Protocol: centralName}}, 3*time.Second))
-		s.expect(s.n1.node == nil && s.chain().Segment(1).Placement.Protocol == centralName, "the swap was not finished as wished")
+		s.expect(s.n1.node == nil && s.chain().Open().Placement.Protocol == centralName && s.chain().Wish == nil, "the swap was not finished as wished")
 	})
 }
 

@@ -75,6 +75,7 @@ func (s spy) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Exce
 
 func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	w, d := s.p.w, s.p.w.audit.dossiers[p.ID]
+	w.store.checkSeal(s.p, d)
 	tail, err := s.Loglet.Seal(t, p)
 	w.tracef(Calls, s.p.name, "seal: tail %d, error %v", tail, err)
 	w.reachIf(SealFailed, err != nil)

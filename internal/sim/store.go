@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/metastore"
@@ -21,10 +22,32 @@ const (
 type store struct {
 	metastoretest.Store
 	w *world
+	// full counts the faults under which it answers reads, and refuses writes.
+	full int
 	// parked are the watches that wait for the next transaction.
 	parked []func()
 	// observe sees each transaction at the instant at which it commits.
 	observe func([]metastore.Pair)
+}
+
+func (s *store) fill() (free func()) {
+	s.full++
+	return func() { s.full-- }
+}
+
+// checkSeal fails the run if a sequencer seals its own working segment while the store takes no
+// writes, and has not just seen it take one. The log would stop for as long as the store stays full.
+func (s *store) checkSeal(p *process, d *dossier) {
+	const just = 100 * time.Millisecond
+	n := s.w.machine(p.name).node
+	if s.full == 0 || n == nil || n.process != p || s.w.now-max(p.wrote, p.resumed) < just {
+		return
+	}
+	if log := n.engine.Logs.Get(d.log); log != nil {
+		if own := n.engine.Sequencers.Sequencer(log); own != nil && own.Segment.Placement.ID == d.placement.ID && own.Err == nil && own.Stalled() == 0 {
+			s.w.violate("%s seals a working segment of log %s while the store takes no writes", p.name, d.log)
+		}
+	}
 }
 
 func (s *store) commit(txn metastore.Txn) metastore.Revision {
@@ -62,13 +85,24 @@ func (c storeClient) Range(t *loop.Task, prefix string, since metastore.Revision
 func (c storeClient) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, error) {
 	abandoned := false
 	defer func() { abandoned = true }()
-	return call(t, c.p, storeName, "store.commit", storeTimeout, func() (metastore.Revision, error) {
+	method := "store.commit"
+	if len(txn.Then) == 1 && txn.Then[0].Key == metastore.ProbeKey {
+		method = "store.probe" // So that an ambush at a commit is one at a change.
+	}
+	revision, err := call(t, c.p, storeName, method, storeTimeout, func() (metastore.Revision, error) {
+		if c.full > 0 {
+			return 0, errors.New("database space exceeded")
+		}
 		revision := c.commit(txn)
 		if revision != 0 && abandoned && len(txn.If) > 0 {
 			c.w.reach(SwapWonLate)
 		}
 		return revision, nil
 	})
+	if revision != 0 {
+		c.p.wrote = c.w.now
+	}
+	return revision, err
 }
 
 func (c storeClient) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair)) error {

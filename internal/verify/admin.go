@@ -87,7 +87,7 @@ func (w *workload) swapAtRandom(ctx context.Context, rng *rand.Rand) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	t, began := w.anyTarget(rng), w.now()
-	answer, err := oneOf(rng, w.gateways).Swap(ctx, &api.SwapRequest{Log: t.name, Layout: w.randomLayout(t, rng)})
+	answer, err := oneOf(rng, w.gateways).Swap(ctx, &api.SwapRequest{Log: t.name, Layout: w.randomLayout(t, rng), Confirmed: true})
 	if err == nil {
 		w.noteSwap(t, began, answer.GetSegment())
 	} else if !api.AsError(err).Retryable() {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
@@ -83,7 +84,7 @@ func (w *workload) settle(rng *rand.Rand) bool {
 			if leader := w.metadataLeader(); oneIn(rng, 2) && leader != "" {
 				layout.Nodes = []string{leader}
 			}
-			opened, err := oneOf(rng, w.gateways).client.Log(t.name).Swap(ctx, layout)
+			opened, err := oneOf(rng, w.gateways).client.Log(t.name).Swap(ctx, layout, client.Confirmed)
 			if err != nil {
 				return fmt.Errorf("swapping %s: %w", t.name, err)
 			}

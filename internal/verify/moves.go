@@ -18,7 +18,7 @@ import (
 
 func (n *nemesis) migrate(rng *rand.Rand) (string, func()) {
 	t, protocol := n.workload.anyTarget(rng), oneOf(rng, n.Protocols)
-	return t.name + " to " + protocol, n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: protocol})
+	return t.name + " to " + protocol, n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: protocol, Confirmed: true})
 }
 
 // move asks for a move now and then, and sometimes cancels it half way.
@@ -58,7 +58,7 @@ func (n *nemesis) retire(rng *rand.Rand) (string, func()) {
 		t := w.anyTarget(rng)
 		layout := w.randomLayout(t, rng)
 		layout.Nodes = shuffled(rng, []string{guest.Name, oneOf(rng, w.gateways).name})
-		_, _ = oneOf(rng, w.gateways).Swap(call, &api.SwapRequest{Log: t.name, Layout: layout}) // It may not have joined yet.
+		_, _ = oneOf(rng, w.gateways).Swap(call, &api.SwapRequest{Log: t.name, Layout: layout, Confirmed: true}) // It may not have joined yet.
 		sleep.For(ctx, between(rng, 50*time.Millisecond, 300*time.Millisecond))
 	})
 	return guest.Name, func() {

@@ -57,11 +57,18 @@ type Loglet struct {
 
 var (
 	_ loglet.Loglet        = (*Loglet)(nil)
+	_ loglet.Limited       = (*Loglet)(nil)
 	_ loglet.SelfRepairing = (*Loglet)(nil)
 )
 
 // New returns the loglet on a cluster.
 func New(l *loop.Loop, cluster Cluster) *Loglet { return &Loglet{l, cluster} }
+
+// Capacity implements [loglet.Limited]. Every byte goes through one Raft leader and into one
+// file. The benchmarks have seen it take between 39 and 89 MB a second, so this is just below their worst.
+func (l *Loglet) Capacity() loglet.Capacity {
+	return loglet.Capacity{BytesPerSecond: 32 << 20, Bytes: etcd.Data.Quota()}
+}
 
 // Holders implements [loglet.SelfRepairing].
 func (l *Loglet) Holders(p loglet.Placement) loglet.Holders { return l.cluster.Holders(p.Generation) }

@@ -167,6 +167,14 @@ var bugs = []bug{
 		{"internal/keeper/plan.go", "s.Age(k.peers.Reached())", "s.Age(k.Now())"},
 	}},
 
+	// When a handover begins.
+	{"a-read-proves-the-store", "", []edit{
+		{"internal/controller/handover.go", "s.logs.Store.CheckWritable(t)", "s.logs.Store.Sync(t)"},
+	}},
+	{"a-swap-is-not-tried-first", "", []edit{
+		{"internal/controller/trial.go", "c.Wish.ID != s.trial.passed", "false"},
+	}},
+
 	// The etcd protocol's members.
 	{"etcd-member-founds-on-an-empty-disk", "", []edit{
 		{"internal/metastore/etcdcluster.go", "f.Name == node && f.Disk == disk", "f.Name == node"},

@@ -301,7 +301,7 @@ class SwapRequest(_message.Message):
     request_id: _builtins.int
     """Any random number. A retry that repeats it waits for the same swap."""
     confirmed: _builtins.bool
-    """Going down to one replica needs this. See Error.UNCONFIRMED."""
+    """Going down to one replica needs this, and so does a protocol that cannot carry the load. See Error.UNCONFIRMED."""
     @_builtins.property
     def layout(self) -> Global___Layout: ...
     def __init__(

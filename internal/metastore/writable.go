@@ -1,0 +1,19 @@
+package metastore
+
+import (
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// ProbeKey is the key that [Store.CheckWritable] writes. Nothing reads it.
+const ProbeKey = "probe"
+
+// CheckWritable makes one write. A read proves less: a store that is over its quota, or whose
+// members' disks hang, goes on answering reads while it commits nothing.
+func (s *Store) CheckWritable(t *loop.Task) error {
+	if _, err := s.kv.Commit(t, Txn{Then: []Pair{{Key: ProbeKey, Value: encode(s.endpoint.Name)}}}); err != nil {
+		return fmt.Errorf("the metadata store takes no writes: %w", err)
+	}
+	return nil
+}
