@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -163,8 +164,11 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 			})
 		},
 	})
-	if err != nil && n.diskDead {
+	if errors.Is(err, syscall.EIO) {
 		m.kill() // A node cannot start on a dead disk.
+		if !n.diskDead {
+			m.start() // The disk came back between the write and the news of its failure.
+		}
 		t.Sleep(forever)
 	} else if err != nil {
 		panic(err)
