@@ -31,3 +31,8 @@ If a protocol dies in the milliseconds between its trial and the real prepare, o
 A protocol may declare a `Capacity`. The node watches the log, and the others on that protocol, for 200 ms, and refuses an unconfirmed swap that would exceed it. `etcd` declares 32 MiB/s,
 just below the worst of [the baseline's runs](baseline.md), and its quota of 32 GiB, which a migration could fill. That is a figure from one kind of machine, and slower disks will carry less. Measuring
 the protocol with a trial load was rejected, because it would write batches to a placement that no chain records, and would slow the logs that are there already.
+
+## The checks
+
+The simulator has a `store-full` fault, and fails a run in which a sequencer seals its working segment during it. With the old bug planted, seed 149 of 500 and two scenario tests caught it. A swap that is
+not tried first is caught by one scenario test, and by no seed: a delay is no violation once the faults have healed. `verify` has neither fault.

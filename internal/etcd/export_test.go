@@ -2,7 +2,10 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
+	"time"
 )
 
 // CutOff drops all Raft messages to and from the member, until mend is called.
@@ -29,4 +32,25 @@ func (m *Member) MoveLeader(ctx context.Context, to string) error {
 		}
 	}
 	return fmt.Errorf("etcd has no voting member named %q", to)
+}
+
+// WedgeDatabase does what a failed commit of the database does: its lock is never released, and a
+// request waits for that. It first lets a cluster of two running members finish starting.
+func (m *Member) WedgeDatabase() {
+	for published := 0; published < 2 || m.server.ClusterVersion() == nil; time.Sleep(retryPause) {
+		published = 0
+		for _, member := range m.server.Cluster().Members() {
+			published += len(member.ClientURLs)
+		}
+	}
+	m.server.Backend().BatchTx().LockOutsideApply()
+	m.users.Add(1)
+	m.wedge(errors.New("failed to commit tx"))
+}
+
+// HoldMembers takes the lock on the list of members, as a change to it does while it waits for the disk.
+func (m *Member) HoldMembers() (release func()) {
+	lock := m.server.Cluster().(sync.Locker)
+	lock.Lock()
+	return lock.Unlock
 }

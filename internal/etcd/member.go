@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -64,7 +65,12 @@ type Member struct {
 	wedged context.Context
 	wedge  context.CancelCauseFunc
 
-	closeOnce sync.Once
+	// seats are the last that were listed, and listing is set while the next are.
+	seats   atomic.Pointer[[]Seat]
+	listing atomic.Bool
+
+	defragmenting atomic.Bool
+	closeOnce     sync.Once
 }
 
 // farewell is how long a leader that is closing waits for a successor.
@@ -84,14 +90,14 @@ func StartMember(config MemberConfig) (*Member, error) {
 	m.stopping, m.stop = context.WithCancel(context.Background())
 	m.wedged, m.wedge = context.WithCancelCause(context.Background())
 
-	err := m.unlessWedged(func() (err error) {
-		m.etcd, err = embed.StartEtcd(m.embedConfig())
-		return err
-	})
-	if err != nil {
+	var err error
+	if !m.unlessWedged(func() { m.etcd, err = embed.StartEtcd(m.embedConfig()) }) {
+		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, context.Cause(m.wedged))
+	} else if err != nil {
 		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, err)
 	}
 	m.server = m.etcd.Server
+	m.listSeats()
 	if err = m.checkScheme(); err == nil {
 		err = m.listen()
 	}
@@ -162,15 +168,23 @@ func (m *Member) checkScheme() error {
 	return nil
 }
 
-// unlessWedged runs f, which never returns if etcd wedges under it.
-func (m *Member) unlessWedged(f func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- f() }()
+// unlessWedged runs f, and reports whether it returned. It never does if etcd wedges under it.
+func (m *Member) unlessWedged(f func()) bool {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		f()
+	}()
 	select {
-	case err := <-done:
-		return err
+	case <-done:
+		return true
 	case <-m.wedged.Done():
-		return context.Cause(m.wedged)
+	}
+	select {
+	case <-done:
+		return true
+	case <-time.After(wedgeGrace):
+		return false
 	}
 }
 
@@ -185,7 +199,7 @@ func (m *Member) fail(err error) {
 }
 
 // Err delivers the reason if the member stops working before it is closed. After
-// a failure of its disk, only the end of the process releases its files.
+// a failure of its disk it keeps its files locked: see [Reopen].
 func (m *Member) Err() <-chan error { return m.errs }
 
 // use runs f unless the member is closing, and keeps its files open meanwhile.
@@ -208,8 +222,10 @@ func (m *Member) use(ctx context.Context, f func(context.Context) error) error {
 
 // Leader names the member that this one takes for the leader, or is empty.
 func (m *Member) Leader() string {
-	if leader := m.server.Cluster().Member(m.server.Leader()); leader != nil {
-		return leader.Name
+	for _, s := range m.Seats() {
+		if s.ID == m.server.Lead() {
+			return s.Name
+		}
 	}
 	return ""
 }
@@ -232,19 +248,21 @@ func (m *Member) moveLeader(ctx context.Context, to uint64) error {
 // Close hands over the leadership, if this member has it, and stops.
 func (m *Member) Close() {
 	m.closeOnce.Do(func() {
-		m.HandOver()
+		m.unlessWedged(m.HandOver)
 		m.mu.Lock()
 		m.stop()
 		m.mu.Unlock()
-		if m.peers != nil {
-			defer m.peers.Close()
-		}
-		_ = m.unlessWedged(func() error {
+		stopped := m.unlessWedged(func() {
 			m.users.Wait()
 			m.server.HardStop()
 			m.etcd.Close()
-			return nil
 		})
+		if m.peers != nil {
+			m.peers.Close()
+		}
+		if !stopped {
+			m.silence()
+		}
 	})
 }
 

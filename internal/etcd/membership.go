@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -34,14 +35,36 @@ func (m *Member) Leads() bool { return m.server.Leader() == m.server.MemberID() 
 // Writes returns a number that changes with the member's log, and with each election.
 func (m *Member) Writes() uint64 { return m.server.CommittedIndex() + m.server.Term() }
 
+// seatsTimeout bounds the wait for etcd's lock on its list of members.
+const seatsTimeout = 20 * time.Millisecond
+
 // Seats lists the seats as this member last heard of them, in order of ID.
+//
+// etcd holds the lock on that list while it writes a change to its database, and so for ever if the
+// disk hangs or fails just then. This is called on a node's loop, so it then returns the last list.
 func (m *Member) Seats() []Seat {
+	if m.listing.CompareAndSwap(false, true) {
+		listed := make(chan struct{})
+		go func() {
+			defer close(listed)
+			m.listSeats()
+			m.listing.Store(false)
+		}()
+		select {
+		case <-listed:
+		case <-time.After(seatsTimeout):
+		}
+	}
+	return slices.Clone(*m.seats.Load())
+}
+
+func (m *Member) listSeats() {
 	var seats []Seat
 	for _, member := range m.server.Cluster().Members() {
 		seats = append(seats, seat(uint64(member.ID), member.Name, member.PeerURLs, member.IsLearner))
 	}
 	slices.SortFunc(seats, byID)
-	return seats
+	m.seats.Store(&seats)
 }
 
 // Seats is a linearizable read of the seats, in order of ID.

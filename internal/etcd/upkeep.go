@@ -41,7 +41,10 @@ func (m *Member) keepSmall() {
 			wasteful = 0
 		} else if wasteful > m.rank() {
 			wasteful = 0
-			if err := m.server.Defragment(); err != nil {
+			m.defragmenting.Store(true)
+			err := m.server.Defragment()
+			m.defragmenting.Store(false)
+			if err != nil {
 				m.config.Logger.Warn("etcd could not defragment its database", "error", err)
 			}
 		}

@@ -85,8 +85,12 @@ type Host struct {
 	starting sync.Mutex
 	started  *etcd.Member
 	closed   bool
-	// failure is why the member's data will not be used again in this run.
-	failure error
+	// failure is why the member's data is not being used, and failed is since when. It is tried again after retryPause.
+	failure    error
+	failed     time.Time
+	retryPause time.Duration
+	// opened is set once a server of this process has had the data's files open.
+	opened bool
 	// held says why a member that has a seat here is not running.
 	held string
 	// synced has the index that the member's log has reached, by seat. It is replaced, never modified.

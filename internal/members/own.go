@@ -93,7 +93,9 @@ func (h *Host) reseat(t *loop.Task) {
 	}
 	seats, err := h.read(t)
 	switch own := h.seat(seats); {
-	case err != nil || h.failure == nil && h.owns(own):
+	case err != nil:
+		h.retry(t)
+	case h.failure == nil && h.owns(own):
 	case own.Peer == "":
 		_ = h.discard(t) // A failure is met again before any new seat is taken.
 	case own.Learner && own.Name == "" && own.ID != h.State.Own:
@@ -126,6 +128,7 @@ func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
 		// etcd finds its peers in its data. If it ever found none, it must not found a cluster.
 		config.Existing, config.Peers = true, map[string]string{config.Name: config.AdvertisePeer}
 	}
+	h.opened = true
 	member, err := loop.Block(t, diskTimeout, func(context.Context) (*etcd.Member, error) {
 		h.starting.Lock()
 		defer h.starting.Unlock()
@@ -176,6 +179,6 @@ func (h *Host) stop(t *loop.Task, cause error) {
 }
 
 func (h *Host) fail(err error) {
-	h.failure = err
+	h.failure, h.failed = err, h.loop.Now()
 	h.Logger.Warn("this node's "+h.Kind.Member+" has stopped", "reason", err)
 }
