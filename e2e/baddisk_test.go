@@ -78,3 +78,24 @@ func TestDisksThatAreAllSlowAreLeftAlone(t *testing.T) {
 	c.awaitHealthy(t)
 	require.Equal(t, []string{"n1", "n2", "n3"}, metadataMembers(c.status(t)))
 }
+
+// A leader whose every step waits for its disk cannot hand over while it has writes to pass on.
+// One of the three nodes leads the etcd protocol, so each has its turn.
+func TestTheEtcdProtocolDeposesALeaderWithAVerySlowDisk(t *testing.T) {
+	t.Parallel()
+	const delay = 800 * time.Millisecond
+	c := start(t, local.Config{Nodes: 3, DiskRig: localtest.DiskRig(t), NodeArgs: []string{"--repair-after", "1h"}})
+	c.createLog(t, "orders", &api.Layout{Protocol: "etcd"})
+	load := startLoad(t, c.Endpoints(), "orders")
+	for _, p := range c.Nodes() {
+		c.awaitHealthy(t)
+		require.NoError(t, p.Disk.Slow(delay))
+		c.awaitProblem(t, "the disk of node "+p.Name)
+		await(t, "appends no longer wait for the disk of "+p.Name, func() bool {
+			log := c.status(t).Logs[0].Status
+			return log.LatencyP50 != nil && log.LatencyP50.AsDuration() < delay
+		})
+		require.NoError(t, p.Disk.Heal())
+	}
+	c.requireAgreement(t, "orders", load.finish())
+}

@@ -41,6 +41,11 @@ for it ([slow machines](slow-machines.md)), because those are about a log and it
   whose bytes were intact. A block now counts as bad only if it fails again after the disk has synced the copy's sidecar.
 - **A hung leader goes on believing that it leads.** On real processes the others elected a new metadata leader and replaced the member, but the hung one never
   heard, and `status` repeated its stale opinion for ever. A member on a failed disk now neither leads nor reports.
-- **One dead disk was "sick" for 30 s after it had healed**, because of the memory of failed writes. A failure from before the count's fsync recovered is now forgotten.
+- **A disk was "sick" for 30 s after it had healed**, because of the memory of failed writes, and its zone got no copies meanwhile. That memory is now 2 s.
+- **A very slow leader cannot hand over.** In `verify`, the `etcd` protocol's leader had a disk of 800 ms an fsync and kept the lead for the 17 s that the fault lasted, so a log did not serve.
+  The other members now depose it by an election. They stand on the same beat of their clocks, which is what makes a majority; after 5 s they ask for a handover as before.
+  A test that slows each of three disks in turn took 66 s with handovers alone, and takes 24 s now; one run each, on a busy machine.
+- **A dead disk can end the process.** After a failed commit, etcd's bbolt reads its file through a memory map, and the kernel answers with SIGBUS: 4 times in one run of two minutes. Go cannot recover from
+  that in another's goroutine. The node is then plainly down, which is the right verdict, and its supervisor restarts it. `verify` excuses that one signal, on a node whose disk it has killed.
 - **The first rule had no 4 s.** On a busy test machine the one disk that all five nodes shared slowed down. The two nodes that counted most often noticed first, compared
   themselves with the others' older medians, and gave their log away. Slowness must now outlast the time that an idle node takes to notice it.

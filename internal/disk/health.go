@@ -16,13 +16,12 @@ type Health struct {
 	Stalled time.Duration
 	// Err is a write or sync that failed recently, or [ErrFull].
 	Err error
-	// FailedAt is when a write or sync last failed.
-	FailedAt time.Time
 }
 
 const (
-	// failureMemory is how long a failure counts against the disk.
-	failureMemory = 30 * time.Second
+	// failureMemory is how long a failure counts against the disk. That gives the other nodes time to hear
+	// of it. Whether the whole disk has failed shows in the fsyncs for the node's count.
+	failureMemory = 2 * time.Second
 	// measureEvery is how stale the free space may be while anyone asks for it.
 	measureEvery = 250 * time.Millisecond
 )
@@ -37,7 +36,7 @@ type space struct {
 func (s *Store) Health() Health {
 	h := Health{
 		Free: uint64(max(0, s.space.free) + totalSize(s.spares.kept) + totalSize(s.spares.doomed)),
-		Used: uint64(s.space.used), FailedAt: s.failedAt,
+		Used: uint64(s.space.used),
 	}
 	now := s.loop.Now()
 	for c := range s.writing {

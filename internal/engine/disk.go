@@ -42,8 +42,6 @@ type diskJudge struct {
 	// pending is when the one in flight began, or zero, and err is the failure of the last.
 	pending time.Time
 	err     error
-	// mended is when one last succeeded after a failure. What failed before that has been explained.
-	mended time.Time
 
 	// slowSince is when the fsyncs that are now above the limit began to be, or zero.
 	slowSince time.Time
@@ -63,9 +61,6 @@ func (e *Engine) TimeFsync() (done func(took time.Duration, err error)) {
 		}
 		if e.OnFsync != nil {
 			e.OnFsync(took)
-		}
-		if err == nil && j.err != nil {
-			j.mended = e.Now()
 		}
 		j.pending, j.err = time.Time{}, err
 	}
@@ -92,9 +87,6 @@ func (j *diskJudge) judge(r *peers.Report, now time.Time, health disk.Health, no
 	}
 	if j.state == peers.DiskSlow {
 		limit /= 2
-	}
-	if !errors.Is(health.Err, disk.ErrFull) && health.FailedAt.Before(j.mended) {
-		health.Err = nil
 	}
 	if r.Fsync = j.latency(); limit == 0 || r.Fsync <= limit {
 		j.slowSince = time.Time{}

@@ -110,6 +110,14 @@ func (m *Member) reaches(transport http.RoundTripper, peer *membership.Member) b
 	return true
 }
 
+// Depose stands for election although the leader answers. It succeeds if a majority does so at about the same time.
+func (m *Member) Depose() error {
+	return m.use(context.Background(), func(context.Context) error {
+		m.campaign()
+		return nil
+	})
+}
+
 // campaign stands for election until there is a leader. Each try undoes the last,
 // so they grow apart until one has time for its syncs.
 func (m *Member) campaign() {

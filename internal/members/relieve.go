@@ -14,8 +14,11 @@ import (
 const relieveAfter = 5 * time.Second
 
 // relieve takes the lead from a node that also sequences a busy log, for the loss of
-// that node would add an election to the failover, and from one with a slow disk. It is the new leader that asks:
+// that node would add an election to the failover. It is the new leader that asks:
 // an offer to a member that does not answer would stop the store for a second.
+//
+// A leader with a slow disk is not asked. Each step of a handover would wait for that disk, and
+// Raft gives a handover up after one election timeout. The others all stand on the same beat instead.
 func (h *Host) relieve(t *loop.Task) {
 	for since := t.Now(); ; t.Sleep(t.UntilBeat(time.Second)) {
 		member := h.member
@@ -23,6 +26,8 @@ func (h *Host) relieve(t *loop.Task) {
 		switch {
 		case seat < 0 || !h.betterLeaderThan(member.Leader()):
 			since = t.Now()
+		case h.Peers.DiskFailedFor(member.Leader()) > 0 && t.Since(since) < relieveAfter:
+			_ = t.Block(changeTimeout, func(context.Context) error { return member.Depose() })
 		case t.Since(since) > relieveAfter+time.Duration(seat)*time.Second:
 			err := t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
 			if since = t.Now(); err == nil {
