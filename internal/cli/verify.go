@@ -75,6 +75,7 @@ and its timeline. An interrupt ends the faults early.`,
 	flags.StringSliceVar(&config.Protocols, "protocols", []string{"quorum", "striped", "etcd"}, "the `names` of the protocols to swap between")
 	flags.StringSliceVar(&config.Faults, "faults", verify.FaultKinds(), "the `kinds` of fault to inject")
 	flags.BoolVar(&config.Secure, "secure", false, "use TLS and access control, and leave out the retire fault")
+	flags.StringVar(&config.DiskRig, "disk-rig", "", "the `program` built from tools/diskrig, which needs FUSE; without it no disk hangs, dies or limps")
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long a cluster that ought to work may take over anything")
 	flags.StringVar(&config.Dir, "dir", "", "an empty `folder` for the cluster, which is kept (default a temporary one)")
 	flags.StringVar(&save, "save", "", "save the history in this `file`")

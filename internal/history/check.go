@@ -28,12 +28,14 @@ const (
 	PipelineStops  Promise = "pipeline stops"
 	Linearizable   Promise = "linearizable"
 	ServiceResumes Promise = "service resumes"
+	NoOutage       Promise = "no outage"
+	TrueStatus     Promise = "true status"
 )
 
 // Promises lists them all.
 var Promises = []Promise{
 	FixedPosition, StaysReadable, ReadersAgree, NoGaps, AtMostOnce, TailCovers, ReadsFinish, NoSilentDrop,
-	WholeEntries, Order, NoGhost, HonestErrors, ConditionsHold, PipelineStops, Linearizable, ServiceResumes,
+	WholeEntries, Order, NoGhost, HonestErrors, ConditionsHold, PipelineStops, Linearizable, ServiceResumes, NoOutage, TrueStatus,
 }
 
 // maxExamples bounds the examples of one promise, since one bug can break it a million times.

@@ -58,10 +58,15 @@ var (
 	WrongTail     = mark("an expected tail was wrong")
 	Fenced        = mark("an append was fenced")
 	Overtaken     = mark("a reader was refused what had been trimmed")
+	NoRoom        = mark("a gateway refused an append")
 	GaveUp        = mark("a gateway gave up")
 
 	MinorityAway  = mark("a minority stayed away in the liveness phase")
 	VouchedResume = mark("all lost power, and a minority never came back")
+
+	Endured        = mark("the logs served through a fault that lasted")
+	EnduredSeveral = mark("the logs served with a bad disk and a zone away")
+	BackFromCut    = mark("a zone came back from a cut")
 )
 
 func (w *world) reach(m Mark) { w.result.Reached[m]++ }

@@ -75,6 +75,9 @@ func (w *world) direct(t *loop.Task) {
 		for _, l := range loads {
 			l.finish(t, survivors, nil)
 		}
+	} else if w.chance(0.2) {
+		w.settle(t)
+		w.endure(t, loads)
 	}
 }
 
@@ -214,16 +217,7 @@ func (w *world) canDoWithout(away []string) bool {
 // serve the whole log, and none to leave anyone waiting.
 func (c *client) finish(t *loop.Task, machines []*machine, followers []*follower) {
 	for _, m := range machines {
-		c.within(t, "serve "+c.name+" through "+m.name, func(t *loop.Task) {
-			// A writer that waits for room in a small table may outlive its birth, and another then takes its place.
-			for w := (*writer)(nil); w == nil || w.expired; {
-				c.retry(t, func() error { _, err := c.checkTail(t, m, forever); return err })
-				w = c.newWriter(true)
-				for w.add(history.Batch{Entries: 1, Fence: c.fence}, 0); !w.flush(t, m, forever); {
-					t.Sleep(5 * time.Millisecond)
-				}
-			}
-		})
+		c.within(t, "serve "+c.name+" through "+m.name, func(t *loop.Task) { c.serve(t, m) })
 	}
 	c.within(t, "finish its swap of "+c.name, func(t *loop.Task) { c.until(t, func() bool { return c.chain().Wish == nil }) })
 	c.within(t, "answer all calls", func(t *loop.Task) {
@@ -244,6 +238,18 @@ func (c *client) finish(t *loop.Task, machines []*machine, followers []*follower
 	})
 	if s := pick(c.dice, slices.Collect(c.chain().Segments.All())...); s.End != nil {
 		c.audit.checkDurable(s, s.End.Offset)
+	}
+}
+
+// serve returns once a machine has answered a tail check and an append.
+func (c *client) serve(t *loop.Task, m *machine) {
+	// A writer that waits for room in a small table may outlive its birth, and another then takes its place.
+	for w := (*writer)(nil); w == nil || w.expired; {
+		c.retry(t, func() error { _, err := c.checkTail(t, m, forever); return err })
+		w = c.newWriter(true)
+		for w.add(history.Batch{Entries: 1, Fence: c.fence}, 0); !w.flush(t, m, forever); {
+			t.Sleep(5 * time.Millisecond)
+		}
 	}
 }
 

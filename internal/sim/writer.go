@@ -151,7 +151,7 @@ func (w *writer) reuse(t *loop.Task, m *machine, patience time.Duration, a *appe
 
 // submit gives records to a gateway, a few at a time, and calls answered once for each, in order.
 func (c *client) submit(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, writers.Answer, error)) {
-	heard := 0
+	heard, refused := 0, false
 	_, err := askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
 		var news loop.Signal
 		out := 0
@@ -161,6 +161,7 @@ func (c *client) submit(t *loop.Task, m *machine, patience time.Duration, record
 			n.engine.Gateway.Append(log, slices.Clone(part), func(answers []writers.Answer, err error) {
 				out--
 				n.owed--
+				refused = refused || errors.Is(err, api.Errorf(api.Error_REFUSED, ""))
 				c.reachIf(GaveUp, errors.Is(err, api.Errorf(api.Error_UNKNOWN, "")))
 				for i := 0; i < len(part) && heard < len(records); i, heard = i+1, heard+1 {
 					if err != nil {
@@ -184,5 +185,9 @@ func (c *client) submit(t *loop.Task, m *machine, patience time.Duration, record
 	})
 	for ; heard < len(records); heard++ {
 		answered(heard, writers.Answer{}, err)
+	}
+	if refused { // A refusal takes no time, and clients back off after one.
+		c.reach(NoRoom)
+		t.Sleep(5 * time.Millisecond)
 	}
 }

@@ -50,14 +50,17 @@ func retry(ctx context.Context, f func() error) error {
 }
 
 // probe reports whether an ordinary client can append to each log, and check its tail.
-func (w *workload) probe(when string) bool {
-	return w.patiently(history.ServiceResumes, "no service "+when, func(ctx context.Context) error {
+func (w *workload) probe(promise history.Promise, when string) bool {
+	return w.patiently(promise, "no service "+when, func(ctx context.Context) error {
+		waiting, served := context.WithCancel(ctx)
+		defer served()
+		go w.challenge(waiting, when)
 		for _, t := range w.targets() {
 			log := w.gateways[0].client.Log(t.name)
-			id := t.BeginAppend(w.now(), history.Batch{Entries: 1})
-			position, err := log.Append(ctx, t.Entries(id, 1, 0)...)
-			t.EndAppend(id, w.now(), position, err)
-			if err != nil && !failedCondition(err) {
+			if t == w.churn {
+				served() // It comes last. Its table is full on purpose, which is no fault for a status to show.
+			}
+			if err := w.probeAppend(ctx, t); err != nil && !failedCondition(err) {
 				return fmt.Errorf("appending to %s: %w", t.name, err)
 			}
 			check := t.BeginTail(w.now())
@@ -68,6 +71,19 @@ func (w *workload) probe(when string) bool {
 		}
 		return nil
 	})
+}
+
+// probeAppend tries again if it was pushed back for the whole of a log's deduplication window, and so expired.
+func (w *workload) probeAppend(ctx context.Context, t *target) error {
+	for {
+		began := w.now()
+		id := t.BeginAppend(began, history.Batch{Entries: 1})
+		position, err := w.gateways[0].client.Log(t.name).Append(ctx, t.Entries(id, 1, 0)...)
+		t.EndAppend(id, w.now(), position, err)
+		if t != w.churn || api.AsError(err).GetCode() != api.Error_EXPIRED || w.now()-began < churnWindow {
+			return err
+		}
+	}
 }
 
 // settle brings a healed cluster to where it can lose any one node: all are up,

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"os"
@@ -29,6 +30,11 @@ type nemesis struct {
 	spoilt  bool
 	// skewed is set while some node's clock is wrong.
 	skewed bool
+	// badDisk is the node whose disk was last harmed, until that is undone.
+	badDisk *local.Process
+	// diskDied has the nodes whose disks have since they last started, and busErrors counts the crashes that this explains.
+	diskDied  map[*local.Process]bool
+	busErrors map[*local.Process]int
 }
 
 // torment returns with every fault undone, when the time is up or the cluster is stuck.
@@ -54,7 +60,7 @@ func (n *nemesis) torment(ctx context.Context) {
 		}
 		// Some rounds hit a cluster that is still recovering, but if all did it
 		// would seldom have appends in flight to lose.
-		if !oneIn(rng, 3) && !n.workload.probe("with every fault undone") {
+		if !oneIn(rng, 3) && !n.workload.probe(history.ServiceResumes, "with every fault undone") {
 			return
 		}
 	}
@@ -93,7 +99,9 @@ func (n *nemesis) outlast(kind faultKind, rng *rand.Rand) bool {
 		return false
 	}
 	defer n.inject(kind, fork(rng))()
-	works := n.workload.probe("during one fault, " + kind.name)
+	works := n.workload.probe(history.NoOutage, "during one fault, "+kind.name) &&
+		(n.inForce == 0 || n.workload.awaitConfession(kind.name)) &&
+		(n.badDisk == nil || n.workload.awaitRelief(n.badDisk.Name))
 	// The victim has been replaced by now, and this is its chance to answer as if it had not.
 	time.Sleep(between(rng, 200*time.Millisecond, time.Second))
 	return works
@@ -165,6 +173,11 @@ func (n *nemesis) end(victims []*local.Process, how func(*local.Process)) (resta
 
 func (n *nemesis) start(p *local.Process) {
 	delete(n.killed, p)
+	n.diedOfItsDisk(p) // A kill may have hidden that.
+	delete(n.diskDied, p)
+	if p.Disk != nil {
+		_ = p.Disk.Heal() // No node can start on a dead disk.
+	}
 	if err := p.Start(); err != nil {
 		n.violate(history.ServiceResumes, "%v", err)
 	}
@@ -174,7 +187,9 @@ func (n *nemesis) start(p *local.Process) {
 func (n *nemesis) reviveCrashed() {
 	for _, p := range n.cluster.Processes() {
 		if !p.Running() && !n.killed[p] {
-			n.violate(history.ServiceResumes, "%s ended by itself (%v); see %s", p.Name, p.Wait(), p.Log)
+			if !n.diedOfItsDisk(p) {
+				n.violate(history.ServiceResumes, "%s ended by itself (%v); see %s", p.Name, p.Wait(), p.Log)
+			}
 			n.start(p)
 		}
 	}
@@ -188,6 +203,9 @@ func (n *nemesis) searchLogs() error {
 		output, err := os.ReadFile(p.Log)
 		if err != nil {
 			return err
+		}
+		for range n.busErrors[p] {
+			output = bytes.Replace(output, []byte(busError), nil, 1)
 		}
 		if line := crashReport.Find(output); line != nil {
 			n.violate(history.ServiceResumes, "%s has %q", p.Log, line)

@@ -20,7 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/network"
 )
 
-// Config describes a run. Every field but Seed and Faults must be set.
+// Config describes a run. Every field but Seed, Faults and DiskRig must be set.
 type Config struct {
 	// Binary is the path of the switchyard binary, and Dir an empty folder for the cluster.
 	Binary, Dir string
@@ -42,6 +42,8 @@ type Config struct {
 	Faults []string
 	// Secure turns on TLS and access control.
 	Secure bool
+	// DiskRig is the path of tools/diskrig, without which the faults of disks are left out.
+	DiskRig string
 	// Progress gets a line for each fault.
 	Progress io.Writer
 }
@@ -96,12 +98,13 @@ func Run(ctx context.Context, config Config) (*history.History, error) {
 	r.sayf("seed %d: %d nodes in %s", r.Seed, r.Nodes, r.Dir)
 
 	n := &nemesis{run: r, workload: w, kinds: kinds, killed: map[*local.Process]bool{}}
+	n.diskDied, n.busErrors = map[*local.Process]bool{}, map[*local.Process]int{}
 	n.torment(ctx)
 	r.sayf("healed; everything must now finish")
 	if w.finish() && slices.Contains(r.Faults, killAll.name) {
 		// What was just read back may have come from memory.
 		n.inject(killAll, r.random(0))()
-		w.probe("after everything was restarted")
+		w.probe(history.ServiceResumes, "after everything was restarted")
 		w.readBack()
 	}
 	n.reviveCrashed()
@@ -134,10 +137,12 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	defer cancel()
 	var proxyErr error
 	r.cluster, err = local.Start(ctx, local.Config{
-		Binary: r.Binary,
-		Dir:    r.Dir,
-		Nodes:  r.Nodes,
-		Secure: r.Secure,
+		Binary:  r.Binary,
+		Dir:     r.Dir,
+		Nodes:   r.Nodes,
+		Secure:  r.Secure,
+		Zones:   zones,
+		DiskRig: r.DiskRig,
 		// Copies are replaced while a fault still lasts, and scrubbed while they are being moved.
 		NodeArgs: []string{"--repair-after", "1s", "--scrub-every", "10s"},
 		Advertise: func(name string, port int) int {

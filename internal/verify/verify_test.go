@@ -14,8 +14,13 @@ func TestAClusterKeepsItsPromisesThroughFaults(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("cutting links needs /proc")
 	}
+	rig, err := localtest.BuildDiskRig(t)
+	if err != nil {
+		t.Log("no disk will hang, die or limp:", err)
+	}
 	h, err := Run(t.Context(), Config{
-		Binary: localtest.Binary(t), Dir: t.TempDir(), Progress: t.Output(),
+		DiskRig: rig,
+		Binary:  localtest.Binary(t), Dir: t.TempDir(), Progress: t.Output(),
 		Seed: 1, Duration: 20 * time.Second, Patience: 2 * time.Minute,
 		Nodes: 4, Rate: 500, Size: 256, Protocols: []string{"quorum", "etcd"}, Faults: FaultKinds(),
 	})

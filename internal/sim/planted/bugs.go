@@ -217,6 +217,12 @@ var bugs = []bug{
 	{"sealed-segment-stays-crowded", "", []edit{
 		{"internal/keeper/spread.go", "k.view.zoned && k.crowded(group) >= 0", "false"},
 	}},
+	{"status-ignores-zones", "", []edit{
+		{"internal/keeper/redundancy.go", "if crowded > 0 {", "if false {"},
+	}},
+	{"status-ignores-idle-logs", "", []edit{
+		{"internal/engine/testimony.go", "if err == nil && !e.checked[p.ID] {", "if false {"},
+	}},
 	{"stale-view-takes-over", "", []edit{
 		{"internal/controller/takeover.go", "s.Since(lost.Suspected) < newSilence", "true"},
 	}},
