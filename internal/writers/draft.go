@@ -1,6 +1,8 @@
 package writers
 
 import (
+	"math"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 )
@@ -45,9 +47,10 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 		return Answer{Code: api.Error_INVALID, Value: d.state.Age}, false
 	case stranger && r.Born && r.Birth < d.table.horizon, r.Sequence < w.first:
 		return Answer{Code: api.Error_EXPIRED}, false
-	case stranger && d.table.horizon > 0 && r.Settled >= r.Sequence:
+	case stranger && d.table.horizon > 0 && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
 		// A named writer that was idle for long goes on with its numbering. It has
 		// the answers to all its earlier appends, so none of them can be overtaken.
+		// From a number in the lower half it can never count far enough to wrap around.
 		next = r.Sequence
 	}
 

@@ -2,6 +2,7 @@ package writers
 
 import (
 	"encoding/binary"
+	"math"
 	"testing"
 	"time"
 
@@ -175,4 +176,20 @@ func TestAPipelineStaysStoppedWhenItsWriterIsForgottenWithAnAppendInFlight(t *te
 	require.Equal(t, api.Error_STOPPED, answer.Code)
 	r.commit(resumed)
 	require.Equal(t, api.Error_STOPPED, r.send(delayed).Code)
+}
+
+// A sequence number that wrapped around would make a checkpoint that no sequencer can restore.
+func TestNoSequenceNumberSpoilsACheckpoint(t *testing.T) {
+	r := newRig(DefaultLimits)
+	r.send(r.newWriter(0, false))
+	r.wait(DefaultLimits.Window + time.Second) // From now on a stranger may go on with its numbering.
+	for _, from := range []uint64{math.MaxInt64 - 1, math.MaxUint64 - 1, math.MaxUint64} {
+		w := r.newWriter(0, true)
+		for i := range uint64(3) {
+			w.Sequence, w.Settled = from+i, from+i
+			r.send(w)
+			_, err := Restore(r.Checkpoint())
+			require.NoError(t, err)
+		}
+	}
 }
