@@ -65,6 +65,8 @@ func (c *checker) settleRetries() {
 			c.fail(AtMostOnce, again.Ended, "the token of append %d, sent with other bytes, was answered %v %d", r.Of, again.Code, again.Value)
 		case a.decided() && again.decided() && (a.Code != again.Code || a.Value != again.Value):
 			c.fail(FixedPosition, again.Ended, "append %d was answered %v %d, and its retry %v %d", r.Of, a.Code, a.Value, again.Code, again.Value)
+		case !r.Altered && (a.decided() && again.Code == stopped || a.Code == stopped && again.decided()):
+			c.fail(HonestErrors, again.Ended, "append %d was answered %v, and its retry %v", r.Of, a.Code, again.Code)
 		case !r.Altered || again.Code != tokenReused:
 			c.checkAppendCode(r.Of, again)
 		}

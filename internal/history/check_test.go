@@ -252,6 +252,11 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 			s.failed(Batch{Writer: 1, Entries: 1, ExpectTail: new(uint64(1))}, api.Error_WRONG_TAIL, 0)
 			s.read(0, s.entries(s.lost(Batch{Writer: 1, Entries: 1, Pipelined: true})))
 		}},
+		{"the retry of an append that landed is stopped", HonestErrors, func(s *story) {
+			a := s.acked(writer, 0)
+			s.read(0, s.entries(a))
+			s.Retried(a, s.now(), s.now(), 0, failure(api.Error_STOPPED, 0))
+		}},
 		{"a pipeline stops for no reason", HonestErrors, func(s *story) {
 			s.read(0, s.entries(s.acked(writer, 0)))
 			s.failed(Batch{Writer: 1, Entries: 1, Pipelined: true}, api.Error_STOPPED, 0)

@@ -116,7 +116,7 @@ func (m *model) allows(r batch.Record, got, want Answer, fresh bool) bool {
 		return false
 	}
 	if got.Code == api.Error_ALREADY_LANDED {
-		return m.mayLack(r.Writer, r.Sequence)
+		return m.mayLack(r.Writer, r.Sequence) && got.Value == history[len(history)-1].Sequence+1
 	}
 	// A used token's pipeline is known to have stopped only while the failure's answer is kept.
 	r.PipelineStart = r.Sequence
