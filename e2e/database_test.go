@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -17,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/local/localtest"
+	"github.com/switchyard-log/switchyard/internal/tcp"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -129,4 +132,46 @@ func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	await(t, "the log can be trimmed past the gap", func() bool { return must(log.Trim(bounded(t), resumed))(t) == resumed })
 	db.Close()
 	start()
+}
+
+func TestNoFenceEndsADatabase(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	log, run := c.createLog(t, "config", nil), c.command(t)
+	snapshots := blob.Folder(t.TempDir())
+	startReplica := func() (put func() error) {
+		db := must(configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{Log: log, Snapshots: snapshots}}))(t)
+		server, listener := db.NewServer(), must(tcp.Listen("127.0.0.1:0"))(t)
+		go server.Serve(listener)
+		conn := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+		t.Cleanup(func() {
+			conn.Close()
+			server.Stop()
+			db.Close()
+		})
+		return func() error {
+			_, err := pb.NewKVClient(conn).Put(bounded(t), &pb.PutRequest{Key: []byte("k"), Value: []byte("v")})
+			return err
+		}
+	}
+	running := []func() error{startReplica(), startReplica()}
+
+	app := c.as(t, c.issue(t, "app", "read:config", "append:config").option()).Log("config")
+	_, err := app.NewWriter().Append(bounded(t), client.Batch{Fence: 1})
+	require.ErrorIs(t, err, client.ErrForbidden)
+	for _, put := range running {
+		require.NoError(t, put())
+	}
+
+	must(log.NewWriter().Append(bounded(t), client.Batch{Fence: 1<<64 - 1}))(t) // An admin meant another log.
+	for _, put := range running {
+		require.ErrorContains(t, put(), "fence")
+	}
+	reset := []string{"log", "reset-fence", "config", "--as-node", c.Node("n1").Certs}
+	require.Contains(t, run.fails(reset...), "--yes")
+	run.ok(append(reset, "--yes")...)
+	swap(t, log, "striped")
+	for _, put := range append(running, startReplica()) {
+		require.NoError(t, put())
+	}
 }
