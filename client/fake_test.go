@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -46,6 +47,8 @@ type fakeCluster struct {
 	fence     uint64
 	answers   map[string][]fakeAnswer // by writer, then by sequence
 	forgotten map[string]bool
+	unborn    string        // a writer whose birth is beyond the log's age
+	full      bool          // the table has room only for a batch whose predecessors are settled
 	window    time.Duration // that tail checks tell of
 	sequencer string
 	standby   string
@@ -219,6 +222,8 @@ func (f *fakeCluster) append(writer string, pipelineStart uint64, b *api.Batch) 
 	answers, tail := f.answers[writer], uint64(len(f.entries))
 	outcome := &api.Outcome{}
 	switch next := uint64(len(answers)); {
+	case writer == f.unborn:
+		return &api.Outcome{Error: api.Errorf(api.Error_INVALID, "unborn")}
 	case f.forgotten[writer]:
 		return &api.Outcome{Error: api.Errorf(api.Error_EXPIRED, "expired").With(1)}
 	case slices.ContainsFunc(answers[min(pipelineStart, b.Sequence, next):min(b.Sequence, next)], func(a fakeAnswer) bool { return a.outcome.Error != nil }):
@@ -299,6 +304,9 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 				pipelineStart := waiting[0].PipelineStart
 				if waiting[0].Independent {
 					pipelineStart = b.Sequence
+				}
+				if f.full && b.Sequence > waiting[0].Settled {
+					return cmp.Or[error](stream.Send(response), api.Errorf(api.Error_REFUSED, "no room").With(1))
 				}
 				outcome := f.append(writer, pipelineStart, b)
 				if !n.mute.Load() {

@@ -22,7 +22,7 @@ func (w *Writer) ensureBorn() error {
 	if err != nil {
 		return err
 	}
-	if w.logID != bounds.LogId && w.logID != 0 && !w.independent {
+	if w.logID != bounds.LogId && w.logID != 0 && !w.independent || w.onlyLog != bounds.LogId && w.onlyLog != 0 {
 		w.identity, w.logID = nil, 0
 		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", w.log.name)
 	}
@@ -46,9 +46,9 @@ func (w *Writer) ensureBorn() error {
 	w.lastUse, w.window = began, time.Duration(bounds.DedupWindowMs)*time.Millisecond
 	if w.queue.replayEnd = used; !w.named {
 		w.queue.sequence, w.queue.pipelineStart = 0, 0
-	}
-	for _, b := range w.queue.batches {
-		b.attempts = 0
+		for _, b := range w.queue.batches {
+			b.attempts = 0
+		}
 	}
 	return nil
 }
@@ -72,7 +72,7 @@ func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
 // first one landed. So the writer renews its birth first, while nothing is in doubt.
 // A wrong clock here can cause that error again, but never a wrong answer.
 func (w *Writer) stale() bool {
-	if w.window == 0 || w.birth != nil || len(w.queue.batches) == 0 || w.queue.batches[0].attempts > 0 {
+	if w.window == 0 || w.birth != nil || len(w.queue.batches) == 0 || w.queue.inDoubt() {
 		return false
 	}
 	// The monotonic clock stands still while a machine is suspended, and the wall clock does not.

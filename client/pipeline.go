@@ -10,24 +10,17 @@ import "github.com/switchyard-log/switchyard/api"
 func (w *Writer) stopAfter(cause *api.Error) (behind []*batch) {
 	q := &w.queue
 	w.stopped = stoppedBy(cause)
-	next, certain := q.sequence, cause.FailedCondition()
 	if cause.Code == api.Error_STOPPED { // The failure was in an earlier run of a named writer.
-		next, certain = next-1, true
+		q.sequence--
 	}
-	for len(q.batches) > 0 {
-		b := q.pop()
-		if b.err = w.stopped; b.attempts > 0 && !certain {
-			b.err = inDoubt(w.stopped)
+	if cause.Code == api.Error_STOPPED || cause.FailedCondition() {
+		for _, b := range q.batches {
+			b.attempts = 0
 		}
-		behind = append(behind, b)
-	}
-	if certain {
-		q.sequence = next
 	} else {
 		w.identity = nil
 	}
-	q.pipelineStart = q.sequence
-	return behind
+	return q.abandon(w.stopped)
 }
 
 func stoppedBy(cause error) error {

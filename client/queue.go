@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -39,7 +40,7 @@ type batch struct {
 	expectTail        uint64
 	sends             []send
 
-	attempts    int
+	attempts    int // those that may have landed
 	firstSent   time.Time
 	endsRequest bool
 
@@ -94,6 +95,9 @@ type queue struct {
 	// An earlier run of a named writer used the tokens below replayEnd. No later batch is sent
 	// until those are answered, so that none lands behind one that turns out to have other bytes.
 	replayEnd uint64
+	// withheld is how many fewer batches than usual may be unanswered. A full table takes one batch
+	// at a time, so a refusal leaves room for one, and each answer gives one back.
+	withheld int
 
 	// What the current stream has been sent: always a prefix.
 	sent, sentBytes, requests int
@@ -170,10 +174,11 @@ func (q *queue) ready() bool {
 }
 
 func (q *queue) mostUnanswered() int {
+	most := api.MaxUnanswered - q.withheld
 	if q.sequence < q.replayEnd {
-		return int(min(q.replayEnd-q.sequence, api.MaxUnanswered))
+		return int(min(q.replayEnd-q.sequence, uint64(most)))
 	}
-	return api.MaxUnanswered
+	return most
 }
 
 // take returns the batches of the next request, and the first one's number.
@@ -202,6 +207,7 @@ func (q *queue) pop() *batch {
 	b := q.batches[0]
 	q.batches[0], q.batches = nil, q.batches[1:]
 	q.sequence++
+	q.withheld = max(q.withheld-1, 0)
 	q.bytes -= b.bytes
 	q.sends -= len(b.sends)
 	if q.sent > 0 {
@@ -212,6 +218,34 @@ func (q *queue) pop() *batch {
 		}
 	}
 	return b
+}
+
+// inDoubt reports whether any batch may have landed. None can have, unless the oldest has.
+func (q *queue) inDoubt() bool { return len(q.batches) > 0 && q.batches[0].attempts > 0 }
+
+// discount notes that the current stream's attempts at its n oldest batches did not land.
+func (q *queue) discount(n int) {
+	for _, b := range q.batches[:min(n, q.sent)] {
+		b.attempts--
+	}
+}
+
+// abandon empties the queue, and returns the batches with their errors. Those that
+// cannot have landed leave their tokens to the next pipeline.
+func (q *queue) abandon(err error) (failed []*batch) {
+	free := q.sequence
+	for len(q.batches) > 0 {
+		b := q.pop()
+		if b.err = err; b.attempts > 0 {
+			free = q.sequence
+			if !errors.Is(err, ErrUnknown) {
+				b.err = inDoubt(err)
+			}
+		}
+		failed = append(failed, b)
+	}
+	q.sequence, q.pipelineStart = free, free
+	return failed
 }
 
 // rewind makes everything due again, for a new stream.

@@ -63,7 +63,6 @@ type appendStream struct {
 	scouted    time.Time // when that answered
 
 	// The receiver's own.
-	resending    bool // an earlier stream carried some of the queue
 	heard        bool
 	waitingSince time.Time // of the first empty response in a row
 	sequencer    string
@@ -74,7 +73,7 @@ type appendStream struct {
 }
 
 // run returns why the stream ended, with the queue rewound.
-func (s *appendStream) run() error {
+func (s *appendStream) run() (why error) {
 	w := s.w
 	s.ctx, s.cancel = context.WithCancelCause(w.ctx)
 	s.dog.cancel = s.cancel
@@ -87,12 +86,13 @@ func (s *appendStream) run() error {
 		s.dog.stop()
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		s.discount(why)
 		w.queue.rewind()
 	}()
 
 	w.mu.Lock()
 	s.timeouts, s.fromIdle = s.retry.timeouts, true
-	s.resending, s.patient = w.queue.batches[0].attempts > 0, w.queue.quiet
+	s.patient = w.queue.quiet
 	s.watch()
 	w.mu.Unlock()
 	stream, err := api.NewLogClient(s.conn).AppendStream(s.ctx)
@@ -112,6 +112,24 @@ func (s *appendStream) run() error {
 		if err := s.receive(response); err != nil {
 			return err
 		}
+	}
+}
+
+// discount takes back the attempts that, by the reason for the stream's end, did not land.
+// The writer's lock is held.
+func (s *appendStream) discount(why error) {
+	q := &s.w.queue
+	switch e := api.AsError(why); {
+	case e.Code == api.Error_REFUSED && e.Value == 1:
+		// The batches behind it still count: one could land as soon as the oldest has, by way of another node.
+		q.discount(1)
+		q.withheld = api.MaxUnanswered - 1
+	case e.Code == api.Error_NO_SUCH_LOG: // A log may be deleted just after it took a batch.
+		if e.Value == 1 {
+			q.discount(q.sent)
+		}
+	case final(why) != nil && !s.heard: // The stream was turned away at the door.
+		q.discount(q.sent)
 	}
 }
 
@@ -140,7 +158,8 @@ func (s *appendStream) send() {
 			w.mu.Unlock()
 			return
 		}
-		if w.stale() {
+		// The first request goes in any case, or a round trip of half the window would stop the writer for good.
+		if s.greeting == nil && w.stale() {
 			s.cancel(errRestart)
 			w.mu.Unlock()
 			return
@@ -246,11 +265,11 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 				return errRestart
 			}
 			return nil
-		case e.Code == api.Error_EXPIRED || e.Code == api.Error_OUT_OF_SEQUENCE && !w.named:
+		case e.Code == api.Error_EXPIRED || !e.FailedCondition() && !w.named:
 			s.spent = true
 		}
 	}
-	if s.spent && (len(q.batches) == 0 || q.batches[0].attempts == 0) {
+	if s.spent && !q.inDoubt() {
 		return errSpent // nothing is in doubt under the old identity any more
 	}
 	return nil

@@ -41,6 +41,7 @@ type Writer struct {
 	name               string
 	named, independent bool
 	birth              *uint64 // if the caller chose it
+	onlyLog            uint64  // likewise
 	limit              int
 
 	ctx    context.Context // ends at Close
@@ -76,7 +77,7 @@ type WriterOption func(*Writer)
 
 // Named gives the writer's Sends the tokens (name, firstSequence), (name,
 // firstSequence+1) and so on. A Send that returns an error uses none, and nor does
-// one that is stopped by a failed condition.
+// one that is stopped by a failed condition, or fails before it has reached the log.
 //
 // A program that restarts can then send the same batches again: those that landed
 // get their old positions, or [ErrAlreadyLanded] if the log no longer keeps those.
@@ -100,9 +101,16 @@ func Born(birth uint64) WriterOption {
 }
 
 // Independent makes each batch land or fail by itself, for a writer that unrelated
-// callers share. Such a writer also goes on to a later log of the same name.
+// callers share. Such a writer also goes on to a later log of the same name, with
+// the batches that cannot have reached the deleted one. The others fail with [ErrUnknown].
 func Independent() WriterOption {
 	return func(w *Writer) { w.independent = true }
+}
+
+// OnlyLog keeps the writer to the log whose ID [Log.Bounds] gave. Once that log is
+// deleted, every batch fails with [ErrNoSuchLog], even if another log has its name.
+func OnlyLog(id uint64) WriterOption {
+	return func(w *Writer) { w.onlyLog = id }
 }
 
 // BufferBytes sets how much the writer holds unanswered before Send blocks, by
@@ -211,23 +219,27 @@ func (w *Writer) Append(ctx context.Context, b Batch) (position uint64, err erro
 	w.mu.Lock()
 	pipeline := w.pipeline
 	w.mu.Unlock()
-	defer func() {
-		if err != nil && !errors.Is(err, ctx.Err()) {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			w.resume(pipeline)
-		}
-	}()
+	resume := func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.resume(pipeline)
+	}
 	type answer struct {
 		position uint64
 		err      error
 	}
 	answered := make(chan answer, 1)
 	if err := w.Send(ctx, b, func(position uint64, err error) { answered <- answer{position, err} }); err != nil {
+		if errors.Is(err, ErrStopped) {
+			resume()
+		}
 		return 0, err
 	}
 	select {
 	case a := <-answered:
+		if a.err != nil && !errors.Is(a.err, ErrAlreadyLanded) {
+			resume()
+		}
 		return a.position, a.err
 	case <-ctx.Done():
 		return 0, w.log.client.gaveUp(ctx)
@@ -305,7 +317,7 @@ func (w *Writer) finish(batches []*batch) {
 // every call of a done.
 func (w *Writer) run() {
 	defer close(w.exited)
-	defer w.failAll(func(*batch) error { return inDoubt(ErrClosed) })
+	defer w.failAll(inDoubt(ErrClosed))
 	var (
 		retry  retrier
 		chosen *conn // where the last stream asked to go next
@@ -322,7 +334,7 @@ func (w *Writer) run() {
 		}
 		if err != nil {
 			if w.ctx.Err() == nil {
-				w.failAll(func(*batch) error { return err })
+				w.failAll(err)
 			}
 			continue
 		}
@@ -370,18 +382,11 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 		return s.retry.failed(s.conn, why)
 	}
 	if e.Code == api.Error_NO_SUCH_LOG && w.independent && !w.named {
-		// No batch can reach a later log of the name under the old identity, so all can go there under a new one.
+		w.failInDoubt(e)
 		return w.afterStream(s, errSpent)
 	}
-	// The error speaks for a batch only if the stream was turned away at the
-	// door, and no earlier one carried that batch.
-	w.failAll(func(b *batch) error {
-		if b.attempts > 1 || b.attempts == 1 && (s.heard || s.resending) {
-			return inDoubt(e)
-		}
-		return e
-	})
-	w.identity = nil // Its sequence now has a gap.
+	w.failAll(e)
+	w.identity = nil // Its sequence may now have a gap.
 	if e.Code == api.Error_NO_SUCH_LOG {
 		w.logID = 0
 	}
@@ -389,18 +394,32 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 }
 
 // failAll fails every batch in the queue, which stops a pipeline. No stream is running.
-func (w *Writer) failAll(why func(*batch) error) {
+func (w *Writer) failAll(err error) {
 	w.mu.Lock()
-	var failed []*batch
-	for len(w.queue.batches) > 0 {
-		b := w.queue.pop()
-		b.err = why(b)
-		failed = append(failed, b)
-	}
+	failed := w.queue.abandon(err)
 	if len(failed) > 0 && !w.independent {
-		w.stopped, w.queue.pipelineStart = stoppedBy(failed[0].err), w.queue.sequence
+		w.stopped = stoppedBy(failed[0].err)
 	}
 	w.mu.Unlock()
+	w.report(failed)
+}
+
+// failInDoubt fails the batches that may have landed in a log that is now deleted.
+// A reader may have seen them there, so they must not land again in the next.
+func (w *Writer) failInDoubt(err error) {
+	w.mu.Lock()
+	var failed []*batch
+	for w.queue.inDoubt() {
+		b := w.queue.pop()
+		b.err = inDoubt(err)
+		failed = append(failed, b)
+	}
+	w.mu.Unlock()
+	w.report(failed)
+}
+
+// report gives failed batches, which have left the queue, their answers.
+func (w *Writer) report(failed []*batch) {
 	for _, b := range failed {
 		b.finish()
 	}

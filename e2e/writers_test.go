@@ -164,6 +164,10 @@ func TestOnlyASharedWriterGoesOnToALogThatWasMadeAgain(t *testing.T) {
 	remake := func() {
 		require.NoError(t, c.client.DeleteLog(bounded(t), "orders"))
 		require.NoError(t, c.client.CreateLog(bounded(t), "orders", nil))
+		// A node that has not heard yet would try the deleted log first, which leaves the append in doubt.
+		for _, node := range c.Nodes() {
+			must(api.NewLogClient(dialBare(t, node)).Tail(bounded(t), &api.TailRequest{Log: "orders"}))(t)
+		}
 	}
 	requireAppend(t, service, "d", 3)
 	pipeline := service.NewWriter()
@@ -177,8 +181,14 @@ func TestOnlyASharedWriterGoesOnToALogThatWasMadeAgain(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNoSuchLog)
 	require.EqualValues(t, 1, must(pipeline.Append(bounded(t), entry("g")))(t))
 
+	loyal := service.NewWriter(client.Independent(), client.OnlyLog(must(service.Bounds(bounded(t)))(t).LogId))
+	must(loyal.Append(bounded(t), entry("of the second log")))(t)
 	remake()
 	requireAppend(t, service, "h", 0)
+	for range 2 {
+		_, err = loyal.Append(bounded(t), entry("not for the third"))
+		require.ErrorIs(t, err, client.ErrNoSuchLog)
+	}
 }
 
 func TestAStoppedPipelineStaysStoppedEverywhere(t *testing.T) {

@@ -47,6 +47,24 @@ So the table keeps the number of the last failure, each record says where its pi
 The new random stream exposed a livelock that was there before. On a saturated link, a segment that stalled was replaced, and its successor sent another window of batches behind the old ones, so it stalled too: 159 segments in the
 simulator, with nothing committed. A segment whose predecessor is empty now commits its checkpoint before it sends anything else, as TCP starts slowly after a timeout.
 
+## What a review found
+
+Someone who had not written the code then attacked it. Each row has a test that failed first.
+
+| Fault | Fix |
+|---|---|
+| Once the log had forgotten any writer, one append with the highest sequence number wrapped the writer's count to zero. No sequencer could restore the next checkpoint | A stranger may go on with its numbering only from the lower half of the range |
+| A writer that was refused for a whole window was then `EXPIRED`, though nothing had landed | A refusal from the table takes the attempt back, so the writer can renew its birth |
+| A full table takes one batch at a time, and the client sent its whole queue for each: 45,150 batches to land 300 | After a refusal one batch is in flight, and each answer allows one more |
+| If a tail check took half of the window, the writer renewed its birth for ever and sent nothing | A stream's first request goes in any case |
+| `Log.Append` sent a batch that had landed in a deleted log on to the next log of the name | The node says whether the batch can have reached the old log, and the client fails those that can with `UNKNOWN` |
+| A replica's proposals could go on to a later log of the name, which is another database | `client.OnlyLog` |
+| After an accepted loss, a birth may be beyond the log's age. `Log.Append` kept it, and failed with `INVALID` for good | Any failure that uses no token makes an unnamed writer take a new identity |
+| A named writer that was turned away once, as by an expired access token, was `OUT_OF_SEQUENCE` for good | A batch that cannot have landed leaves its token free |
+| An `Append` that failed with `TOO_LARGE` restarted a pipeline whose failure the caller had not seen | Only an answer or `STOPPED` restarts it |
+
+A node that has not yet heard of a deletion cannot say that a batch did not reach the old log, so the first append after a log is made again may be `UNKNOWN`.
+
 ## Why the Go client does not run in the simulator
 
 The simulator runs code that waits only through the loop, on one thread and a virtual clock. The client is goroutines, mutexes, timers and gRPC by design, since it lives in other people's programs, and `testing/synctest` gives a virtual clock but

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 )
@@ -142,15 +143,21 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	config.RecoveryDelay = cmp.Or(config.RecoveryDelay, DefaultRecoveryDelay)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("log", config.Log.Name(), "replica", config.Name)
 
+	bounds, err := config.Log.Bounds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A later log of the same name is another database, which must get none of this one's commands.
+	own := []client.WriterOption{client.Independent(), client.OnlyLog(bounds.LogId)}
 	r := &Replica[R]{
-		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
+		config: config, machine: machine, writer: config.Log.NewWriter(own...), messages: config.Log.NewWriter(own...),
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
 	}
 	r.proposals.init()
 	r.judge()
 	r.turn.since = time.Now()
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
-	if err := r.catchUp(ctx); err != nil {
+	if err := r.catchUp(ctx, bounds); err != nil {
 		r.Close()
 		return nil, err
 	}
@@ -161,11 +168,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	return r, nil
 }
 
-func (r *Replica[R]) catchUp(ctx context.Context) error {
-	bounds, err := r.config.Log.Bounds(ctx)
-	if err != nil {
-		return err
-	}
+func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) error {
 	r.born = bounds.Tail
 	if err := r.resume(ctx, bounds.TrimPoint); err != nil {
 		return err

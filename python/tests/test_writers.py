@@ -139,6 +139,7 @@ def test_only_a_shared_writer_goes_on_to_a_log_that_was_made_again(cluster: Clus
 
         client.delete_log("remade")
         client.create_log("remade")
+        assert log.tail() == 0  # A node that has not heard yet would try the deleted log first, and leave a doubt.
         assert log.append(b"f") == 0
         with pytest.raises(errors.NoSuchLog):
             pipeline.append(b"its predecessors are gone")

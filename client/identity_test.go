@@ -1,0 +1,129 @@
+package client
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// firstWriter is the name in the first request that the cluster received.
+func (f *fakeCluster) firstWriter() string { return f.received()[0].Writer.Name }
+
+func TestAWriterThatWaitsForRoomOutlivesItsBirth(t *testing.T) {
+	var (
+		full     atomic.Bool
+		refusals atomic.Int64
+	)
+	full.Store(true)
+	f := startFake(t, 1, func(f *fakeCluster) {
+		f.nodes[0].onRequest = func(*api.AppendStreamRequest) error {
+			if !full.Load() {
+				return nil
+			}
+			refusals.Add(1)
+			return api.Errorf(api.Error_REFUSED, "no room").With(1)
+		}
+	})
+	l := newLedger(t, f.dial(t))
+	l.send(3)
+	eventually(t, "it is refused again", func() bool { return refusals.Load() > 1 })
+	name := f.firstWriter()
+	f.locked(func() { f.forgotten[name] = true })
+	full.Store(false)
+	l.wantAllLanded(f)
+}
+
+func TestAWriterThatTheTableHasNoRoomForSendsLittleInVain(t *testing.T) {
+	const n = 300
+	f := startFake(t, 1, func(f *fakeCluster) { f.full = true })
+	l := newLedger(t, f.dial(t), Named("w", 0))
+	l.send(n)
+	l.wantAllLanded(f)
+	sent := 0
+	for _, request := range f.received() {
+		sent += len(request.Batches)
+	}
+	if sent > 10*n {
+		t.Fatalf("%d batches were sent to land %d", sent, n)
+	}
+}
+
+func TestAWriterGoesOnThoughEveryBirthIsOldWhenItArrives(t *testing.T) {
+	f := startFake(t, 1, func(f *fakeCluster) {
+		f.window = 10 * time.Millisecond
+		f.nodes[0].onTail = func() { time.Sleep(f.window) }
+	})
+	l := newLedger(t, f.dial(t))
+	for range 2 {
+		l.send(1)
+		l.wantAllLanded(f)
+	}
+}
+
+// After an accepted loss, a log's age may be below the births that it gave before.
+func TestASharedWriterDropsABirthThatTheLogDoesNotKnow(t *testing.T) {
+	f := startFake(t, 1)
+	log := f.dial(t).Log("log")
+	_, err := log.Append(bounded(t), []byte("a"))
+	must(t, err)
+	name := f.firstWriter()
+	f.locked(func() { f.unborn = name })
+	_, err = log.Append(bounded(t), []byte("b"))
+	wantError(t, err, ErrInvalid)
+	_, err = log.Append(bounded(t), []byte("c"))
+	must(t, err)
+}
+
+func TestWhatMayHaveLandedInADeletedLogDoesNotLandInTheNext(t *testing.T) {
+	f := startFake(t, 2, func(f *fakeCluster) {
+		f.nodes[1].onRequest = func(request *api.AppendStreamRequest) error {
+			if request.Writer.GetName() == f.firstWriter() {
+				return api.Errorf(api.Error_NO_SUCH_LOG, "deleted").With(1)
+			}
+			return nil
+		}
+	})
+	l := newLedger(t, f.dial(t), Independent())
+	f.nodes[0].mute.Store(true)
+	l.send(1)
+	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
+	f.nodes[0].stop()
+	l.flush()
+	wantError(t, l.errs[0], ErrUnknown)
+	l.send(1)
+	l.flush()
+	if got := f.contents(); !slices.Equal(got, l.sent) {
+		t.Fatalf("the two logs hold %q", got)
+	}
+}
+
+func TestABatchThatIsTurnedAwayLeavesItsTokenFree(t *testing.T) {
+	var expired atomic.Bool
+	f := startFake(t, 1, func(f *fakeCluster) {
+		f.nodes[0].onRequest = func(*api.AppendStreamRequest) error {
+			if expired.CompareAndSwap(true, false) {
+				return api.Errorf(api.Error_UNAUTHENTICATED, "the access token has expired")
+			}
+			return nil
+		}
+	})
+	w := f.dial(t).Log("log").NewWriter(Named("w", 0))
+	expired.Store(true)
+	_, err := w.Append(bounded(t), one("a"))
+	wantError(t, err, ErrUnauthenticated)
+	_, err = w.Append(bounded(t), one("a"))
+	must(t, err)
+}
+
+func TestAnAppendThatTellsOfNoFailureDoesNotRestartThePipeline(t *testing.T) {
+	w := startFake(t, 1).dial(t).Log("log").NewWriter()
+	failed := make(chan error, 1)
+	must(t, w.TrySend(Batch{ExpectTail: new(uint64(7))}, func(_ uint64, err error) { failed <- err }))
+	wantError(t, <-failed, ErrWrongTail)
+	_, err := w.Append(bounded(t), Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes+1)}})
+	wantError(t, err, ErrTooLarge)
+	wantError(t, w.TrySend(one("unaware"), nil), ErrStopped)
+}
