@@ -30,12 +30,15 @@ const (
 	ServiceResumes Promise = "service resumes"
 	NoOutage       Promise = "no outage"
 	TrueStatus     Promise = "true status"
+
+	NoneStopsAnother Promise = "no client stops another"
 )
 
 // Promises lists them all.
 var Promises = []Promise{
 	FixedPosition, StaysReadable, ReadersAgree, NoGaps, AtMostOnce, TailCovers, ReadsFinish, NoSilentDrop,
 	WholeEntries, Order, NoGhost, HonestErrors, ConditionsHold, PipelineStops, Linearizable, ServiceResumes, NoOutage, TrueStatus,
+	NoneStopsAnother,
 }
 
 // maxExamples bounds the examples of one promise, since one bug can break it a million times.

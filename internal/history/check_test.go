@@ -261,6 +261,7 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 			s.read(0, s.entries(s.acked(writer, 0)))
 			s.failed(Batch{Writer: 1, Entries: 1, Pipelined: true}, api.Error_STOPPED, 0)
 		}},
+		{"a stuck log stops another", NoneStopsAnother, func(s *story) { s.history.Violate(NoneStopsAnother, s.now(), "it was refused") }},
 		{"a node crashes", ServiceResumes, func(s *story) { s.history.Violate(ServiceResumes, s.now(), "n1 exited") }},
 		{"a lost zone stops a log", NoOutage, func(s *story) { s.history.Violate(NoOutage, s.now(), "no service") }},
 		{"status hides a lost zone", TrueStatus, func(s *story) { s.history.Violate(TrueStatus, s.now(), "it is healthy") }},

@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // writeBatches appends so many batches, each of so many entries of 1 KB.
@@ -45,4 +46,29 @@ func TestAShortReadOfOldEntriesCostsLittleOfTheDisks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStalledReadersHoldBoundedMemoryAndStopNoOtherClient(t *testing.T) {
+	tell(t, setting{nodes: 4, large: true}, func(s *story) {
+		s.writeBatches(8, 250)
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.swapTo("quorum", "n1", "n2", "n3")
+		follower := s.follow(s.n4)
+		var stalled []*loop.Task
+		for range 300 {
+			stalled = append(stalled, s.stall(s.n4, gateway.Range{}, 1))
+		}
+		for range 10 {
+			s.write(s.n4)
+			held := s.n4.node.engine.Logs.HeldForReaders()
+			s.expect(held < 128<<20, "n4 holds %d MiB for its readers", held>>20)
+		}
+		s.soon(100*time.Millisecond, "the follower is at the tail", func() bool { return follower.next >= s.tail })
+		s.within(s.task, "serve a reader beside the stalled ones", func(t *loop.Task) {
+			s.world.retry(t, func() error { return s.read(t, s.n4, gateway.Range{}, forever, new(batch.Position)) })
+		})
+		for _, task := range append(stalled, follower.task) {
+			task.Cancel()
+		}
+	})
 }

@@ -127,6 +127,9 @@ func (m *machine) start() {
 			}
 		},
 	})
+	if w.plan.ReaderBytes > 0 {
+		n.engine.Logs.LimitReaders(w.plan.ReaderBytes)
+	}
 	w.audit.watchMirror(n)
 	n.loop.Go(func(t *loop.Task) {
 		if w.plan.Vouching {

@@ -59,6 +59,7 @@ var (
 	Fenced        = mark("an append was fenced")
 	Overtaken     = mark("a reader was refused what had been trimmed")
 	NoRoom        = mark("a gateway refused an append")
+	Evicted       = mark("a reader that had stalled was evicted")
 	GaveUp        = mark("a gateway gave up")
 
 	MinorityAway  = mark("a minority stayed away in the liveness phase")

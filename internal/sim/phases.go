@@ -68,6 +68,7 @@ func (w *world) direct(t *loop.Task) {
 		l.finish(t, core, l.followers)
 	}
 	w.result.Recovery = w.now - healed
+	w.checkReadersLeft(t, loads, core)
 
 	if w.chance(0.15) {
 		w.settle(t)

@@ -33,6 +33,9 @@ type plan struct {
 	Writers, Window, EntryBytes                                        int
 	Conditions                                                         bool
 	Faults                                                             []string
+	// GreedGap is for bursts of single reads, and for reads that stall. ReaderBytes, if set, is the size of each pool for readers.
+	GreedGap    time.Duration
+	ReaderBytes int
 	// Aim is the share of faults that wait for a step of a handover.
 	Aim float64
 	// Vouching is unset in a run in which no disk is ever vouched for.
@@ -82,6 +85,9 @@ func drawPlan(random *rand.Rand) plan {
 	}
 	if d.chance(0.01) { // Batches fill up, and span several groups on a disk.
 		p.EntryBytes, p.SegmentBytes, p.Length, p.AppendGap = 150<<10, 2<<20, 200*ms, 100*ms
+	}
+	if d.chance(0.2) {
+		p.GreedGap, p.ReaderBytes = pick(d, 30*ms, 150*ms), 1<<20
 	}
 	for share := pick(d, 0.15, 0.4, 1); len(p.Faults) == 0; {
 		for _, f := range faults {

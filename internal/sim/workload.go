@@ -19,6 +19,7 @@ import (
 type workload struct {
 	*client
 	followers []*follower
+	stalled   []*loop.Task
 	// tasks end by themselves once stopping is set, and their appends have final answers.
 	tasks    []*loop.Task
 	stopping bool
@@ -37,6 +38,7 @@ func (l *workload) start() {
 	l.every(l.plan.ReadGap, func(t *loop.Task) { _, _ = l.checkTail(t, l.anyMachine(), l.patience()) })
 	l.every(l.plan.ReadGap, l.checkSequencersTail)
 	l.every(2*l.plan.ReadGap, l.readSome)
+	l.startGreed()
 	l.every(l.plan.TrimGap, l.trimSome)
 	l.every(l.plan.MoveGap, l.moveSome)
 	for range 1 + l.IntN(2) {

@@ -180,6 +180,13 @@ func (h *hold) send(f func()) {
 	f()
 }
 
+// LimitReaders sets the size of every pool, so that a simulation can fill them with little data. It must be at least 1 MiB.
+func (ls *Logs) LimitReaders(bytes int) {
+	for i := range ls.pools {
+		ls.pools[i].quota.Size = bytes
+	}
+}
+
 // HeldForReaders is how many bytes this node holds for the reads of clients.
 func (ls *Logs) HeldForReaders() (bytes int) {
 	for i := range ls.pools {

@@ -103,6 +103,27 @@ var bugs = []bug{
 		{"internal/gateway/read.go", "|| from < log.Chain.Trim {\n			return err", "|| from <= log.Chain.Trim {\nreturn err"},
 	}},
 
+	// Greedy clients.
+	{"lookup-reads-whole-batches", "", []edit{
+		{"internal/virtuallog/seek.go", ".(loglet.Finder); ok {", ".(loglet.Finder); ok && false {"},
+	}},
+	{"lookup-trusts-a-later-index", "", []edit{
+		{"internal/disk/find.go", "e.Next == p.To && followed", "e.Next == p.To && (followed || c.index.has(p.To))"},
+	}},
+	{"readers-have-no-budget", "", []edit{
+		{"internal/virtuallog/virtuallog.go", "quota.Size = l, size", "quota.Size = l, size<<20"},
+		{"internal/overload/shed.go", "if heap.Use().Limit == math.MaxInt64 {", "if heap.Use().Limit <= math.MaxInt64 {"},
+	}},
+	{"stalled-readers-stay", "", []edit{
+		{"internal/virtuallog/memory.go", "			h.evict()", "_ = h"},
+	}},
+	{"reader-leaks-its-memory", "", []edit{
+		{"internal/virtuallog/memory.go", "defer func() { unclaimed.release() }()", "defer func() { if unclaimed != nil && unclaimed.waiting != nil { unclaimed.leaveLine(); p.quota.Add(log, 1) } }()"},
+	}},
+	{"one-budget-for-all-logs", "", []edit{
+		{"internal/server/budget.go", "maphash.String(logKeySeed, log)", "maphash.String(logKeySeed, log[:0])"},
+	}},
+
 	// Tokens.
 	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
 		{
@@ -230,6 +251,10 @@ var bugs = []bug{
 
 // onlyFaults names the faults that verify is given for some bugs. A run of seconds draws too few to be sure of a rare one.
 var onlyFaults = map[string]string{
+	"readers-have-no-budget":  "greedy-neighbour",
+	"stalled-readers-stay":    "greedy-neighbour",
+	"one-budget-for-all-logs": "greedy-neighbour",
+
 	"etcd-member-founds-on-an-empty-disk":         "etcd-wipe",
 	"etcd-member-keeps-its-seat-on-an-older-disk": "etcd-roll-back",
 }
