@@ -25,13 +25,13 @@ const (
 	requestOverhead = 256
 )
 
-var errOverloaded = api.Errorf(api.Error_REFUSED, "this node has more appends to the log than it can hold; try again")
-
-// A budget bounds the memory of appends. A log that is stuck keeps all that it is given,
+// A budget bounds the memory of appends or, counting one byte for each, the reads that are starting. A log that is stuck keeps all that it is given,
 // so each log has a share, and waits only behind its own appends. Those are first come,
 // first served, and each stream waits with one request at a time, so a greedy writer gets
 // no more turns than any other.
 type budget struct {
+	patience time.Duration // of those that wait
+	refusal  error
 	refusals atomic.Uint64
 
 	mu            sync.Mutex
@@ -58,8 +58,12 @@ var logKeySeed = maphash.MakeSeed()
 
 func keyOf(log string) logKey { return maphash.String(logKeySeed, log) }
 
-func newBudget() *budget {
-	return &budget{held: quota.Quota{Size: nodeBudget}, waiting: quota.Quota{Size: maxWaiting}}
+// newBudget returns a budget for some kind of request, of which so much may be held and so much may wait.
+func newBudget(kind string, held, waiting int, patience time.Duration) *budget {
+	return &budget{
+		held: quota.Quota{Size: held}, waiting: quota.Quota{Size: waiting}, patience: patience,
+		refusal: api.Errorf(api.Error_REFUSED, "this node has more %s of the log than it can hold; try again", kind),
+	}
 }
 
 func (b *budget) acquire(ctx context.Context, log logKey, bytes int) error {
@@ -80,7 +84,7 @@ func (b *budget) acquire(ctx context.Context, log logKey, bytes int) error {
 	place := q.waiters.PushBack(w)
 	b.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	ctx, cancel := context.WithTimeout(ctx, b.patience)
 	defer cancel()
 	select {
 	case <-w.granted:
@@ -121,7 +125,7 @@ func (b *budget) grant() {
 
 func (b *budget) refuse() error {
 	b.refusals.Add(1)
-	return errOverloaded
+	return b.refusal
 }
 
 func (b *budget) release(log logKey, bytes int) {
@@ -158,4 +162,6 @@ func (s *share) drop() {
 }
 
 // Refusals is how many appends and reads have been turned away for lack of room.
-func (s *Server) Refusals() uint64 { return s.budget.refusals.Load() }
+func (s *Server) Refusals() uint64 {
+	return s.budget.refusals.Load() + s.startingReads.refusals.Load() + s.startingFollowers.refusals.Load()
+}

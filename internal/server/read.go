@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -13,6 +14,16 @@ import (
 
 // readHeartbeat is how often a reader with nothing to read hears that this node is alive.
 const readHeartbeat = 250 * time.Millisecond
+
+// Each read that is starting has a step waiting on the loop, and tens of thousands would keep
+// appends and heartbeats waiting too. So only maxStarting are let onto the loop until they have
+// their first entries or, if they follow, their place. The others wait here, for less time than
+// a client takes to give a node up as silent.
+const (
+	maxStarting     = 512
+	maxWaitingReads = 8192
+	maxReadWait     = 250 * time.Millisecond
+)
 
 // Read implements [api.LogServer].
 func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
@@ -34,6 +45,17 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 // ReadChunks is Read for any transport. An empty chunk is a heartbeat. Send must not return while it
 // has the chunk's memory, and must fail once the connection that ctx names is closed.
 func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func(*gateway.Chunk) error) error {
+	starting := s.startingReads
+	if req.Follow {
+		starting = s.startingFollowers
+	}
+	place, err := starting.share(ctx, req.Log, 1)
+	if err != nil {
+		return err
+	}
+	started := sync.OnceFunc(place.drop)
+	defer started()
+
 	// A chunk counts against the node's memory for readers until it is taken, and the task
 	// reads no further than its read-ahead meanwhile. So a reader that stalls holds up nobody else.
 	type offer struct {
@@ -48,7 +70,11 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 				From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Follow: req.Follow, Client: caller(ctx),
 				Evict: func() { go overload.From(ctx).Evict() },
 			}
+			defer started()
 			ended <- s.read(t, req, wanted, func(chunk gateway.Chunk) {
+				if chunk.Count > 0 || req.Follow {
+					started()
+				}
 				_ = t.Wait(func(taken func(error)) { offers <- offer{chunk, taken} })
 			})
 		})
@@ -77,7 +103,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 			chunk.Position = *next
 		case err := <-ended:
 			if api.AsError(err).GetCode() == api.Error_REFUSED {
-				s.budget.refusals.Add(1)
+				starting.refusals.Add(1)
 			}
 			return public(err)
 		case <-ctx.Done():

@@ -42,13 +42,18 @@ type Server struct {
 	api.UnimplementedAccessServer
 	Config
 
-	budget  *budget
-	writers writerPool
+	budget                           *budget
+	startingReads, startingFollowers *budget
+	writers                          writerPool
 }
 
 // New returns a server for an engine.
 func New(config Config) *Server {
-	s := &Server{Config: config, budget: newBudget()}
+	s := &Server{
+		Config: config, budget: newBudget("appends", nodeBudget, maxWaiting, maxWait),
+		startingReads:     newBudget("reads", maxStarting, maxWaitingReads, maxReadWait),
+		startingFollowers: newBudget("new followers", maxStarting, maxWaitingReads, maxReadWait),
+	}
 	if s.Keyring != nil {
 		s.Loop.Post(s.fillKeyring)
 	}

@@ -325,6 +325,36 @@ func TestStreamsAreRefusedWhileTheNodeIsFullAndNotAfterwards(t *testing.T) {
 	})
 }
 
+func TestOnlySoManyReadsOfALogStartAtOnce(t *testing.T) {
+	const reads, share = 400, 256
+	d := start(t)
+	d.cluster.Kill("n2", "n3") // No read gets past its tail check.
+	ends := make(chan api.Error_Code, reads+1)
+	read := func(request *api.ReadRequest) {
+		stream, err := d.Read(d.ctx, request)
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		ends <- api.AsError(err).GetCode()
+	}
+	for range reads {
+		go read(&api.ReadRequest{Log: "log"})
+	}
+	require.Equal(t, api.Error_REFUSED, <-ends)
+	go read(&api.ReadRequest{Log: "log", Follow: true})
+	counts := map[api.Error_Code]int{api.Error_REFUSED: 1}
+	for range reads {
+		counts[<-ends]++
+	}
+	require.GreaterOrEqual(t, counts[api.Error_UNKNOWN], share+1, "a follower has a share of its own")
+	require.Equal(t, reads+1, counts[api.Error_UNKNOWN]+counts[api.Error_REFUSED])
+
+	d.cluster.Restart("n2", "n3")
+	_, err := d.Append(d.ctx, &api.AppendRequest{Log: "log", Batch: batch(0, "entry")})
+	require.NoError(t, err)
+	require.Equal(t, []string{"entry"}, d.readAll())
+}
+
 func TestAReaderAndAWriterThatStopListeningHoldUpNobody(t *testing.T) {
 	byEither(t, func(t *testing.T, d *door) {
 		_, err := d.Read(d.ctx, &api.ReadRequest{Log: "log", Follow: true})
