@@ -33,11 +33,16 @@ A request's fields are counted before it is decoded.
 | Count each connection's bytes in a wrapper | gRPC then cannot see the socket, and keeps a read buffer for every idle connection |
 | Close connections when a collection finds too much live | 846 MiB with eight senders, but 1,039 with a hundred. A collection came too late |
 | Estimate what each connection holds, every 25 ms | 1,084 MiB. The senders kept the guard's goroutine off the processors for up to half a second |
-| **The same, but whoever takes memory counts it first, and waits if the guard is 48 MiB behind** | Chosen. The runtime's limit of 768 MiB then holds |
+| **The same, but whoever takes memory counts it first, and waits if the guard is 48 MiB behind** | Chosen. The runtime's limit then holds. It was 768 MiB in these runs, and is now 864 |
 | Decode only two large requests at once | Tried for the empty entries, and dropped: the requests of closed connections still queued for their turn, without bound |
 
 A connection's estimate is what its socket has read, by `TCP_INFO`, less what its handlers have consumed; the same for what it is sent; and a sum for each call. It can be wrong, and an honest client then reconnects and retries.
 Outside Linux only the calls and the lines' buffers are counted. A program that embeds a node gets the guard only if it sets a memory limit.
+
+**The first thresholds evicted an honest crowd.** 15,000 gRPC connections to one node need 280 MiB of stacks and about 200 of heap, which was just the 65% of 768 MiB at which the guard began. It closed 38,660 connections in one run.
+It now begins at 80% of 864 MiB, where the greedy clients above reach 893. With TLS, gRPC also kept a read buffer of 64 KiB for each connection, which is now 1 KiB. Even so 15,000 such connections need about 700 MiB, and some were evicted: they do not fit in a gigabyte. 12,000 do, in 870 MiB, and so do 15,000 lines with TLS.
+
+Reads that are starting have a budget too, counted in reads and not in bytes, so that a flood of them waits or is refused before it reaches the loop.
 
 ## Retries
 

@@ -65,6 +65,8 @@ func (s security) guardClients(connections *overload.Connections) (credentials.T
 	if s.identity != nil {
 		gate := &access.Gate{Identity: s.identity, Keyring: s.keyring, Rules: server.Rules, Admitted: connections.Admit}
 		handshake, options, guards = s.identity.ForGRPC(), gate.Options(), gate.Guards()
+		// Through TLS gRPC keeps a read buffer for each connection for life, and TLS has one of its own.
+		options = append(options, grpc.ReadBufferSize(1<<10))
 	}
 	guards.Unary, guards.Stream, guards.Reserve = overload.Unary(guards.Unary), overload.Stream(guards.Stream), overload.Reserve
 	metering := []grpc.ServerOption{

@@ -15,7 +15,7 @@ var nodeHeap = heap.Bounds{Floor: 256 << 20, Ceiling: 320 << 20, Percent: 100}
 
 // nodeMemoryLimit leaves room within 1 GiB for what the runtime does not manage: the program,
 // the buffers for large writes, and etcd's mapped files. Package overload keeps clients within it.
-const nodeMemoryLimit = 768 << 20
+const nodeMemoryLimit = 864 << 20
 
 // maxProcs is more cores than a node can use at the limit of a disk or a link.
 // With more, it only wakes more threads, and its collector crowds out its neighbours.

@@ -21,7 +21,7 @@ const mib = 1 << 20
 func TestWhichConnectionsAreClosed(t *testing.T) {
 	crowd := func(n int, hoards ...int64) (suspects []suspect) {
 		for i, hoard := range append(hoards, make([]int64, n)...) {
-			suspects = append(suspects, suspect{&Conn{number: uint64(i)}, hoard * mib})
+			suspects = append(suspects, suspect{&Conn{number: uint64(i)}, hoard * mib, i == 7})
 		}
 		return suspects
 	}
@@ -31,16 +31,17 @@ func TestWhichConnectionsAreClosed(t *testing.T) {
 		}
 		return numbers
 	}
-	require.Empty(t, closed(new(guard), crowd(20_000, 100, 100), 600, 0), "a crowd that fits")
+	require.Empty(t, closed(new(guard), crowd(20_000, 100, 100), 750, 0), "a crowd that fits")
 	require.Equal(t, []uint64{1}, closed(new(guard), crowd(20_000, 50, 300, 50), 100, 0), "a hoard that no collection has seen yet")
 	require.Empty(t, closed(new(guard), crowd(100, 1), 900, 0), "the clients are not to blame")
 
 	var g guard
-	newest := closed(&g, crowd(30_000), 700, 5)
-	require.InDelta(t, 250*mib/ordinaryBytes, len(newest), 1)
-	require.EqualValues(t, 30_000-len(newest), slices.Min(newest))
-	require.Empty(t, closed(&g, crowd(20_000), 700, 6), "that collection may have begun before they were closed")
-	require.NotEmpty(t, closed(&g, crowd(20_000), 700, 7))
+	newest := closed(&g, crowd(30_000), 850, 5)
+	require.InDelta(t, 130*mib/ordinaryBytes, len(newest), 1)
+	require.EqualValues(t, 7, newest[0], "it is idle")
+	require.EqualValues(t, 30_000-len(newest[1:]), slices.Min(newest[1:]))
+	require.Empty(t, closed(&g, crowd(20_000), 850, 6), "that collection may have begun before they were closed")
+	require.NotEmpty(t, closed(&g, crowd(20_000), 850, 7))
 }
 
 func TestClientsWaitForAGuardThatHasFallenBehind(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 // Two rules close connections, and neither applies until the memory in use, garbage
-// included, is above lowPercent of the runtime's limit.
+// included, is above safePercent of the runtime's limit.
 //
 // One client can send gigabytes in a second, which is sooner than a collection can say that
 // they are not garbage. So what connections hold beyond the ordinary is estimated, and
@@ -23,8 +23,9 @@ import (
 // come down to lowPercent.
 const (
 	hoardPercent = 30
-	lowPercent   = 45
-	highPercent  = 65
+	safePercent  = 40
+	lowPercent   = 72
+	highPercent  = 80
 	// Clients that cost this little together are not why memory is short, and are left alone.
 	blamelessBytes = 32 << 20
 
@@ -42,19 +43,21 @@ func (c *Connections) Guard(ctx context.Context, logger *slog.Logger) {
 	defer c.intake.begin(nil)
 	for tick := time.Tick(lookEvery); ; {
 		c.intake.begin(newRound())
+		nudged := false
 		select {
 		case <-tick:
 		case <-c.intake.nudge:
+			nudged = true
 		case <-ctx.Done():
 			return
 		}
 		use := heap.Use()
-		if use.Now < percent(use, lowPercent) {
-			continue
+		if use.Now < percent(use, safePercent) || !nudged && use.Live <= percent(use, highPercent) {
+			continue // To ask thousands of sockets takes time.
 		}
 		var suspects []suspect
 		for _, conn := range c.list() {
-			suspects = append(suspects, suspect{conn, conn.hoard()})
+			suspects = append(suspects, suspect{conn, conn.hoard(), conn.metered && conn.calls.Load() == 0})
 		}
 		victims := g.choose(suspects, use)
 		for _, s := range victims {
@@ -71,6 +74,15 @@ func percent(use heap.Usage, n uint64) uint64 { return use.Limit / 100 * n }
 type suspect struct {
 	*Conn
 	hoard int64
+	idle  bool
+}
+
+// blame ignores a hoard that is small beside what any connection costs.
+func (s suspect) blame() int64 {
+	if s.idle {
+		return s.hoard/ordinaryBytes + 1
+	}
+	return s.hoard / ordinaryBytes
 }
 
 type guard struct {
@@ -78,7 +90,7 @@ type guard struct {
 	trustFrom uint64
 }
 
-// choose returns the connections to close: those that hold most, and the newest among equals.
+// choose returns the connections to close: those that hold most, then those that have no call, and then the newest.
 func (g *guard) choose(suspects []suspect, use heap.Usage) []suspect {
 	var hoarded, excess int64
 	for _, s := range suspects {
@@ -93,7 +105,9 @@ func (g *guard) choose(suspects []suspect, use heap.Usage) []suspect {
 	if excess == 0 {
 		return nil
 	}
-	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Or(cmp.Compare(b.hoard, a.hoard), cmp.Compare(b.number, a.number)) })
+	slices.SortFunc(suspects, func(a, b suspect) int {
+		return cmp.Or(cmp.Compare(b.blame(), a.blame()), cmp.Compare(b.number, a.number))
+	})
 	n := 0
 	for total := hoarded + int64(len(suspects))*ordinaryBytes; excess > 0 && total > blamelessBytes; n++ {
 		cost := ordinaryBytes + suspects[n].hoard
