@@ -245,7 +245,9 @@ func (x *CreateAccessTokenResponse) GetAccessToken() *AccessToken {
 }
 
 type ListAccessTokensRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next of the previous page, or zero for the first.
+	After         int64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,9 +282,18 @@ func (*ListAccessTokensRequest) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *ListAccessTokensRequest) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type ListAccessTokensResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccessTokens  []*AccessToken         `protobuf:"bytes,1,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AccessTokens []*AccessToken         `protobuf:"bytes,1,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	// Zero on the last page. A token that is revoked meanwhile is listed again on a later one.
+	Next          int64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +333,13 @@ func (x *ListAccessTokensResponse) GetAccessTokens() []*AccessToken {
 		return x.AccessTokens
 	}
 	return nil
+}
+
+func (x *ListAccessTokensResponse) GetNext() int64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
 }
 
 type RevokeAccessTokenRequest struct {
@@ -470,9 +488,16 @@ func (x *MirrorAccessTokensRequest) GetAfter() int64 {
 type MirrorAccessTokensResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that grant something on the log and were made or revoked after the given revision.
-	AccessTokens  []*AccessToken `protobuf:"bytes,1,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
-	Revision      int64          `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Cluster       string         `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	AccessTokens []*AccessToken `protobuf:"bytes,1,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
+	Revision     int64          `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Cluster      string         `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// There is another page, after this revision.
+	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// A token is deleted a minute after it is revoked. If this is above the revision that the
+	// caller had reached, it has missed a revocation, and must start again from zero.
+	Purged int64 `protobuf:"varint,5,opt,name=purged,proto3" json:"purged,omitempty"`
+	// The cluster's time, by which tokens expire.
+	Now           *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +553,27 @@ func (x *MirrorAccessTokensResponse) GetCluster() string {
 	return ""
 }
 
+func (x *MirrorAccessTokensResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *MirrorAccessTokensResponse) GetPurged() int64 {
+	if x != nil {
+		return x.Purged
+	}
+	return 0
+}
+
+func (x *MirrorAccessTokensResponse) GetNow() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
 var File_switchyard_v1_access_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_access_proto_rawDesc = "" +
@@ -549,21 +595,26 @@ const file_switchyard_v1_access_proto_rawDesc = "" +
 	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"n\n" +
 	"\x19CreateAccessTokenResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12=\n" +
-	"\faccess_token\x18\x02 \x01(\v2\x1a.switchyard.v1.AccessTokenR\vaccessToken\"\x19\n" +
-	"\x17ListAccessTokensRequest\"[\n" +
+	"\faccess_token\x18\x02 \x01(\v2\x1a.switchyard.v1.AccessTokenR\vaccessToken\"/\n" +
+	"\x17ListAccessTokensRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x03R\x05after\"o\n" +
 	"\x18ListAccessTokensResponse\x12?\n" +
-	"\raccess_tokens\x18\x01 \x03(\v2\x1a.switchyard.v1.AccessTokenR\faccessTokens\"*\n" +
+	"\raccess_tokens\x18\x01 \x03(\v2\x1a.switchyard.v1.AccessTokenR\faccessTokens\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x03R\x04next\"*\n" +
 	"\x18RevokeAccessTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"=\n" +
 	"\x19RevokeAccessTokenResponse\x12 \n" +
 	"\vunconfirmed\x18\x01 \x03(\tR\vunconfirmed\"C\n" +
 	"\x19MirrorAccessTokensRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x03R\x05after\"\x93\x01\n" +
+	"\x05after\x18\x02 \x01(\x03R\x05after\"\xed\x01\n" +
 	"\x1aMirrorAccessTokensResponse\x12?\n" +
 	"\raccess_tokens\x18\x01 \x03(\v2\x1a.switchyard.v1.AccessTokenR\faccessTokens\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\tR\acluster2\xa8\x03\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x12\x16\n" +
+	"\x06purged\x18\x05 \x01(\x03R\x06purged\x12,\n" +
+	"\x03now\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x03now2\xa8\x03\n" +
 	"\x06Access\x12f\n" +
 	"\x11CreateAccessToken\x12'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12c\n" +
 	"\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a'.switchyard.v1.ListAccessTokensResponse\x12f\n" +
@@ -603,19 +654,20 @@ var file_switchyard_v1_access_proto_depIdxs = []int32{
 	0,  // 3: switchyard.v1.CreateAccessTokenResponse.access_token:type_name -> switchyard.v1.AccessToken
 	0,  // 4: switchyard.v1.ListAccessTokensResponse.access_tokens:type_name -> switchyard.v1.AccessToken
 	0,  // 5: switchyard.v1.MirrorAccessTokensResponse.access_tokens:type_name -> switchyard.v1.AccessToken
-	1,  // 6: switchyard.v1.Access.CreateAccessToken:input_type -> switchyard.v1.CreateAccessTokenRequest
-	3,  // 7: switchyard.v1.Access.ListAccessTokens:input_type -> switchyard.v1.ListAccessTokensRequest
-	5,  // 8: switchyard.v1.Access.RevokeAccessToken:input_type -> switchyard.v1.RevokeAccessTokenRequest
-	7,  // 9: switchyard.v1.Access.MirrorAccessTokens:input_type -> switchyard.v1.MirrorAccessTokensRequest
-	2,  // 10: switchyard.v1.Access.CreateAccessToken:output_type -> switchyard.v1.CreateAccessTokenResponse
-	4,  // 11: switchyard.v1.Access.ListAccessTokens:output_type -> switchyard.v1.ListAccessTokensResponse
-	6,  // 12: switchyard.v1.Access.RevokeAccessToken:output_type -> switchyard.v1.RevokeAccessTokenResponse
-	8,  // 13: switchyard.v1.Access.MirrorAccessTokens:output_type -> switchyard.v1.MirrorAccessTokensResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 6: switchyard.v1.MirrorAccessTokensResponse.now:type_name -> google.protobuf.Timestamp
+	1,  // 7: switchyard.v1.Access.CreateAccessToken:input_type -> switchyard.v1.CreateAccessTokenRequest
+	3,  // 8: switchyard.v1.Access.ListAccessTokens:input_type -> switchyard.v1.ListAccessTokensRequest
+	5,  // 9: switchyard.v1.Access.RevokeAccessToken:input_type -> switchyard.v1.RevokeAccessTokenRequest
+	7,  // 10: switchyard.v1.Access.MirrorAccessTokens:input_type -> switchyard.v1.MirrorAccessTokensRequest
+	2,  // 11: switchyard.v1.Access.CreateAccessToken:output_type -> switchyard.v1.CreateAccessTokenResponse
+	4,  // 12: switchyard.v1.Access.ListAccessTokens:output_type -> switchyard.v1.ListAccessTokensResponse
+	6,  // 13: switchyard.v1.Access.RevokeAccessToken:output_type -> switchyard.v1.RevokeAccessTokenResponse
+	8,  // 14: switchyard.v1.Access.MirrorAccessTokens:output_type -> switchyard.v1.MirrorAccessTokensResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_access_proto_init() }

@@ -710,8 +710,10 @@ func (x *SwapResponse) GetSegment() *Segment {
 }
 
 type GetChainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// Only cursors whose names begin with this are listed.
+	CursorPrefix  string `protobuf:"bytes,2,opt,name=cursor_prefix,json=cursorPrefix,proto3" json:"cursor_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,14 +755,23 @@ func (x *GetChainRequest) GetLog() string {
 	return ""
 }
 
+func (x *GetChainRequest) GetCursorPrefix() string {
+	if x != nil {
+		return x.CursorPrefix
+	}
+	return ""
+}
+
 type GetChainResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	TrimPoint     uint64                 `protobuf:"varint,2,opt,name=trim_point,json=trimPoint,proto3" json:"trim_point,omitempty"`
-	Segments      []*Segment             `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
-	SwappingTo    string                 `protobuf:"bytes,4,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
-	Cursors       map[string]uint64      `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Policy        *Policy                `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	TrimPoint  uint64                 `protobuf:"varint,2,opt,name=trim_point,json=trimPoint,proto3" json:"trim_point,omitempty"`
+	Segments   []*Segment             `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
+	SwappingTo string                 `protobuf:"bytes,4,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
+	// The 16,384 slowest, of cursor_count.
+	Cursors       map[string]uint64 `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	CursorCount   uint64            `protobuf:"varint,10,opt,name=cursor_count,json=cursorCount,proto3" json:"cursor_count,omitempty"`
+	Policy        *Policy           `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,6 +839,13 @@ func (x *GetChainResponse) GetCursors() map[string]uint64 {
 		return x.Cursors
 	}
 	return nil
+}
+
+func (x *GetChainResponse) GetCursorCount() uint64 {
+	if x != nil {
+		return x.CursorCount
+	}
+	return 0
 }
 
 func (x *GetChainResponse) GetPolicy() *Policy {
@@ -2258,9 +2276,10 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\tconfirmed\x18\n" +
 	" \x01(\bR\tconfirmed\"@\n" +
 	"\fSwapResponse\x120\n" +
-	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"#\n" +
+	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"H\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\xd3\x02\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12#\n" +
+	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xf6\x02\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2268,7 +2287,9 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bsegments\x18\x03 \x03(\v2\x16.switchyard.v1.SegmentR\bsegments\x12\x1f\n" +
 	"\vswapping_to\x18\x04 \x01(\tR\n" +
 	"swappingTo\x12F\n" +
-	"\acursors\x18\x05 \x03(\v2,.switchyard.v1.GetChainResponse.CursorsEntryR\acursors\x12-\n" +
+	"\acursors\x18\x05 \x03(\v2,.switchyard.v1.GetChainResponse.CursorsEntryR\acursors\x12!\n" +
+	"\fcursor_count\x18\n" +
+	" \x01(\x04R\vcursorCount\x12-\n" +
 	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -59,7 +59,7 @@ type AdminClient interface {
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
 	VouchNode(ctx context.Context, in *VouchNodeRequest, opts ...grpc.CallOption) (*VouchNodeResponse, error)
-	// BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts.
+	// BackupMetadata sends a file with the chains, the nodes, the cursors and the access tokens, in parts.
 	BackupMetadata(ctx context.Context, in *BackupMetadataRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupMetadataResponse], error)
 	// RetireNode has everything moved off a node, live or dead, and the node then
 	// removed. It answers once the cluster has taken that on.
@@ -260,7 +260,7 @@ type AdminServer interface {
 	// and not an older copy. If that is untrue, acknowledged entries may be lost.
 	// It needs no metadata store.
 	VouchNode(context.Context, *VouchNodeRequest) (*VouchNodeResponse, error)
-	// BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts.
+	// BackupMetadata sends a file with the chains, the nodes, the cursors and the access tokens, in parts.
 	BackupMetadata(*BackupMetadataRequest, grpc.ServerStreamingServer[BackupMetadataResponse]) error
 	// RetireNode has everything moved off a node, live or dead, and the node then
 	// removed. It answers once the cluster has taken that on.

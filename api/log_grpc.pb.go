@@ -59,7 +59,8 @@ type LogClient interface {
 	ResetFence(ctx context.Context, in *ResetFenceRequest, opts ...grpc.CallOption) (*ResetFenceResponse, error)
 	// Trim discards the entries before a position, as far as cursors allow.
 	Trim(ctx context.Context, in *TrimRequest, opts ...grpc.CallOption) (*TrimResponse, error)
-	// SetCursor creates or moves a named cursor, which holds trimming back.
+	// SetCursor creates or moves a named cursor, which holds trimming back. It
+	// answers once that is durable. A trim that the cursor held follows within about a second.
 	SetCursor(ctx context.Context, in *SetCursorRequest, opts ...grpc.CallOption) (*SetCursorResponse, error)
 	// DeleteCursor removes a cursor, if it exists.
 	DeleteCursor(ctx context.Context, in *DeleteCursorRequest, opts ...grpc.CallOption) (*DeleteCursorResponse, error)
@@ -204,7 +205,8 @@ type LogServer interface {
 	ResetFence(context.Context, *ResetFenceRequest) (*ResetFenceResponse, error)
 	// Trim discards the entries before a position, as far as cursors allow.
 	Trim(context.Context, *TrimRequest) (*TrimResponse, error)
-	// SetCursor creates or moves a named cursor, which holds trimming back.
+	// SetCursor creates or moves a named cursor, which holds trimming back. It
+	// answers once that is durable. A trim that the cursor held follows within about a second.
 	SetCursor(context.Context, *SetCursorRequest) (*SetCursorResponse, error)
 	// DeleteCursor removes a cursor, if it exists.
 	DeleteCursor(context.Context, *DeleteCursorRequest) (*DeleteCursorResponse, error)

@@ -75,6 +75,14 @@ func (l *Log) DeleteCursor(ctx context.Context, name string) error {
 	return err
 }
 
+// Cursors returns the positions of the cursors whose names have a prefix. Of more than 16,384, it returns the slowest.
+func (l *Log) Cursors(ctx context.Context, prefix string) (map[string]uint64, error) {
+	response, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.GetChainResponse, error) {
+		return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, CursorPrefix: prefix})
+	})
+	return response.GetCursors(), err
+}
+
 // Swap seals the open segment, opens one with the given layout, and returns it
 // once it takes appends. The cluster finishes a swap that it has heard of even
 // if ctx ends. If a node fails during the call, the log may swap twice.

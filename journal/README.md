@@ -30,6 +30,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Classes](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Overload](overload.md) | A node stays under a gigabyte whatever its clients do, and retries have a budget |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
+| [Cursors and access tokens](cursors.md) | Keys of their own, off the loop, and one writer with a budget |
 | [Retention by size](footprint.md) | A limit counts the blocks that a disk writes, and an idle disk keeps one spare file |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [Full disks](full-disks.md) | Appends are refused before writes fail, so reads and tail checks go on |

@@ -177,7 +177,8 @@ func (r *run) startEngine() error {
 			},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
 			KV:       &r.kv, Disk: store, Limits: writers.DefaultLimits, Logger: c.Logger,
-			Upkeep: keeper.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
+			Offload: func(work, done func()) { r.loop.Offload(func(context.Context) { work() }, done) },
+			Upkeep:  keeper.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
 				replica := &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched, Writing: r.writing}
 				replica.Serve(e.Endpoint)

@@ -3,9 +3,11 @@ package access_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/access"
@@ -66,4 +68,23 @@ func TestAKeyringThatIsBehindNeverCallsAGoodTokenWrong(t *testing.T) {
 	behind.Update("ours", 7, []*api.AccessToken{token})
 	assert.Equal(t, api.Error_UNAUTHENTICATED, code(&behind, text), "old news does not undo a revocation")
 	assert.ErrorContains(t, caller.Require(access.Known, ""), "revoked")
+}
+
+func TestAKeyringOnAMachineWithAWrongDateGoesByTheClustersTime(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	for _, clusterAhead := range []time.Duration{month, -month} {
+		var keyring access.Keyring
+		now := time.Now().Add(clusterAhead)
+		issue := func(ttl time.Duration) string {
+			secret, digest := access.NewSecret()
+			keyring.Update("ours", 1, []*api.AccessToken{{Digest: digest, Expires: timestamppb.New(now.Add(ttl))}})
+			return keyring.Text(1, secret)
+		}
+		valid, expired := issue(time.Hour), issue(-time.Hour)
+		keyring.SetTime(now)
+		_, err := keyring.Authenticate(valid)
+		assert.NoError(t, err)
+		_, err = keyring.Authenticate(expired)
+		assert.ErrorContains(t, err, "expired at")
+	}
 }

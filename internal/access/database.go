@@ -40,21 +40,41 @@ var DatabaseRules = map[string]Need{
 // node. If there is no news, it waits a moment for some.
 func (k *Keyring) Refresh(ctx context.Context, cluster *client.Client, log string) error {
 	k.mu.RLock()
-	request := &api.MirrorAccessTokensRequest{Log: log, After: k.revision}
-	known := k.cluster
+	known, reached := k.cluster, k.revision
 	k.mu.RUnlock()
 	return cluster.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		response, err := api.NewAccessClient(conn).MirrorAccessTokens(ctx, request)
-		if err == nil && request.After > 0 && response.Cluster != known {
-			// A restore has made another cluster, whose revisions start again.
-			response, err = api.NewAccessClient(conn).MirrorAccessTokens(ctx, &api.MirrorAccessTokensRequest{Log: log})
-			if err == nil {
-				k.startOver(response.AccessTokens)
-			}
+		news, err := fetchTokens(ctx, conn, log, reached)
+		// A restore makes another cluster, whose revisions start again. And a
+		// process that has been away may have missed a revocation for good.
+		anew := reached > 0 && err == nil && (news.Cluster != known || news.Purged > reached)
+		if anew {
+			news, err = fetchTokens(ctx, conn, log, 0)
 		}
-		if err == nil {
-			k.Update(response.Cluster, response.Revision, response.AccessTokens)
+		if err != nil {
+			return err
 		}
-		return err
+		if k.SetTime(news.Now.AsTime()); anew {
+			k.Replace(news.Cluster, news.Revision, news.AccessTokens)
+		} else {
+			k.Update(news.Cluster, news.Revision, news.AccessTokens)
+		}
+		k.dropLapsed()
+		return nil
 	})
+}
+
+// fetchTokens returns all the pages after a revision as one.
+func fetchTokens(ctx context.Context, conn grpc.ClientConnInterface, log string, after int64) (all *api.MirrorAccessTokensResponse, _ error) {
+	for all == nil || all.More {
+		page, err := api.NewAccessClient(conn).MirrorAccessTokens(ctx, &api.MirrorAccessTokensRequest{Log: log, After: after})
+		if err != nil {
+			return nil, err
+		}
+		if all != nil && page.Purged != all.Purged {
+			return nil, api.Errorf(api.Error_UNKNOWN, "access tokens were deleted while they were being read")
+		}
+		page.AccessTokens = append(all.GetAccessTokens(), page.AccessTokens...)
+		all, after = page, page.Revision
+	}
+	return all, nil
 }

@@ -6,9 +6,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -36,7 +38,7 @@ var (
 	errMissing      = api.Errorf(api.Error_UNAUTHENTICATED, "this needs an access token")
 	errMalformed    = api.Errorf(api.Error_UNAUTHENTICATED, "that is not an access token: one begins with %s_", textPrefix)
 	errOtherCluster = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is for another cluster")
-	errWrong        = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is not known here")
+	errWrong        = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is not known here; one that has expired or been revoked is deleted a minute later")
 	errBehind       = api.Errorf(api.Error_REFUSED, "this node has not yet heard of the access token from the metadata store; try again")
 )
 
@@ -49,28 +51,65 @@ type Keyring struct {
 	// revision is one up to which keys has every token. later is closed when it rises.
 	revision int64
 	later    chan struct{}
+	// clockError is how far this machine's clock is ahead of the cluster's, if that is far.
+	clockError atomic.Int64
+	// kept is how many keys there were when the lapsed ones were last dropped.
+	kept int
 }
 
 type key struct {
 	*Caller
 	expires time.Time
 	lapse   context.CancelCauseFunc
+	expiry  *time.Timer
+	revoked bool
 }
 
 // Update takes in what became of the cluster's tokens up to a revision of its metadata store.
-func (k *Keyring) Update(cluster string, revision int64, tokens []*api.AccessToken) {
+// Some may have been deleted, which are given by their digests.
+func (k *Keyring) Update(cluster string, revision int64, tokens []*api.AccessToken, deleted ...string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.update(cluster, revision, tokens)
+	for _, digest := range deleted {
+		k.drop(digest)
+	}
+}
+
+// Replace is Update with all the tokens that there are. The rest lapse, since nobody could revoke
+// them now. They may be another cluster's, whose revisions start again.
+func (k *Keyring) Replace(cluster string, revision int64, tokens []*api.AccessToken) {
+	listed := make(map[string]bool, len(tokens))
+	for _, token := range tokens {
+		listed[token.Digest] = true
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for digest := range k.keys {
+		if !listed[digest] {
+			k.drop(digest)
+		}
+	}
+	k.revision = 0
+	k.update(cluster, revision, tokens)
+}
+
+func (k *Keyring) update(cluster string, revision int64, tokens []*api.AccessToken) {
 	if k.keys == nil {
 		k.keys = map[string]key{}
 	}
 	for _, token := range tokens {
-		if _, known := k.keys[token.Digest]; !known {
-			k.keys[token.Digest] = newKey(token)
+		found, known := k.keys[token.Digest]
+		if !known && token.Expires != nil {
+			found = k.newKey(token.Principal, token.Grants, token.Expires.AsTime())
+		} else if !known {
+			found = k.newKey(token.Principal, token.Grants, time.Time{})
 		}
 		if token.Revoked {
-			k.keys[token.Digest].lapse(api.Errorf(api.Error_UNAUTHENTICATED, "access token %s has been revoked", token.Id))
+			found.revoked = true
+			found.end(api.Errorf(api.Error_UNAUTHENTICATED, "access token %s has been revoked", token.Id))
 		}
+		k.keys[token.Digest] = found
 	}
 	if revision > k.revision && k.later != nil {
 		close(k.later)
@@ -79,32 +118,62 @@ func (k *Keyring) Update(cluster string, revision int64, tokens []*api.AccessTok
 	k.cluster, k.revision = cluster, max(k.revision, revision)
 }
 
-// startOver prepares for the first update from another cluster, which has those
-// tokens. The rest lapse, since nobody could revoke them now.
-func (k *Keyring) startOver(tokens []*api.AccessToken) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	kept := map[string]key{}
-	for _, token := range tokens {
-		if found, ok := k.keys[token.Digest]; ok {
-			kept[token.Digest] = found
-			delete(k.keys, token.Digest)
-		}
+func (k *Keyring) drop(digest string) {
+	if found, ok := k.keys[digest]; ok {
+		found.end(errWrong)
+		delete(k.keys, digest)
 	}
-	for _, lost := range k.keys {
-		lost.lapse(errOtherCluster)
-	}
-	k.keys, k.revision = kept, 0
 }
 
-func newKey(token *api.AccessToken) key {
-	valid, lapse := context.WithCancelCause(context.Background())
-	k := key{Caller: &Caller{token.Principal, token.Grants, valid}, lapse: lapse}
-	if token.Expires != nil {
-		k.expires = token.Expires.AsTime()
-		time.AfterFunc(time.Until(k.expires), func() { lapse(expired(k.expires)) })
+// dropLapsed is for a keyring that does not hear of deletions. It waits until the keys have
+// doubled, so that it costs little for each.
+func (k *Keyring) dropLapsed() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.keys) > 2*k.kept+1000 {
+		maps.DeleteFunc(k.keys, func(_ string, found key) bool { return found.valid.Err() != nil })
+		k.kept = len(k.keys)
 	}
-	return k
+}
+
+func (k *Keyring) newKey(principal string, grants Grants, expires time.Time) key {
+	valid, lapse := context.WithCancelCause(context.Background())
+	made := key{Caller: &Caller{principal, grants, valid}, lapse: lapse, expires: expires}
+	if !expires.IsZero() {
+		made.expiry = time.AfterFunc(expires.Sub(k.Now()), func() { lapse(expired(expires)) })
+	}
+	return made
+}
+
+func (k key) end(reason error) {
+	if k.lapse(reason); k.expiry != nil {
+		k.expiry.Stop()
+	}
+}
+
+// Now is the time by which tokens expire.
+func (k *Keyring) Now() time.Time { return time.Now().Add(-time.Duration(k.clockError.Load())) }
+
+// SetTime tells the keyring the cluster's time. A machine whose date is wrong would otherwise turn
+// away every client for good, or let in those whose tokens have expired. A few seconds are ignored.
+func (k *Keyring) SetTime(now time.Time) {
+	const tolerance = 10 * time.Second
+	if k.Now().Sub(now).Abs() <= tolerance {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.clockError.Store(int64(time.Since(now)))
+	for digest, old := range k.keys {
+		if old.expiry == nil || old.revoked {
+			continue
+		}
+		if old.expiry.Stop() {
+			old.expiry.Reset(old.expires.Sub(now))
+		} else {
+			k.keys[digest] = k.newKey(old.principal, old.grants, old.expires)
+		}
+	}
 }
 
 func expired(at time.Time) error {
@@ -170,7 +239,7 @@ func (k *Keyring) Authenticate(text string) (*Caller, error) {
 		return nil, errWrong
 	case found.valid.Err() != nil:
 		return nil, context.Cause(found.valid)
-	case !found.expires.IsZero() && time.Now().After(found.expires): // A timer does not follow the wall clock.
+	case !found.expires.IsZero() && k.Now().After(found.expires): // A timer does not follow the wall clock.
 		return nil, expired(found.expires)
 	}
 	return found.Caller, nil

@@ -38,10 +38,11 @@ type Head struct {
 	// Superseded are the IDs of the last few wishes that gave way, so that their retries do not come back.
 	Superseded []uint64 `json:"superseded,omitempty"`
 
-	// Trim is the first readable position. TrimWish is ahead of it while a cursor holds it back.
-	Trim     batch.Position            `json:"trim"`
-	TrimWish batch.Position            `json:"trim_wish"`
-	Cursors  map[string]batch.Position `json:"cursors,omitempty"`
+	// Trim is the first readable position. TrimWish is ahead of it while a cursor holds it back,
+	// and the policy lets no cursor do so before Overrule. The cursors are not in the chain.
+	Trim     batch.Position `json:"trim"`
+	TrimWish batch.Position `json:"trim_wish"`
+	Overrule batch.Position `json:"overrule,omitempty"`
 
 	Policy Policy `json:"policy,omitzero"`
 	// Goal is where an operator last asked the older segments to go.

@@ -2,11 +2,9 @@ package chain
 
 import (
 	"encoding/json"
-	"errors"
 	"slices"
 	"testing"
 
-	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -79,39 +77,6 @@ func TestAWishLastsUntilItsOwnSegmentAndIsNotMadeTwice(t *testing.T) {
 	c = apply(t, c, c.Extend(101, batch.Edge{}, wish.Layout, next))
 	if c.Wish != nil || c.Layout != wish.Layout || c.Fulfilment(wish.ID) != c.Open() || c.Ask(wish) != nil {
 		t.Errorf("after the swap, the head is %+v", c.Head)
-	}
-}
-
-func TestCursorsHoldATrimBackAndItFollowsThem(t *testing.T) {
-	c := ending(t, 100)
-	set := func(name string, p batch.Position) *Change {
-		change, err := c.SetCursor(name, p)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return change
-	}
-	step := func(change *Change, want batch.Position) {
-		t.Helper()
-		if c = apply(t, c, change); c.Trim != want {
-			t.Fatalf("the trim point is %d, want %d", c.Trim, want)
-		}
-	}
-	step(set("a", 10), 0)
-	step(set("b", 30), 0)
-	step(c.TrimBefore(50), 10)
-	earlier := c
-	step(set("a", 90), 30)
-	step(c.DeleteCursor("b"), 50)
-	step(set("a", 50), 50)
-	if _, err := c.SetCursor("a", 49); !errors.Is(err, c.Trimmed(49)) || api.AsError(err).Value != 50 {
-		t.Errorf("a cursor below the trim point gave %v", err)
-	}
-	if c.TrimBefore(50) != nil || c.DeleteCursor("b") != nil || set("a", 50) != nil {
-		t.Error("a change that is already made would be made again")
-	}
-	if earlier.Cursors["a"] != 10 || earlier.Cursors["b"] != 30 {
-		t.Errorf("an earlier chain now has the cursors %v", earlier.Cursors)
 	}
 }
 

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -21,11 +20,8 @@ type Change struct {
 	Garbage []loglet.Placement
 }
 
-// maxDrop bounds how many segments one change drops, and maxCursors the head's size.
-const (
-	maxDrop    = 32
-	maxCursors = 1024
-)
+// maxDrop bounds how many segments one change drops.
+const maxDrop = 32
 
 // Apply returns the chain after a change, or after several that have been merged.
 // The chain may be nil, or that of an earlier log with the name.
@@ -137,52 +133,24 @@ func (c *Chain) Amend(s *Segment, edit func(*Segment)) *Change {
 	return &Change{Head: c.Head, Segments: []*Segment{&amended}}
 }
 
-// TrimBefore moves the trim point towards p, which must not be beyond the tail.
-func (c *Chain) TrimBefore(p batch.Position) *Change {
+// WishTrim asks for the log to be trimmed to p, which must not be beyond the tail, as soon as its cursors allow.
+func (c *Chain) WishTrim(p batch.Position) *Change {
 	if p <= c.TrimWish {
 		return nil
 	}
-	head := c.Head
-	head.TrimWish = p
-	return head.settleTrim()
+	change := &Change{Head: c.Head}
+	change.Head.TrimWish = p
+	return change
 }
 
-// SetCursor makes or moves a cursor.
-func (c *Chain) SetCursor(name string, p batch.Position) (*Change, error) {
-	old, exists := c.Cursors[name]
-	switch {
-	case exists && old == p:
-		return nil, nil
-	case p < c.Trim:
-		return nil, c.Trimmed(p)
-	case !exists && len(c.Cursors) >= maxCursors:
-		return nil, api.Errorf(api.Error_INVALID, "log %q has %d cursors already; delete one", c.Name, maxCursors)
-	}
-	head := c.Head
-	head.Cursors = map[string]batch.Position{}
-	maps.Copy(head.Cursors, c.Cursors)
-	head.Cursors[name] = p
-	return head.settleTrim(), nil
-}
-
-// DeleteCursor removes a cursor.
-func (c *Chain) DeleteCursor(name string) *Change {
-	if _, exists := c.Cursors[name]; !exists {
+// TrimBefore raises the trim point to p. The caller has made sure that no cursor is, or can be, below it.
+func (c *Chain) TrimBefore(p batch.Position) *Change {
+	if p <= c.Trim {
 		return nil
 	}
-	head := c.Head
-	head.Cursors = maps.Clone(c.Cursors)
-	delete(head.Cursors, name)
-	return head.settleTrim()
-}
-
-func (h Head) settleTrim() *Change {
-	allowed := h.TrimWish
-	for _, p := range h.Cursors {
-		allowed = min(allowed, p)
-	}
-	h.Trim = max(h.Trim, allowed)
-	return &Change{Head: h}
+	change := &Change{Head: c.Head}
+	change.Head.Trim, change.Head.TrimWish = p, max(c.TrimWish, p)
+	return change
 }
 
 // Drop removes sealed segments that lie wholly below the trim point. It keeps

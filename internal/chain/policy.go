@@ -81,16 +81,16 @@ func (c *Chain) SetDate(below uint64, date time.Time) *Change {
 	return change
 }
 
-// Retain trims what the policy does not keep, given a time that has certainly come,
+// Retain wishes away what the policy does not keep, given a time that has certainly come,
 // and the mark of the open segment.
 func (c *Chain) Retain(now time.Time, mark batch.Edge) *Change {
 	head := c.Head
 	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, mark))
-	head.Trim = max(c.Trim, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, mark)))
-	if head.TrimWish == c.TrimWish && head.Trim == c.Trim {
+	head.Overrule = max(c.Overrule, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, mark)))
+	if head.TrimWish == c.TrimWish && head.Overrule == c.Overrule {
 		return nil
 	}
-	return head.settleTrim()
+	return &Change{Head: head}
 }
 
 // horizon is the end of the last segment that is beyond a limit, or zero.

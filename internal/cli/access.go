@@ -83,16 +83,27 @@ func newAccessListCommand() *cobra.Command {
 		Args:              takes(),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	all := cmd.Flags().Bool("all", false, "list those that have expired or been revoked too")
+	all := cmd.Flags().Bool("all", false, "list those that have expired or been revoked too; they are deleted a minute later")
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		var response *api.ListAccessTokensResponse
-		err := flags.callAccess(cmd, func(ctx context.Context, c api.AccessClient) (err error) {
-			response, err = c.ListAccessTokens(ctx, &api.ListAccessTokensRequest{})
-			return err
-		})
-		if err != nil {
-			return err
+		response, listed := new(api.ListAccessTokensResponse), map[string]int{}
+		for after, more := int64(0), true; more; {
+			var page *api.ListAccessTokensResponse
+			err := flags.callAccess(cmd, func(ctx context.Context, c api.AccessClient) (err error) {
+				page, err = c.ListAccessTokens(ctx, &api.ListAccessTokensRequest{After: after})
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			for _, token := range page.AccessTokens {
+				if i, again := listed[token.Digest]; again {
+					response.AccessTokens[i] = token
+				} else {
+					listed[token.Digest], response.AccessTokens = len(response.AccessTokens), append(response.AccessTokens, token)
+				}
+			}
+			after, more = page.Next, page.Next != 0
 		}
 		response.AccessTokens = slices.DeleteFunc(response.AccessTokens, func(t *api.AccessToken) bool { return !*all && validity(t) != "valid" })
 		return flags.print(cmd, response, func(w io.Writer) {

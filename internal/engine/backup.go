@@ -40,6 +40,9 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 		}
 	}
 	backup := e.Store.Backup()
+	if err := e.Store.AddFeeds(t, backup, storeLost); err != nil {
+		return nil, err
+	}
 	return backup, loop.Each(t, backup.Logs, func(t *loop.Task, i int, backedUp metastore.BackedUpLog) error {
 		c := backedUp.Chain
 		if mark := marks[c.Open().ID]; mark.Offset > 0 {

@@ -35,6 +35,8 @@ type Config struct {
 	Limits   writers.Limits
 	Upkeep   keeper.Options
 	Logger   *slog.Logger
+	// Offload, if set, takes the work on cursors and access tokens off the loop.
+	Offload func(work, done func())
 	// Protocols makes the loglets. It may use the engine's Run and Peers.
 	Protocols func(*Engine) virtuallog.Protocols
 }
@@ -74,6 +76,7 @@ func New(config Config) *Engine {
 	e := &Engine{Endpoint: endpoint, Run: endpoint.NewID(), config: config}
 	e.Peers = peers.New(endpoint, e.report)
 	e.Store = metastore.New(endpoint, config.KV, config.Logger)
+	e.Store.Offload = config.Offload
 	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Marks(endpoint, e.Peers))
 	// Each of these hears of a change to a chain after those above it.
 	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, config.Limits)

@@ -6,7 +6,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
@@ -73,7 +72,14 @@ func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Posit
 		err = e.reached(t, log, before)
 	}
 	if err == nil {
-		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(before), nil })
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.WishTrim(before), nil })
+	}
+	var floor batch.Position
+	if err == nil && log.Chain.Trim < before {
+		floor, err = e.Keeper.Release(t, log)
+	}
+	if err == nil {
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(floor), nil })
 	}
 	if err != nil {
 		return 0, err
@@ -91,25 +97,4 @@ func (e *Engine) reached(t *loop.Task, log *virtuallog.Log, p batch.Position) er
 		return gateway.PastTail(log, p, tail.Mark.Position)
 	}
 	return err
-}
-
-// SetCursor makes or moves a cursor.
-func (e *Engine) SetCursor(t *loop.Task, ref Ref, cursor string, p batch.Position) error {
-	if err := controller.CheckName("cursor", cursor); err != nil {
-		return err
-	}
-	log, err := e.latest(t, ref)
-	if err != nil {
-		return err
-	}
-	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetCursor(cursor, p) })
-}
-
-// DeleteCursor removes a cursor, if it exists.
-func (e *Engine) DeleteCursor(t *loop.Task, ref Ref, cursor string) error {
-	log, err := e.latest(t, ref)
-	if err != nil {
-		return err
-	}
-	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.DeleteCursor(cursor), nil })
 }

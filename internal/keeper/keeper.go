@@ -66,6 +66,9 @@ type Keeper struct {
 	obstacles map[string]address
 
 	survey, audit, retirement *chore
+	// orphans removes the cursors of deleted logs, and tokens the access tokens that have lapsed.
+	orphans, tokens *chore
+	cursorWriter    cursorWriter
 }
 
 // A ward is the keeper's state for one log.
@@ -74,6 +77,7 @@ type ward struct {
 	changed  time.Time // when this node last heard of a change to its chain
 	trimming *chore
 	dating   *chore
+	followed time.Time // when the trim point was last brought up to the cursors
 	// setbacks are the segments on which this node's last step did not finish the work, by number.
 	setbacks map[uint64]*setback
 	// alarms are set for the segments that time alone will give a job, by number.
@@ -107,11 +111,16 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 	k.survey = k.newChore("surveying the nodes", after(0), k.surveyNodes)
 	k.audit = k.newChore("checking copies", after(auditDelay), k.auditSuspects)
 	k.retirement = k.newChore("retiring a node", k.inTurn, k.finishRetirements)
+	k.orphans = k.newChore("removing a deleted log's cursors", k.inTurn, k.forgetCursors)
+	k.tokens = k.newChore("deleting access tokens", k.inTurn, k.deleteLapsedTokens)
 	k.collectGarbage()
+	k.orphans.poke()
 
 	logs.OnChange(k.chainChanged)
 	logs.Store.OnNodes(k.survey.poke)
 	peers.OnChange(k.survey.poke)
+	logs.Store.OnAccessTokens(k.tokens.poke)
+	cursorsMethod.Handle(e, k.takeCursors)
 	disk.OnMiss(k.suspect)
 	confirmMethod.Serve(e, k.serveConfirm)
 	lacksMethod.Handle(e, k.takeLack)
@@ -119,6 +128,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 	e.Go(k.scrub)
 	e.Go(k.settleExtents)
 	e.Go(k.scrubArchives)
+	e.Go(k.writeCursors)
 	return k
 }
 
@@ -129,6 +139,7 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 			k.review(w) // so that the lanes let go of it
 		}
 		delete(k.wards, log)
+		k.orphans.poke()
 	} else {
 		w := k.wards[log]
 		if w == nil {

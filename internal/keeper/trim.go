@@ -38,9 +38,9 @@ func (k *Keeper) trims(w *ward) bool {
 		k.peers.Lost(open.Sequencer, open.Run, w.Opened) && k.caretaker(open) == k.Name
 }
 
-// watchful reports whether appends or time alone can call for a trim or a roll.
+// watchful reports whether appends, cursors or time alone can call for a trim or a roll.
 func (k *Keeper) watchful(w *ward) bool {
-	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start
+	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start || w.Chain.TrimWish > w.Chain.Trim
 }
 
 func (k *Keeper) trim(t *loop.Task, w *ward) error {
@@ -50,6 +50,11 @@ func (k *Keeper) trim(t *loop.Task, w *ward) error {
 		}
 		return c.Retain(k.peers.Reached(), w.Mark())
 	})
+	// Each change to the chain brings another run, so cursors that never rest would have it written all the time.
+	if err == nil && t.Since(w.followed) >= retainEvery {
+		w.followed = t.Now()
+		err = k.followCursors(t, w)
+	}
 	if own := k.sequencers.Sequencer(w.Log); err == nil && own != nil {
 		if reason := k.overdue(w, own); reason != "" {
 			err = k.roll(t, w, own.Segment, reason)

@@ -2,9 +2,7 @@ package metastore
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/rpc"
@@ -12,55 +10,78 @@ import (
 )
 
 const (
-	accessPrefix = livePrefix + "access/"
+	accessPrefix = "access/"
+	tokenPrefix  = accessPrefix + "tokens/"
+	purgedKey    = accessPrefix + "purged"
 	// spreadPatience is how long a node has to confirm that its mirror has caught up.
 	spreadPatience = time.Second
 )
 
 var syncMethod = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "metastore.sync"}
 
-// An AccessToken is all that is kept of one. It changes only by being revoked.
-type AccessToken struct {
-	Digest    string    `json:"digest"`
-	Principal string    `json:"principal"`
-	Grants    []string  `json:"grants"`
-	Created   time.Time `json:"created"`
-	CreatedBy string    `json:"created_by"`
-	Expires   time.Time `json:"expires,omitzero"`
-	Revoked   bool      `json:"revoked,omitempty"`
+// OnAccessTokens calls f whenever [Store.Tokens] has changed.
+func (s *Store) OnAccessTokens(f func()) { s.tokenFeed.onChange = append(s.tokenFeed.onChange, f) }
 
-	Revision Revision `json:"-"`
-}
+// SyncAccessTokens brings [Store.Tokens] up to date, in one attempt.
+func (s *Store) SyncAccessTokens(t *loop.Task) error { return s.tokenFeed.sync(t) }
 
-// OnAccessTokens calls f with the tokens that were made or revoked. The mirror
-// then has every change to a token up to the highest revision among them.
-func (s *Store) OnAccessTokens(f func([]AccessToken)) { s.onAccess = append(s.onAccess, f) }
-
-// AccessTokens returns every token, oldest first.
-func (s *Store) AccessTokens() []AccessToken {
-	return slices.SortedFunc(maps.Values(s.access), func(a, b AccessToken) int {
-		return cmp.Or(a.Created.Compare(b.Created), strings.Compare(a.Digest, b.Digest))
+// PutAccessToken stores a new token, or revokes one as of its revision, and returns a revision at
+// which the store had that. Like [Store.Update], it goes on until the store answers.
+func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (revision Revision, _ error) {
+	key := tokenPrefix + token.Digest
+	txn := Txn{If: []Pair{{Key: key, Revision: token.Revision}}, Then: []Pair{{Key: key, Value: encode(token)}, versionPair(accessPrefix)}}
+	_ = Persist(t, func() (err error) {
+		// If the condition fails, an earlier attempt has won, or the token has been revoked or deleted by another.
+		if revision, err = s.kv.Commit(t, txn); err != nil {
+			return unreachable(err)
+		} else if revision == 0 {
+			revision, err = s.tokenFeed.latest(t)
+		}
+		return err
 	})
+	return revision, s.tokenFeed.await(t, revision)
 }
 
-// PutAccessToken stores a token or its revocation, and returns it as stored. Like
-// [Store.Update], it goes on until the store answers.
-func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (AccessToken, error) {
-	for {
-		if err := Persist(t, func() error { return s.Sync(t) }); err != nil {
-			return token, err
+// DeleteLapsedTokens deletes the tokens that had expired or been revoked by a time.
+// It returns when the first of the others lapses, which is zero if none ever does.
+func (s *Store) DeleteLapsedTokens(t *loop.Task, by time.Time) (next time.Time, _ error) {
+	var (
+		lapsed           []AccessToken
+		purged, purgedAt Revision
+	)
+	s.Aside(t, func() {
+		s.Tokens.mu.RLock()
+		defer s.Tokens.mu.RUnlock()
+		purged, purgedAt = s.Tokens.purged, s.Tokens.purgedAt
+		lapsed = s.Tokens.where(func(token *AccessToken) bool {
+			at := token.Lapses()
+			if at.After(by) && s.Tokens.current(token) && !cmp.Or(next, at).Before(at) {
+				next = at
+			}
+			return !at.IsZero() && !at.After(by)
+		})
+	})
+	for some := range slices.Chunk(lapsed, maxWrites) {
+		txn := Txn{If: []Pair{{Key: purgedKey, Revision: purgedAt}}}
+		for _, token := range some {
+			// Whoever has yet to hear of a revocation can no longer do so, and must read all the tokens again.
+			if !token.Revoked.IsZero() {
+				purged = max(purged, token.Revision)
+			}
+			txn.Then = append(txn.Then, Pair{Key: tokenPrefix + token.Digest})
 		}
-		stored, ok := s.access[token.Digest]
-		if stored.Revoked || ok && !token.Revoked {
-			return stored, nil
+		txn.Then = append(txn.Then, Pair{Key: purgedKey, Value: encode(purged)}, versionPair(accessPrefix))
+		var err error
+		if purgedAt, err = s.kv.Commit(t, txn); err != nil {
+			return next, unreachable(err)
+		} else if purgedAt == 0 {
+			break // Another node is at it, and its deletions bring another look.
 		}
-		// The next round finds out what became of it.
-		key := accessPrefix + token.Digest
-		_, _ = s.kv.Commit(t, Txn{If: []Pair{{Key: key, Revision: stored.Revision}}, Then: []Pair{{Key: key, Value: encode(token)}}})
 	}
+	return next, nil
 }
 
-// Spread has every node bring its mirror up to date, and names those that did not say that they had.
+// Spread has every node bring its access tokens up to date, and names those that did not say that they had.
 func (s *Store) Spread(t *loop.Task) (unconfirmed []string) {
 	_ = loop.Each(t, s.Nodes(), func(t *loop.Task, _ int, n Node) error {
 		if _, err := syncMethod.Call(t, s.endpoint, n.Name, &rpc.Nothing{}, spreadPatience); err != nil {
@@ -73,29 +94,5 @@ func (s *Store) Spread(t *loop.Task) (unconfirmed []string) {
 }
 
 func (s *Store) serveSync(t *loop.Task, _ string, _ *rpc.Nothing) (*rpc.Nothing, error) {
-	return &rpc.Nothing{}, s.Sync(t)
-}
-
-func (s *Store) absorbAccess(pairs []Pair) error {
-	var (
-		changed []AccessToken
-		failure error
-	)
-	for _, pair := range pairs {
-		if !strings.HasPrefix(pair.Key, accessPrefix) || pair.Value == nil {
-			continue
-		}
-		token := AccessToken{Revision: pair.Revision}
-		if err := decode(pair, &token); err != nil {
-			failure = err
-		} else if token.Revision > s.access[token.Digest].Revision {
-			s.access[token.Digest], changed = token, append(changed, token)
-		}
-	}
-	if len(changed) > 0 {
-		for _, f := range s.onAccess {
-			f(changed)
-		}
-	}
-	return failure
+	return &rpc.Nothing{}, s.SyncAccessTokens(t)
 }

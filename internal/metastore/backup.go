@@ -31,7 +31,8 @@ type Backup struct {
 
 // A BackedUpLog is a chain, and what was known of its open segment.
 type BackedUpLog struct {
-	Chain *chain.Chain `json:"chain"`
+	Chain   *chain.Chain              `json:"chain"`
+	Cursors map[string]batch.Position `json:"cursors,omitempty"`
 	// Mark is an edge up to which the open segment was committed.
 	Mark batch.Edge `json:"mark"`
 	// Last is set if the open segment was found to have no successor after the store
@@ -39,9 +40,9 @@ type BackedUpLog struct {
 	Last bool `json:"last,omitempty"`
 }
 
-// Backup returns the mirror as it is, with no marks.
+// Backup returns the mirror as it is, with no marks, and without what [Store.AddFeeds] adds.
 func (s *Store) Backup() *Backup {
-	b := &Backup{Format: format, Taken: s.endpoint.Now(), Tokens: s.AccessTokens()}
+	b := &Backup{Format: format, Taken: s.endpoint.Now()}
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
 	}
@@ -106,9 +107,7 @@ func (b *Backup) pairs(now time.Time) []Pair {
 		n.Swept = 0
 		pairs = append(pairs, Pair{Key: nodePrefix + n.Name, Value: encode(n)})
 	}
-	for _, token := range b.Tokens {
-		pairs = append(pairs, Pair{Key: accessPrefix + token.Digest, Value: encode(token)})
-	}
+	pairs = append(pairs, b.feedPairs()...)
 	for _, log := range b.Logs {
 		c := log.Chain
 		if !log.Last {

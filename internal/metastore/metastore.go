@@ -1,4 +1,4 @@
-// Package metastore keeps the chains, the nodes and the access tokens in a
+// Package metastore keeps the chains, the nodes, the cursors and the access tokens in a
 // linearizable store, and a mirror of them in this node's memory.
 //
 // Appends, reads and tail checks use only the mirror, which may be behind but
@@ -9,13 +9,16 @@
 //	probe                      rewritten to learn whether the store takes writes
 //	live/nodes/NAME            a node
 //	live/etcd                  the founding of the etcd protocol's cluster
-//	live/access/DIGEST         an access token
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
 //	live/logs/NAME/ID/NUMBER   a segment of the log with that ID
 //	dead/placements/ID         data that is to be deleted
 //	dead/nodes/NAME/ID         the part of that which a node holds
 //	dead/shared/ID             the part which no node holds
 //	dead/logs/ID               a deleted log whose segments are still listed
+//	cursors/records/NUMBER     some changes to cursors: see package cursors
+//	access/tokens/DIGEST       an access token
+//	access/purged              the last revocation whose token has been deleted
+//	cursors/version, access/version   written with each of the above: see feed.go
 //
 // Every change to a chain writes its head, so the head's revision is the chain's
 // version. No deletion under live/ carries news, so a mirror catches up by
@@ -33,6 +36,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/cursors"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -51,6 +55,12 @@ const (
 
 // A Store is one node's view of the metadata store.
 type Store struct {
+	// Cursors and Tokens may be used from any goroutine. On the loop, use them through [Store.Aside].
+	Cursors *cursors.Table
+	Tokens  *Tokens
+	// Offload, if set, runs work away from the loop, and then done on it.
+	Offload func(work, done func())
+
 	kv       KV
 	endpoint *rpc.Endpoint
 	logger   *slog.Logger
@@ -59,16 +69,18 @@ type Store struct {
 	versions  map[string]Revision // of chains, and of tombstones
 	deletions map[string][]uint64 // of tombstones
 	nodes     map[string]Node
-	access    map[string]AccessToken
 	// seen is a revision up to which the mirror has everything.
 	seen      Revision
 	loaded    bool
 	onLoaded  loop.Signal
 	advanced  loop.Signal // some version has
-	onAccess  []func([]AccessToken)
 	onChain   []func(name string)
 	onNodes   []func()
 	onGarbage []func(Bin)
+
+	cursorFeed, tokenFeed *feed
+	// cursorsWritten is the revision of this node's last change to cursors.
+	cursorsWritten Revision
 
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
@@ -79,11 +91,17 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
 		kv: kv, endpoint: e, logger: logger,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
-		access: map[string]AccessToken{}, deletions: map[string][]uint64{},
+		Cursors: new(cursors.Table), Tokens: new(Tokens), deletions: map[string][]uint64{},
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)
+	s.tokenFeed = &feed{store: s, prefix: accessPrefix, apply: s.Tokens.apply}
+	s.cursorFeed = &feed{store: s, prefix: cursorPrefix, apply: func(pairs []Pair, revision Revision, whole bool) error {
+		return applyCursors(s.Cursors, pairs, revision, whole)
+	}}
 	e.Go(s.mirror)
+	e.Go(s.cursorFeed.run)
+	e.Go(s.tokenFeed.run)
 	return s
 }
 
@@ -168,8 +186,12 @@ func (s *Store) mirror(t *loop.Task) {
 		if err == nil {
 			backoff.Reset()
 			s.announceGarbage(Unsorted, Shared, NodeBin(s.endpoint.Name)) // Only a watch brings news of it.
+			s.cursorFeed.interrupted()
+			s.tokenFeed.interrupted()
 			intact := true
 			err = s.kv.Watch(t, s.seen, func(pairs []Pair) {
+				s.cursorFeed.watched(pairs)
+				s.tokenFeed.watched(pairs)
 				if intact = intact && s.absorb(pairs) == nil; intact && len(pairs) > 0 {
 					s.seen = max(s.seen, pairs[0].Revision)
 				}
@@ -183,7 +205,7 @@ func (s *Store) mirror(t *loop.Task) {
 // absorb merges pairs into the mirror. For each log that they mention, they must
 // hold every key written between the mirror's version and their head's.
 func (s *Store) absorb(pairs []Pair) error {
-	errs := []error{s.absorbAccess(pairs)}
+	var errs []error
 	byLog := map[string][]Pair{}
 	for _, pair := range pairs {
 		if rest, ok := strings.CutPrefix(pair.Key, logPrefix); ok && pair.Value != nil {

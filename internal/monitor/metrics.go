@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -116,7 +115,7 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	survey, err := m.survey()
 	if err == nil {
 		fromLoop, err = look(m, "metrics", func(t *loop.Task) sample {
-			return slices.Concat(sampleSurvey(survey), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), m.sampleLogs(survey))
+			return slices.Concat(sampleSurvey(survey), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), m.sampleLogs(t, survey))
 		})
 	}
 	if err != nil {
@@ -222,7 +221,7 @@ func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
 	return s
 }
 
-func (m *Monitor) sampleLogs(survey *engine.Survey) (s sample) {
+func (m *Monitor) sampleLogs(t *loop.Task, survey *engine.Survey) (s sample) {
 	e := m.server.Engine
 	for _, c := range e.Store.Chains() {
 		own := e.Sequencers.Sequencer(e.Logs.Get(c.Name))
@@ -241,8 +240,12 @@ func (m *Monitor) sampleLogs(survey *engine.Survey) (s sample) {
 				add(&s, logCopies, *l.Copies, c.Name)
 			}
 		}
-		if len(c.Cursors) > 0 {
-			add(&s, cursorLag, tail-min(tail, slices.Min(slices.Collect(maps.Values(c.Cursors)))), c.Name)
+		var (
+			slowest batch.Position
+			held    bool
+		)
+		if e.Store.Aside(t, func() { slowest, held = e.Store.Cursors.Slowest(c.ID) }); held {
+			add(&s, cursorLag, tail-min(tail, slowest), c.Name)
 		}
 	}
 	return s

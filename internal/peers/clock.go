@@ -22,6 +22,15 @@ func (t *Table) Reached() time.Time {
 	return earliest
 }
 
+// Now is this node's clock, unless that disagrees with the majority's.
+func (t *Table) Now() time.Time {
+	now := t.endpoint.Now()
+	if agreed := t.DateOf(now.Add(-pingTimeout)); !agreed.IsZero() && now.Sub(agreed).Abs() > maxSkew {
+		return agreed
+	}
+	return now
+}
+
 // DateOf returns a date for an event that this node had seen by the given time of its own.
 // The date is never before the event, because a majority of the clocks, read after the
 // event, had not passed it. It is the zero time until such a majority answers and agrees.

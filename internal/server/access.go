@@ -17,17 +17,32 @@ const mirrorWait = 500 * time.Millisecond
 
 var errUnguarded = api.Errorf(api.Error_INVALID, "this cluster has no access control: its nodes were started without --certs")
 
-// fillKeyring keeps the keyring in step with the mirror of the metadata store. It runs on the loop.
+// maxTokenBytes is how much of the metadata store the access tokens may take. That is about 400,000 of them.
+const maxTokenBytes = 128 << 20
+
+// clockEvery is how often the keyring is told the time that the nodes agree on.
+const clockEvery = 10 * time.Second
+
+// fillKeyring keeps the keyring in step with the mirror of the metadata store. No token passes through the loop.
 func (s *Server) fillKeyring() {
-	update := func(tokens []metastore.AccessToken) {
-		s.Keyring.Update(s.Cluster, latestRevision(tokens), describeAccessTokens(tokens...))
-	}
 	// An empty mirror may be waiting for a restore, whose tokens name the old cluster.
 	// Until the keyring is first updated, it calls no token wrong.
-	if tokens := s.Engine.Store.AccessTokens(); len(tokens) > 0 {
-		update(tokens)
-	}
-	s.Engine.Store.OnAccessTokens(update)
+	s.Engine.Store.Tokens.Observe(func(news metastore.TokenNews) {
+		if tokens := describeAccessTokens(news.Changed...); news.Whole {
+			s.Keyring.Replace(s.Cluster, int64(news.Revision), tokens)
+		} else {
+			s.Keyring.Update(s.Cluster, int64(news.Revision), tokens, news.Deleted...)
+		}
+	})
+	s.Loop.Post(func() {
+		tell := func() {
+			now := s.Engine.Peers.Now()
+			s.Loop.Offload(func(context.Context) { s.Keyring.SetTime(now) }, func() {})
+		}
+		s.Engine.Peers.OnChange(tell)
+		s.Loop.Every(clockEvery, tell)
+		tell()
+	})
 }
 
 // CreateAccessToken implements [api.AccessServer].
@@ -38,9 +53,12 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 	if err := access.Check(req.Principal, req.Grants); err != nil {
 		return nil, err
 	}
+	if s.Engine.Store.Tokens.Bytes() >= maxTokenBytes {
+		return nil, api.Errorf(api.Error_INVALID, "there are too many access tokens: revoke some, and wait a minute for them to be deleted")
+	}
 	secret, digest := access.NewSecret()
 	token := metastore.AccessToken{
-		Digest: digest, Principal: req.Principal, Grants: req.Grants, Created: time.Now().UTC(), CreatedBy: access.From(ctx).Principal(),
+		Digest: digest, Principal: req.Principal, Grants: req.Grants, Created: s.Keyring.Now().UTC(), CreatedBy: access.From(ctx).Principal(),
 	}
 	if req.Ttl != nil {
 		if token.Expires = token.Created.Add(req.Ttl.AsDuration()); !token.Expires.After(token.Created) {
@@ -48,20 +66,25 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 		}
 	}
 	return call(ctx, s, func(t *loop.Task) (*api.CreateAccessTokenResponse, error) {
-		token, err := s.Engine.Store.PutAccessToken(t, token)
+		revision, err := s.Engine.Store.PutAccessToken(t, token)
 		if err != nil {
 			return nil, err
 		}
-		return &api.CreateAccessTokenResponse{Text: s.Keyring.Text(int64(token.Revision), secret), AccessToken: describeAccessTokens(token)[0]}, nil
+		return &api.CreateAccessTokenResponse{Text: s.Keyring.Text(int64(revision), secret), AccessToken: describeAccessTokens(token)[0]}, nil
 	})
 }
 
 // ListAccessTokens implements [api.AccessServer].
-func (s *Server) ListAccessTokens(ctx context.Context, _ *api.ListAccessTokensRequest) (*api.ListAccessTokensResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.ListAccessTokensResponse, error) {
-		err := s.Engine.Store.Sync(t)
-		return &api.ListAccessTokensResponse{AccessTokens: describeAccessTokens(s.Engine.Store.AccessTokens()...)}, err
-	})
+func (s *Server) ListAccessTokens(ctx context.Context, req *api.ListAccessTokensRequest) (*api.ListAccessTokensResponse, error) {
+	if err := s.Loop.Do(ctx, s.Engine.Store.SyncAccessTokens); err != nil {
+		return nil, public(err)
+	}
+	page := s.Engine.Store.Tokens.Page(metastore.Revision(req.After))
+	response := &api.ListAccessTokensResponse{AccessTokens: describeAccessTokens(page.Tokens...)}
+	if page.More {
+		response.Next = int64(page.Revision)
+	}
+	return response, nil
 }
 
 // RevokeAccessToken implements [api.AccessServer].
@@ -69,21 +92,22 @@ func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTok
 	// A caller that revokes its own token should not be cut off before it has the answer.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 	defer cancel()
+	store := s.Engine.Store
+	if err := s.Loop.Do(ctx, store.SyncAccessTokens); err != nil {
+		return nil, public(err)
+	}
+	found := store.Tokens.Where(func(token *metastore.AccessToken) bool { return token.Digest[:access.IDLength] == req.Id })
+	if len(found) == 0 {
+		return nil, api.Errorf(api.Error_INVALID, "no access token has that ID; one that expires or is revoked is deleted a minute later")
+	}
 	return call(ctx, s, func(t *loop.Task) (*api.RevokeAccessTokenResponse, error) {
-		store := s.Engine.Store
-		if err := store.Sync(t); err != nil {
-			return nil, err
-		}
-		for _, token := range store.AccessTokens() {
-			if token.Digest[:access.IDLength] == req.Id {
-				token.Revoked = true
-				if _, err := store.PutAccessToken(t, token); err != nil {
-					return nil, err
-				}
-				return &api.RevokeAccessTokenResponse{Unconfirmed: store.Spread(t)}, nil
+		if token := found[0]; token.Revoked.IsZero() {
+			token.Revoked = s.Engine.Peers.Now().UTC()
+			if _, err := store.PutAccessToken(t, token); err != nil {
+				return nil, err
 			}
 		}
-		return nil, api.Errorf(api.Error_INVALID, "no access token has that ID")
+		return &api.RevokeAccessTokenResponse{Unconfirmed: store.Spread(t)}, nil
 	})
 }
 
@@ -95,31 +119,23 @@ func (s *Server) MirrorAccessTokens(ctx context.Context, req *api.MirrorAccessTo
 	waiting, cancel := context.WithTimeout(ctx, mirrorWait)
 	defer cancel()
 	s.Keyring.Await(waiting, req.After)
-	return call(ctx, s, func(*loop.Task) (*api.MirrorAccessTokensResponse, error) {
-		tokens := s.Engine.Store.AccessTokens()
-		response := &api.MirrorAccessTokensResponse{Cluster: s.Cluster, Revision: latestRevision(tokens)}
-		for _, token := range tokens {
-			if int64(token.Revision) > req.After && len(access.Grants(token.Grants).On(req.Log)) > 0 {
-				token.Grants = access.Grants(token.Grants).On(req.Log)
-				response.AccessTokens = append(response.AccessTokens, describeAccessTokens(token)...)
-			}
-		}
-		return response, nil
-	})
-}
-
-func latestRevision(tokens []metastore.AccessToken) (latest int64) {
-	for _, token := range tokens {
-		latest = max(latest, int64(token.Revision))
+	page := s.Engine.Store.Tokens.Page(metastore.Revision(req.After))
+	response := &api.MirrorAccessTokensResponse{
+		Cluster: s.Cluster, Revision: int64(page.Revision), More: page.More, Purged: int64(page.Purged), Now: timestamppb.New(s.Keyring.Now()),
 	}
-	return latest
+	for _, token := range page.Tokens {
+		if token.Grants = access.Grants(token.Grants).On(req.Log); len(token.Grants) > 0 {
+			response.AccessTokens = append(response.AccessTokens, describeAccessTokens(token)...)
+		}
+	}
+	return response, nil
 }
 
 func describeAccessTokens(tokens ...metastore.AccessToken) (all []*api.AccessToken) {
 	for _, token := range tokens {
 		described := &api.AccessToken{
 			Id: token.Digest[:access.IDLength], Digest: token.Digest, Principal: token.Principal, Grants: token.Grants,
-			Created: timestamppb.New(token.Created), CreatedBy: token.CreatedBy, Revoked: token.Revoked,
+			Created: timestamppb.New(token.Created), CreatedBy: token.CreatedBy, Revoked: !token.Revoked.IsZero(),
 		}
 		if !token.Expires.IsZero() {
 			described.Expires = timestamppb.New(token.Expires)

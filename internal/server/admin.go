@@ -67,17 +67,18 @@ func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapRespo
 func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.GetChainResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.GetChainResponse, error) {
 		log, err := s.Engine.Logs.Latest(t, req.Log)
+		if err == nil {
+			err = metastore.Persist(t, func() error { return s.Engine.Store.SyncCursors(t) })
+		}
 		if err != nil {
 			return nil, err
 		}
 		c := log.Chain
 		response := &api.GetChainResponse{
-			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), Cursors: map[string]uint64{},
+			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c),
 			Policy: describePolicy(c.Policy),
 		}
-		for name, p := range c.Cursors {
-			response.Cursors[name] = uint64(p)
-		}
+		s.Engine.Store.Aside(t, func() { s.listCursors(c.ID, req.CursorPrefix, response) })
 		for segment := range c.Segments.All() {
 			t.Breathe(len(response.Segments))
 			response.Segments = append(response.Segments, s.describe(segment))

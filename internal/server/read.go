@@ -159,41 +159,10 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 	})
 }
 
-// Identify implements [api.LogServer].
-func (s *Server) Identify(ctx context.Context, req *api.IdentifyRequest) (*api.IdentifyResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.IdentifyResponse, error) {
-		log, err := s.Engine.Logs.Latest(t, req.Log)
-		if err != nil {
-			return nil, err
-		}
-		return &api.IdentifyResponse{LogId: log.Chain.ID}, nil
-	})
-}
-
 // Trim implements [api.LogServer].
 func (s *Server) Trim(ctx context.Context, req *api.TrimRequest) (*api.TrimResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.TrimResponse, error) {
 		point, err := s.Engine.Trim(t, ref(req), batch.Position(req.Before))
 		return &api.TrimResponse{TrimPoint: uint64(point)}, err
-	})
-}
-
-// SetCursor implements [api.LogServer].
-func (s *Server) SetCursor(ctx context.Context, req *api.SetCursorRequest) (*api.SetCursorResponse, error) {
-	if err := ownCursor(ctx, req.Log, req.Name); err != nil {
-		return nil, err
-	}
-	return call(ctx, s, func(t *loop.Task) (*api.SetCursorResponse, error) {
-		return &api.SetCursorResponse{}, s.Engine.SetCursor(t, ref(req), req.Name, batch.Position(req.Position))
-	})
-}
-
-// DeleteCursor implements [api.LogServer].
-func (s *Server) DeleteCursor(ctx context.Context, req *api.DeleteCursorRequest) (*api.DeleteCursorResponse, error) {
-	if err := ownCursor(ctx, req.Log, req.Name); err != nil {
-		return nil, err
-	}
-	return call(ctx, s, func(t *loop.Task) (*api.DeleteCursorResponse, error) {
-		return &api.DeleteCursorResponse{}, s.Engine.DeleteCursor(t, ref(req), req.Name)
 	})
 }

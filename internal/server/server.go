@@ -45,6 +45,9 @@ type Server struct {
 	budget                           *budget
 	startingReads, startingFollowers *budget
 	writers                          writerPool
+
+	lookups       rounds[engine.Ref, engine.Lookup]
+	cursorChanges rounds[engine.CursorChange, error]
 }
 
 // New returns a server for an engine.
@@ -54,8 +57,9 @@ func New(config Config) *Server {
 		startingReads:     newBudget("reads", maxStarting, maxWaitingReads, maxReadWait),
 		startingFollowers: newBudget("new followers", maxStarting, maxWaitingReads, maxReadWait),
 	}
+	s.lookups.serve, s.cursorChanges.serve = s.lookUp, s.changeCursors
 	if s.Keyring != nil {
-		s.Loop.Post(s.fillKeyring)
+		s.fillKeyring()
 	}
 	return s
 }

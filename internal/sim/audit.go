@@ -26,6 +26,8 @@ type auditor struct {
 	versions map[int64]*chain.Chain
 	logs     map[uint64]*auditedLog // by the ID of the chain
 
+	// cursors are those that a client has been told are set, and has not begun to change.
+	cursors []*heldCursor
 	// sealTimes say when each segment's end was recorded, by the ID of the segment.
 	sealTimes map[uint64]time.Duration
 
@@ -77,11 +79,7 @@ func (a *auditor) chainChanged(name string) {
 		w.violate("log %s went from trim point %d to %d, and its first segment starts at %d", name, old.Trim, c.Trim, c.Segments.At(0).Start)
 	}
 	a.checkAges(old, c)
-	for cursor, p := range c.Cursors {
-		if p < c.Trim {
-			w.violate("log %s is trimmed to %d, past %s at %d", name, c.Trim, cursor, p)
-		}
-	}
+	a.checkCursors(c)
 	for i := range old.Segments.Len() - 1 {
 		was := old.Segments.At(i)
 		if s := c.Segment(was.Number); s == nil {

@@ -40,6 +40,7 @@ func (l *workload) start() {
 	l.every(2*l.plan.ReadGap, l.readSome)
 	l.startGreed()
 	l.every(l.plan.TrimGap, l.trimSome)
+	l.keepCursors()
 	l.every(l.plan.MoveGap, l.moveSome)
 	for range 1 + l.IntN(2) {
 		l.every(l.plan.SwapGap, func(t *loop.Task) { _ = l.swap(t, l.anyMachine(), l.drawWish(), l.patience()) })
@@ -142,14 +143,6 @@ func (l *workload) readSome(t *loop.Task) {
 
 func (l *workload) trimSome(t *loop.Task) {
 	l.showChain()
-	if cursor := l.tail; l.chance(0.2) {
-		l.operate(t, func(t *loop.Task, e *engine.Engine) error {
-			if l.chance(0.5) {
-				return e.DeleteCursor(t, engine.Ref{Name: l.name}, "cursor")
-			}
-			return e.SetCursor(t, engine.Ref{Name: l.name}, "cursor", cursor)
-		})
-	}
 	_ = l.trim(t, l.anyMachine(), l.tail-min(l.tail, batch.Position(pick(l.dice, 0, 1, 10, 50))), l.patience())
 }
 

@@ -4,7 +4,7 @@ import { drawCharts } from "./charts.js";
 import { $, count, duration, html, pill, plural, quiet, show, size, table, when } from "./dom.js";
 import { drawTrack } from "./track.js";
 
-const maxHandovers = 200;
+const maxHandovers = 200, maxCursors = 100;
 
 export function drawLog({ name, chain, tail, activity, samples }) {
   const open = chain.segments.at(-1), latest = samples.at(-1);
@@ -33,11 +33,11 @@ function drawHandovers(chain) {
 
 function drawReaders(chain, tail, activity) {
   const all = [
-    ...Object.entries(chain.cursors).map(([name, position]) => ({ name, at: "cursor", position })),
+    ...Object.entries(chain.cursors).sort(([, a], [, b]) => a - b).slice(0, maxCursors).map(([name, position]) => ({ name, at: "cursor", position })),
     ...activity.nodes.flatMap((node) => node.readers.map((r) => ({ name: r.client, at: node.name, position: r.position }))),
   ];
   const rows = all.map((r) => [r.name, quiet(r.at), count(Math.max(0, tail - r.position))]);
-  const unlisted = activity.nodes.reduce((n, node) => n + node.reader_count - node.readers.length, 0);
+  const unlisted = activity.nodes.reduce((n, node) => n + node.reader_count - node.readers.length, Math.max(0, chain.cursor_count - maxCursors));
   if (unlisted > 0) rows.push([quiet(`and ${plural(unlisted, "reader")} further ahead`), "", ""]);
   if (rows.length === 0) rows.push([quiet("Nobody is reading."), "", ""]);
   show($("readers"), table(["Reader", "At", "Entries behind"], rows));

@@ -26,7 +26,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aswitchyard/v1/access.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcb\x01\n\x0b\x41\x63\x63\x65ssToken\x12\n\n\x02id\x18\x01 \x01(\t\x12\x11\n\tprincipal\x18\x02 \x01(\t\x12\x0e\n\x06grants\x18\x03 \x03(\t\x12+\n\x07\x63reated\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\ncreated_by\x18\x05 \x01(\t\x12+\n\x07\x65xpires\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07revoked\x18\x07 \x01(\x08\x12\x0e\n\x06\x64igest\x18\x08 \x01(\t\"e\n\x18\x43reateAccessTokenRequest\x12\x11\n\tprincipal\x18\x01 \x01(\t\x12\x0e\n\x06grants\x18\x02 \x03(\t\x12&\n\x03ttl\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\"[\n\x19\x43reateAccessTokenResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\x12\x30\n\x0c\x61\x63\x63\x65ss_token\x18\x02 \x01(\x0b\x32\x1a.switchyard.v1.AccessToken\"\x19\n\x17ListAccessTokensRequest\"M\n\x18ListAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\"&\n\x18RevokeAccessTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t\"0\n\x19RevokeAccessTokenResponse\x12\x13\n\x0bunconfirmed\x18\x01 \x03(\t\"7\n\x19MirrorAccessTokensRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x03\"r\n\x1aMirrorAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x0f\n\x07\x63luster\x18\x03 \x01(\t2\xa8\x03\n\x06\x41\x63\x63\x65ss\x12\x66\n\x11\x43reateAccessToken\x12\'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12\x63\n\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a\'.switchyard.v1.ListAccessTokensResponse\x12\x66\n\x11RevokeAccessToken\x12\'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12i\n\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aswitchyard/v1/access.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcb\x01\n\x0b\x41\x63\x63\x65ssToken\x12\n\n\x02id\x18\x01 \x01(\t\x12\x11\n\tprincipal\x18\x02 \x01(\t\x12\x0e\n\x06grants\x18\x03 \x03(\t\x12+\n\x07\x63reated\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\ncreated_by\x18\x05 \x01(\t\x12+\n\x07\x65xpires\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07revoked\x18\x07 \x01(\x08\x12\x0e\n\x06\x64igest\x18\x08 \x01(\t\"e\n\x18\x43reateAccessTokenRequest\x12\x11\n\tprincipal\x18\x01 \x01(\t\x12\x0e\n\x06grants\x18\x02 \x03(\t\x12&\n\x03ttl\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\"[\n\x19\x43reateAccessTokenResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\x12\x30\n\x0c\x61\x63\x63\x65ss_token\x18\x02 \x01(\x0b\x32\x1a.switchyard.v1.AccessToken\"(\n\x17ListAccessTokensRequest\x12\r\n\x05\x61\x66ter\x18\x01 \x01(\x03\"[\n\x18ListAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x0c\n\x04next\x18\x02 \x01(\x03\"&\n\x18RevokeAccessTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t\"0\n\x19RevokeAccessTokenResponse\x12\x13\n\x0bunconfirmed\x18\x01 \x03(\t\"7\n\x19MirrorAccessTokensRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x03\"\xb9\x01\n\x1aMirrorAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x0f\n\x07\x63luster\x18\x03 \x01(\t\x12\x0c\n\x04more\x18\x04 \x01(\x08\x12\x0e\n\x06purged\x18\x05 \x01(\x03\x12\'\n\x03now\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp2\xa8\x03\n\x06\x41\x63\x63\x65ss\x12\x66\n\x11\x43reateAccessToken\x12\'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12\x63\n\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a\'.switchyard.v1.ListAccessTokensResponse\x12\x66\n\x11RevokeAccessToken\x12\'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12i\n\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -41,17 +41,17 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CREATEACCESSTOKENRESPONSE']._serialized_start=419
   _globals['_CREATEACCESSTOKENRESPONSE']._serialized_end=510
   _globals['_LISTACCESSTOKENSREQUEST']._serialized_start=512
-  _globals['_LISTACCESSTOKENSREQUEST']._serialized_end=537
-  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_start=539
-  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_end=616
-  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_start=618
-  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_end=656
-  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_start=658
-  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_end=706
-  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_start=708
-  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_end=763
-  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_start=765
-  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_end=879
-  _globals['_ACCESS']._serialized_start=882
-  _globals['_ACCESS']._serialized_end=1306
+  _globals['_LISTACCESSTOKENSREQUEST']._serialized_end=552
+  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_start=554
+  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_end=645
+  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_start=647
+  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_end=685
+  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_start=687
+  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_end=735
+  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_start=737
+  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_end=792
+  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_start=795
+  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_end=980
+  _globals['_ACCESS']._serialized_start=983
+  _globals['_ACCESS']._serialized_end=1407
 # @@protoc_insertion_point(module_scope)

@@ -131,12 +131,17 @@ Global___CreateAccessTokenResponse: _TypeAlias = CreateAccessTokenResponse  # no
 class ListAccessTokensRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    AFTER_FIELD_NUMBER: _builtins.int
+    after: _builtins.int
+    """The next of the previous page, or zero for the first."""
     def __init__(
         self,
+        *,
+        after: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after", b"after"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -147,16 +152,20 @@ class ListAccessTokensResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     ACCESS_TOKENS_FIELD_NUMBER: _builtins.int
+    NEXT_FIELD_NUMBER: _builtins.int
+    next: _builtins.int
+    """Zero on the last page. A token that is revoked meanwhile is listed again on a later one."""
     @_builtins.property
     def access_tokens(self) -> _containers.RepeatedCompositeFieldContainer[Global___AccessToken]: ...
     def __init__(
         self,
         *,
         access_tokens: _abc.Iterable[Global___AccessToken] | None = ...,
+        next: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["access_tokens", b"access_tokens"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["access_tokens", b"access_tokens", "next", b"next"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -235,11 +244,24 @@ class MirrorAccessTokensResponse(_message.Message):
     ACCESS_TOKENS_FIELD_NUMBER: _builtins.int
     REVISION_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    MORE_FIELD_NUMBER: _builtins.int
+    PURGED_FIELD_NUMBER: _builtins.int
+    NOW_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
     cluster: _builtins.str
+    more: _builtins.bool
+    """There is another page, after this revision."""
+    purged: _builtins.int
+    """A token is deleted a minute after it is revoked. If this is above the revision that the
+    caller had reached, it has missed a revocation, and must start again from zero.
+    """
     @_builtins.property
     def access_tokens(self) -> _containers.RepeatedCompositeFieldContainer[Global___AccessToken]:
         """Those that grant something on the log and were made or revoked after the given revision."""
+
+    @_builtins.property
+    def now(self) -> _timestamp_pb2.Timestamp:
+        """The cluster's time, by which tokens expire."""
 
     def __init__(
         self,
@@ -247,10 +269,13 @@ class MirrorAccessTokensResponse(_message.Message):
         access_tokens: _abc.Iterable[Global___AccessToken] | None = ...,
         revision: _builtins.int = ...,
         cluster: _builtins.str = ...,
+        more: _builtins.bool = ...,
+        purged: _builtins.int = ...,
+        now: _timestamp_pb2.Timestamp | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["now", b"now"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["access_tokens", b"access_tokens", "cluster", b"cluster", "revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["access_tokens", b"access_tokens", "cluster", b"cluster", "more", b"more", "now", b"now", "purged", b"purged", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

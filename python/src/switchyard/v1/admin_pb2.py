@@ -26,7 +26,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"c\n\x06Layout\x12\x10\n\x08protocol\x18\x01 \x01(\t\x12\x10\n\x08replicas\x18\x02 \x01(\r\x12\x0f\n\x07stripes\x18\x03 \x01(\r\x12\r\n\x05nodes\x18\x04 \x03(\t\x12\x15\n\rsegment_bytes\x18\x05 \x01(\x04\"m\n\x10\x43reateLogRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06layout\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Layout\x12\x12\n\nrequest_id\x18\x03 \x01(\x04\x12\x11\n\tconfirmed\x18\n \x01(\x08\"\x13\n\x11\x43reateLogResponse\"F\n\x10\x44\x65leteLogRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x02 \x01(\x04\x12\x11\n\tconfirmed\x18\x03 \x01(\x08\"\x13\n\x11\x44\x65leteLogResponse\"\x11\n\x0fListLogsRequest\";\n\x10ListLogsResponse\x12\'\n\x04logs\x18\x01 \x03(\x0b\x32\x19.switchyard.v1.LogSummary\"\xba\x01\n\nLogSummary\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08protocol\x18\x02 \x01(\t\x12\x11\n\tsequencer\x18\x03 \x01(\t\x12\x12\n\ntrim_point\x18\x04 \x01(\x04\x12\x10\n\x08segments\x18\x05 \x01(\x04\x12\x14\n\x0csealed_bytes\x18\x06 \x01(\x04\x12\x13\n\x0bswapping_to\x18\x07 \x01(\t\x12(\n\x06status\x18\x10 \x01(\x0b\x32\x18.switchyard.v1.LogStatus\"\xe5\x01\n\tLogStatus\x12\x11\n\x04tail\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x1a\n\x12\x65ntries_per_second\x18\x02 \x01(\x01\x12.\n\x0blatency_p50\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12.\n\x0blatency_p99\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0f\n\x07\x62\x61\x63klog\x18\x05 \x01(\x04\x12\x13\n\x06\x63opies\x18\x06 \x01(\rH\x01\x88\x01\x01\x12\x0f\n\x07serving\x18\x07 \x01(\x08\x42\x07\n\x05_tailB\t\n\x07_copies\"h\n\x0bSwapRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06layout\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Layout\x12\x12\n\nrequest_id\x18\x03 \x01(\x04\x12\x11\n\tconfirmed\x18\n \x01(\x08\"7\n\x0cSwapResponse\x12\'\n\x07segment\x18\x01 \x01(\x0b\x32\x16.switchyard.v1.Segment\"\x1e\n\x0fGetChainRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\"\x8c\x02\n\x10GetChainResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x12\n\ntrim_point\x18\x02 \x01(\x04\x12(\n\x08segments\x18\x03 \x03(\x0b\x32\x16.switchyard.v1.Segment\x12\x13\n\x0bswapping_to\x18\x04 \x01(\t\x12=\n\x07\x63ursors\x18\x05 \x03(\x0b\x32,.switchyard.v1.GetChainResponse.CursorsEntry\x12%\n\x06policy\x18\x06 \x01(\x0b\x32\x15.switchyard.v1.Policy\x1a.\n\x0c\x43ursorsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\"\xc3\x02\n\x07Segment\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\r\n\x05start\x18\x02 \x01(\x04\x12\x10\n\x03\x65nd\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x10\n\x08protocol\x18\x04 \x01(\t\x12\x11\n\tsequencer\x18\x05 \x01(\t\x12\r\n\x05nodes\x18\x06 \x03(\t\x12\r\n\x05\x62ytes\x18\x07 \x01(\x04\x12*\n\x06opened\x18\x08 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0e\n\x06reason\x18\t \x01(\t\x12\n\n\x02\x62y\x18\n \x01(\t\x12(\n\x05pause\x18\x0b \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x18\n\x10under_replicated\x18\x0c \x01(\x08\x12\x10\n\x08location\x18\r \x01(\t\x12\x0e\n\x06moving\x18\x0e \x01(\x08\x12\x0e\n\x06mirror\x18\x14 \x01(\tB\x06\n\x04_end\"\x0f\n\rStatusRequest\"\xf4\x01\n\x0eStatusResponse\x12\x0f\n\x07healthy\x18\x01 \x01(\x08\x12!\n\x19under_replicated_segments\x18\x02 \x01(\x04\x12\x17\n\x0fmetadata_leader\x18\x03 \x01(\t\x12(\n\x05nodes\x18\x04 \x03(\x0b\x32\x19.switchyard.v1.NodeStatus\x12\'\n\x04logs\x18\x05 \x03(\x0b\x32\x19.switchyard.v1.LogSummary\x12\x10\n\x08problems\x18\x06 \x03(\t\x12\x1e\n\x16under_replicated_bytes\x18\x07 \x01(\x04\x12\x10\n\x08warnings\x18\x10 \x03(\t\"\xda\x01\n\nNodeStatus\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08\x65ndpoint\x18\x02 \x01(\t\x12\x0c\n\x04zone\x18\x03 \x01(\t\x12\r\n\x05state\x18\x04 \x01(\t\x12\x12\n\nfree_bytes\x18\x05 \x01(\x04\x12\x12\n\nused_bytes\x18\x06 \x01(\x04\x12\x17\n\x0fmetadata_member\x18\x07 \x01(\x08\x12\x0f\n\x07version\x18\x08 \x01(\t\x12\x13\n\x0b\x65tcd_member\x18\x10 \x01(\x08\x12(\n\x05\x66sync\x18\t \x01(\x0b\x32\x19.google.protobuf.Duration\" \n\x10VouchNodeRequest\x12\x0c\n\x04node\x18\x01 \x01(\t\"\x13\n\x11VouchNodeResponse\"+\n\x15\x42\x61\x63kupMetadataRequest\x12\x12\n\nstore_lost\x18\x01 \x01(\x08\"&\n\x16\x42\x61\x63kupMetadataResponse\x12\x0c\n\x04part\x18\x01 \x01(\x0c\"1\n\x11RetireNodeRequest\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06\x63\x61ncel\x18\x02 \x01(\x08\"\x14\n\x12RetireNodeResponse\"\x89\x01\n\x13MoveSegmentsRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x10\n\x08protocol\x18\x02 \x01(\t\x12\x10\n\x08location\x18\x03 \x01(\t\x12\x0e\n\x06mirror\x18\x05 \x01(\t\x12\x13\n\x06\x62\x65\x66ore\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x11\n\tconfirmed\x18\n \x01(\x08\x42\t\n\x07_before\"&\n\x14MoveSegmentsResponse\x12\x0e\n\x06\x62\x65\x66ore\x18\x01 \x01(\x04\"9\n\x12GetProgressRequest\x12\x0e\n\x04node\x18\x01 \x01(\tH\x00\x12\r\n\x03log\x18\x02 \x01(\tH\x00\x42\x04\n\x02of\"f\n\x08Progress\x12\x0c\n\x04\x64one\x18\x01 \x01(\x08\x12\x15\n\rsegments_left\x18\x02 \x01(\x04\x12\x12\n\nbytes_left\x18\x03 \x01(\x04\x12\r\n\x05stuck\x18\x04 \x03(\t\x12\x12\n\nimpossible\x18\x05 \x01(\t\"\x16\n\x14GetRedundancyRequest\"\xb6\x02\n\x06Policy\x12\x14\n\x0cretain_bytes\x18\x01 \x01(\x04\x12-\n\nretain_age\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x14\n\x0c\x63ursor_bytes\x18\x03 \x01(\x04\x12-\n\ncursor_age\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x12\n\narchive_to\x18\x05 \x01(\t\x12\x30\n\rarchive_after\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x16\n\x0e\x61rchive_mirror\x18\x07 \x01(\t\x12/\n\x0c\x64\x65\x64up_window\x18\x0f \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x13\n\x0b\x64\x65\x64up_bytes\x18\x10 \x01(\x04\"i\n\x10SetPolicyRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06policy\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Policy\x12\x0e\n\x06log_id\x18\x03 \x01(\x04\x12\x11\n\tconfirmed\x18\x04 \x01(\x08\"\x13\n\x11SetPolicyResponse\"s\n\x11\x41\x63\x63\x65ptLossRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x0f\n\x07segment\x18\x02 \x01(\x04\x12\x19\n\x0cgive_up_from\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x0e\n\x06log_id\x18\x05 \x01(\x04\x42\x0f\n\r_give_up_fromJ\x04\x08\x03\x10\x04\".\n\x12\x41\x63\x63\x65ptLossResponse\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x04\x12\n\n\x02to\x18\x02 \x01(\x04\x32\xe3\x08\n\x05\x41\x64min\x12N\n\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n\x08ListLogs\x12\x1e.switchyard.v1.ListLogsRequest\x1a\x1f.switchyard.v1.ListLogsResponse\x12?\n\x04Swap\x12\x1a.switchyard.v1.SwapRequest\x1a\x1b.switchyard.v1.SwapResponse\x12K\n\x08GetChain\x12\x1e.switchyard.v1.GetChainRequest\x1a\x1f.switchyard.v1.GetChainResponse\x12\x45\n\x06Status\x12\x1c.switchyard.v1.StatusRequest\x1a\x1d.switchyard.v1.StatusResponse\x12N\n\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponse\x12_\n\x0e\x42\x61\x63kupMetadata\x12$.switchyard.v1.BackupMetadataRequest\x1a%.switchyard.v1.BackupMetadataResponse0\x01\x12Q\n\nRetireNode\x12 .switchyard.v1.RetireNodeRequest\x1a!.switchyard.v1.RetireNodeResponse\x12W\n\x0cMoveSegments\x12\".switchyard.v1.MoveSegmentsRequest\x1a#.switchyard.v1.MoveSegmentsResponse\x12I\n\x0bGetProgress\x12!.switchyard.v1.GetProgressRequest\x1a\x17.switchyard.v1.Progress\x12M\n\rGetRedundancy\x12#.switchyard.v1.GetRedundancyRequest\x1a\x17.switchyard.v1.Progress\x12N\n\tSetPolicy\x12\x1f.switchyard.v1.SetPolicyRequest\x1a .switchyard.v1.SetPolicyResponse\x12Q\n\nAcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"c\n\x06Layout\x12\x10\n\x08protocol\x18\x01 \x01(\t\x12\x10\n\x08replicas\x18\x02 \x01(\r\x12\x0f\n\x07stripes\x18\x03 \x01(\r\x12\r\n\x05nodes\x18\x04 \x03(\t\x12\x15\n\rsegment_bytes\x18\x05 \x01(\x04\"m\n\x10\x43reateLogRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06layout\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Layout\x12\x12\n\nrequest_id\x18\x03 \x01(\x04\x12\x11\n\tconfirmed\x18\n \x01(\x08\"\x13\n\x11\x43reateLogResponse\"F\n\x10\x44\x65leteLogRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x02 \x01(\x04\x12\x11\n\tconfirmed\x18\x03 \x01(\x08\"\x13\n\x11\x44\x65leteLogResponse\"\x11\n\x0fListLogsRequest\";\n\x10ListLogsResponse\x12\'\n\x04logs\x18\x01 \x03(\x0b\x32\x19.switchyard.v1.LogSummary\"\xba\x01\n\nLogSummary\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08protocol\x18\x02 \x01(\t\x12\x11\n\tsequencer\x18\x03 \x01(\t\x12\x12\n\ntrim_point\x18\x04 \x01(\x04\x12\x10\n\x08segments\x18\x05 \x01(\x04\x12\x14\n\x0csealed_bytes\x18\x06 \x01(\x04\x12\x13\n\x0bswapping_to\x18\x07 \x01(\t\x12(\n\x06status\x18\x10 \x01(\x0b\x32\x18.switchyard.v1.LogStatus\"\xe5\x01\n\tLogStatus\x12\x11\n\x04tail\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x1a\n\x12\x65ntries_per_second\x18\x02 \x01(\x01\x12.\n\x0blatency_p50\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12.\n\x0blatency_p99\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0f\n\x07\x62\x61\x63klog\x18\x05 \x01(\x04\x12\x13\n\x06\x63opies\x18\x06 \x01(\rH\x01\x88\x01\x01\x12\x0f\n\x07serving\x18\x07 \x01(\x08\x42\x07\n\x05_tailB\t\n\x07_copies\"h\n\x0bSwapRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06layout\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Layout\x12\x12\n\nrequest_id\x18\x03 \x01(\x04\x12\x11\n\tconfirmed\x18\n \x01(\x08\"7\n\x0cSwapResponse\x12\'\n\x07segment\x18\x01 \x01(\x0b\x32\x16.switchyard.v1.Segment\"5\n\x0fGetChainRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x15\n\rcursor_prefix\x18\x02 \x01(\t\"\xa2\x02\n\x10GetChainResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x12\n\ntrim_point\x18\x02 \x01(\x04\x12(\n\x08segments\x18\x03 \x03(\x0b\x32\x16.switchyard.v1.Segment\x12\x13\n\x0bswapping_to\x18\x04 \x01(\t\x12=\n\x07\x63ursors\x18\x05 \x03(\x0b\x32,.switchyard.v1.GetChainResponse.CursorsEntry\x12\x14\n\x0c\x63ursor_count\x18\n \x01(\x04\x12%\n\x06policy\x18\x06 \x01(\x0b\x32\x15.switchyard.v1.Policy\x1a.\n\x0c\x43ursorsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\"\xc3\x02\n\x07Segment\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\r\n\x05start\x18\x02 \x01(\x04\x12\x10\n\x03\x65nd\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x10\n\x08protocol\x18\x04 \x01(\t\x12\x11\n\tsequencer\x18\x05 \x01(\t\x12\r\n\x05nodes\x18\x06 \x03(\t\x12\r\n\x05\x62ytes\x18\x07 \x01(\x04\x12*\n\x06opened\x18\x08 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0e\n\x06reason\x18\t \x01(\t\x12\n\n\x02\x62y\x18\n \x01(\t\x12(\n\x05pause\x18\x0b \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x18\n\x10under_replicated\x18\x0c \x01(\x08\x12\x10\n\x08location\x18\r \x01(\t\x12\x0e\n\x06moving\x18\x0e \x01(\x08\x12\x0e\n\x06mirror\x18\x14 \x01(\tB\x06\n\x04_end\"\x0f\n\rStatusRequest\"\xf4\x01\n\x0eStatusResponse\x12\x0f\n\x07healthy\x18\x01 \x01(\x08\x12!\n\x19under_replicated_segments\x18\x02 \x01(\x04\x12\x17\n\x0fmetadata_leader\x18\x03 \x01(\t\x12(\n\x05nodes\x18\x04 \x03(\x0b\x32\x19.switchyard.v1.NodeStatus\x12\'\n\x04logs\x18\x05 \x03(\x0b\x32\x19.switchyard.v1.LogSummary\x12\x10\n\x08problems\x18\x06 \x03(\t\x12\x1e\n\x16under_replicated_bytes\x18\x07 \x01(\x04\x12\x10\n\x08warnings\x18\x10 \x03(\t\"\xda\x01\n\nNodeStatus\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08\x65ndpoint\x18\x02 \x01(\t\x12\x0c\n\x04zone\x18\x03 \x01(\t\x12\r\n\x05state\x18\x04 \x01(\t\x12\x12\n\nfree_bytes\x18\x05 \x01(\x04\x12\x12\n\nused_bytes\x18\x06 \x01(\x04\x12\x17\n\x0fmetadata_member\x18\x07 \x01(\x08\x12\x0f\n\x07version\x18\x08 \x01(\t\x12\x13\n\x0b\x65tcd_member\x18\x10 \x01(\x08\x12(\n\x05\x66sync\x18\t \x01(\x0b\x32\x19.google.protobuf.Duration\" \n\x10VouchNodeRequest\x12\x0c\n\x04node\x18\x01 \x01(\t\"\x13\n\x11VouchNodeResponse\"+\n\x15\x42\x61\x63kupMetadataRequest\x12\x12\n\nstore_lost\x18\x01 \x01(\x08\"&\n\x16\x42\x61\x63kupMetadataResponse\x12\x0c\n\x04part\x18\x01 \x01(\x0c\"1\n\x11RetireNodeRequest\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06\x63\x61ncel\x18\x02 \x01(\x08\"\x14\n\x12RetireNodeResponse\"\x89\x01\n\x13MoveSegmentsRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x10\n\x08protocol\x18\x02 \x01(\t\x12\x10\n\x08location\x18\x03 \x01(\t\x12\x0e\n\x06mirror\x18\x05 \x01(\t\x12\x13\n\x06\x62\x65\x66ore\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x11\n\tconfirmed\x18\n \x01(\x08\x42\t\n\x07_before\"&\n\x14MoveSegmentsResponse\x12\x0e\n\x06\x62\x65\x66ore\x18\x01 \x01(\x04\"9\n\x12GetProgressRequest\x12\x0e\n\x04node\x18\x01 \x01(\tH\x00\x12\r\n\x03log\x18\x02 \x01(\tH\x00\x42\x04\n\x02of\"f\n\x08Progress\x12\x0c\n\x04\x64one\x18\x01 \x01(\x08\x12\x15\n\rsegments_left\x18\x02 \x01(\x04\x12\x12\n\nbytes_left\x18\x03 \x01(\x04\x12\r\n\x05stuck\x18\x04 \x03(\t\x12\x12\n\nimpossible\x18\x05 \x01(\t\"\x16\n\x14GetRedundancyRequest\"\xb6\x02\n\x06Policy\x12\x14\n\x0cretain_bytes\x18\x01 \x01(\x04\x12-\n\nretain_age\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x14\n\x0c\x63ursor_bytes\x18\x03 \x01(\x04\x12-\n\ncursor_age\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x12\n\narchive_to\x18\x05 \x01(\t\x12\x30\n\rarchive_after\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x16\n\x0e\x61rchive_mirror\x18\x07 \x01(\t\x12/\n\x0c\x64\x65\x64up_window\x18\x0f \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x13\n\x0b\x64\x65\x64up_bytes\x18\x10 \x01(\x04\"i\n\x10SetPolicyRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12%\n\x06policy\x18\x02 \x01(\x0b\x32\x15.switchyard.v1.Policy\x12\x0e\n\x06log_id\x18\x03 \x01(\x04\x12\x11\n\tconfirmed\x18\x04 \x01(\x08\"\x13\n\x11SetPolicyResponse\"s\n\x11\x41\x63\x63\x65ptLossRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\x0f\n\x07segment\x18\x02 \x01(\x04\x12\x19\n\x0cgive_up_from\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x0e\n\x06log_id\x18\x05 \x01(\x04\x42\x0f\n\r_give_up_fromJ\x04\x08\x03\x10\x04\".\n\x12\x41\x63\x63\x65ptLossResponse\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x04\x12\n\n\x02to\x18\x02 \x01(\x04\x32\xe3\x08\n\x05\x41\x64min\x12N\n\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n\x08ListLogs\x12\x1e.switchyard.v1.ListLogsRequest\x1a\x1f.switchyard.v1.ListLogsResponse\x12?\n\x04Swap\x12\x1a.switchyard.v1.SwapRequest\x1a\x1b.switchyard.v1.SwapResponse\x12K\n\x08GetChain\x12\x1e.switchyard.v1.GetChainRequest\x1a\x1f.switchyard.v1.GetChainResponse\x12\x45\n\x06Status\x12\x1c.switchyard.v1.StatusRequest\x1a\x1d.switchyard.v1.StatusResponse\x12N\n\tVouchNode\x12\x1f.switchyard.v1.VouchNodeRequest\x1a .switchyard.v1.VouchNodeResponse\x12_\n\x0e\x42\x61\x63kupMetadata\x12$.switchyard.v1.BackupMetadataRequest\x1a%.switchyard.v1.BackupMetadataResponse0\x01\x12Q\n\nRetireNode\x12 .switchyard.v1.RetireNodeRequest\x1a!.switchyard.v1.RetireNodeResponse\x12W\n\x0cMoveSegments\x12\".switchyard.v1.MoveSegmentsRequest\x1a#.switchyard.v1.MoveSegmentsResponse\x12I\n\x0bGetProgress\x12!.switchyard.v1.GetProgressRequest\x1a\x17.switchyard.v1.Progress\x12M\n\rGetRedundancy\x12#.switchyard.v1.GetRedundancyRequest\x1a\x17.switchyard.v1.Progress\x12N\n\tSetPolicy\x12\x1f.switchyard.v1.SetPolicyRequest\x1a .switchyard.v1.SetPolicyResponse\x12Q\n\nAcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -59,51 +59,51 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_SWAPRESPONSE']._serialized_start=1042
   _globals['_SWAPRESPONSE']._serialized_end=1097
   _globals['_GETCHAINREQUEST']._serialized_start=1099
-  _globals['_GETCHAINREQUEST']._serialized_end=1129
-  _globals['_GETCHAINRESPONSE']._serialized_start=1132
-  _globals['_GETCHAINRESPONSE']._serialized_end=1400
-  _globals['_GETCHAINRESPONSE_CURSORSENTRY']._serialized_start=1354
-  _globals['_GETCHAINRESPONSE_CURSORSENTRY']._serialized_end=1400
-  _globals['_SEGMENT']._serialized_start=1403
-  _globals['_SEGMENT']._serialized_end=1726
-  _globals['_STATUSREQUEST']._serialized_start=1728
-  _globals['_STATUSREQUEST']._serialized_end=1743
-  _globals['_STATUSRESPONSE']._serialized_start=1746
-  _globals['_STATUSRESPONSE']._serialized_end=1990
-  _globals['_NODESTATUS']._serialized_start=1993
-  _globals['_NODESTATUS']._serialized_end=2211
-  _globals['_VOUCHNODEREQUEST']._serialized_start=2213
-  _globals['_VOUCHNODEREQUEST']._serialized_end=2245
-  _globals['_VOUCHNODERESPONSE']._serialized_start=2247
-  _globals['_VOUCHNODERESPONSE']._serialized_end=2266
-  _globals['_BACKUPMETADATAREQUEST']._serialized_start=2268
-  _globals['_BACKUPMETADATAREQUEST']._serialized_end=2311
-  _globals['_BACKUPMETADATARESPONSE']._serialized_start=2313
-  _globals['_BACKUPMETADATARESPONSE']._serialized_end=2351
-  _globals['_RETIRENODEREQUEST']._serialized_start=2353
-  _globals['_RETIRENODEREQUEST']._serialized_end=2402
-  _globals['_RETIRENODERESPONSE']._serialized_start=2404
-  _globals['_RETIRENODERESPONSE']._serialized_end=2424
-  _globals['_MOVESEGMENTSREQUEST']._serialized_start=2427
-  _globals['_MOVESEGMENTSREQUEST']._serialized_end=2564
-  _globals['_MOVESEGMENTSRESPONSE']._serialized_start=2566
-  _globals['_MOVESEGMENTSRESPONSE']._serialized_end=2604
-  _globals['_GETPROGRESSREQUEST']._serialized_start=2606
-  _globals['_GETPROGRESSREQUEST']._serialized_end=2663
-  _globals['_PROGRESS']._serialized_start=2665
-  _globals['_PROGRESS']._serialized_end=2767
-  _globals['_GETREDUNDANCYREQUEST']._serialized_start=2769
-  _globals['_GETREDUNDANCYREQUEST']._serialized_end=2791
-  _globals['_POLICY']._serialized_start=2794
-  _globals['_POLICY']._serialized_end=3104
-  _globals['_SETPOLICYREQUEST']._serialized_start=3106
-  _globals['_SETPOLICYREQUEST']._serialized_end=3211
-  _globals['_SETPOLICYRESPONSE']._serialized_start=3213
-  _globals['_SETPOLICYRESPONSE']._serialized_end=3232
-  _globals['_ACCEPTLOSSREQUEST']._serialized_start=3234
-  _globals['_ACCEPTLOSSREQUEST']._serialized_end=3349
-  _globals['_ACCEPTLOSSRESPONSE']._serialized_start=3351
-  _globals['_ACCEPTLOSSRESPONSE']._serialized_end=3397
-  _globals['_ADMIN']._serialized_start=3400
-  _globals['_ADMIN']._serialized_end=4523
+  _globals['_GETCHAINREQUEST']._serialized_end=1152
+  _globals['_GETCHAINRESPONSE']._serialized_start=1155
+  _globals['_GETCHAINRESPONSE']._serialized_end=1445
+  _globals['_GETCHAINRESPONSE_CURSORSENTRY']._serialized_start=1399
+  _globals['_GETCHAINRESPONSE_CURSORSENTRY']._serialized_end=1445
+  _globals['_SEGMENT']._serialized_start=1448
+  _globals['_SEGMENT']._serialized_end=1771
+  _globals['_STATUSREQUEST']._serialized_start=1773
+  _globals['_STATUSREQUEST']._serialized_end=1788
+  _globals['_STATUSRESPONSE']._serialized_start=1791
+  _globals['_STATUSRESPONSE']._serialized_end=2035
+  _globals['_NODESTATUS']._serialized_start=2038
+  _globals['_NODESTATUS']._serialized_end=2256
+  _globals['_VOUCHNODEREQUEST']._serialized_start=2258
+  _globals['_VOUCHNODEREQUEST']._serialized_end=2290
+  _globals['_VOUCHNODERESPONSE']._serialized_start=2292
+  _globals['_VOUCHNODERESPONSE']._serialized_end=2311
+  _globals['_BACKUPMETADATAREQUEST']._serialized_start=2313
+  _globals['_BACKUPMETADATAREQUEST']._serialized_end=2356
+  _globals['_BACKUPMETADATARESPONSE']._serialized_start=2358
+  _globals['_BACKUPMETADATARESPONSE']._serialized_end=2396
+  _globals['_RETIRENODEREQUEST']._serialized_start=2398
+  _globals['_RETIRENODEREQUEST']._serialized_end=2447
+  _globals['_RETIRENODERESPONSE']._serialized_start=2449
+  _globals['_RETIRENODERESPONSE']._serialized_end=2469
+  _globals['_MOVESEGMENTSREQUEST']._serialized_start=2472
+  _globals['_MOVESEGMENTSREQUEST']._serialized_end=2609
+  _globals['_MOVESEGMENTSRESPONSE']._serialized_start=2611
+  _globals['_MOVESEGMENTSRESPONSE']._serialized_end=2649
+  _globals['_GETPROGRESSREQUEST']._serialized_start=2651
+  _globals['_GETPROGRESSREQUEST']._serialized_end=2708
+  _globals['_PROGRESS']._serialized_start=2710
+  _globals['_PROGRESS']._serialized_end=2812
+  _globals['_GETREDUNDANCYREQUEST']._serialized_start=2814
+  _globals['_GETREDUNDANCYREQUEST']._serialized_end=2836
+  _globals['_POLICY']._serialized_start=2839
+  _globals['_POLICY']._serialized_end=3149
+  _globals['_SETPOLICYREQUEST']._serialized_start=3151
+  _globals['_SETPOLICYREQUEST']._serialized_end=3256
+  _globals['_SETPOLICYRESPONSE']._serialized_start=3258
+  _globals['_SETPOLICYRESPONSE']._serialized_end=3277
+  _globals['_ACCEPTLOSSREQUEST']._serialized_start=3279
+  _globals['_ACCEPTLOSSREQUEST']._serialized_end=3394
+  _globals['_ACCEPTLOSSRESPONSE']._serialized_start=3396
+  _globals['_ACCEPTLOSSRESPONSE']._serialized_end=3442
+  _globals['_ADMIN']._serialized_start=3445
+  _globals['_ADMIN']._serialized_end=4568
 # @@protoc_insertion_point(module_scope)

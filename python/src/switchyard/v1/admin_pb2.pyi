@@ -347,15 +347,19 @@ class GetChainRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     LOG_FIELD_NUMBER: _builtins.int
+    CURSOR_PREFIX_FIELD_NUMBER: _builtins.int
     log: _builtins.str
+    cursor_prefix: _builtins.str
+    """Only cursors whose names begin with this are listed."""
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
+        cursor_prefix: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_prefix", b"cursor_prefix", "log", b"log"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -390,14 +394,18 @@ class GetChainResponse(_message.Message):
     SEGMENTS_FIELD_NUMBER: _builtins.int
     SWAPPING_TO_FIELD_NUMBER: _builtins.int
     CURSORS_FIELD_NUMBER: _builtins.int
+    CURSOR_COUNT_FIELD_NUMBER: _builtins.int
     POLICY_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
+    cursor_count: _builtins.int
     @_builtins.property
     def segments(self) -> _containers.RepeatedCompositeFieldContainer[Global___Segment]: ...
     @_builtins.property
-    def cursors(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]: ...
+    def cursors(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
+        """The 16,384 slowest, of cursor_count."""
+
     @_builtins.property
     def policy(self) -> Global___Policy: ...
     def __init__(
@@ -408,11 +416,12 @@ class GetChainResponse(_message.Message):
         segments: _abc.Iterable[Global___Segment] | None = ...,
         swapping_to: _builtins.str = ...,
         cursors: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
+        cursor_count: _builtins.int = ...,
         policy: Global___Policy | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursors", b"cursors", "policy", b"policy", "segments", b"segments", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "policy", b"policy", "segments", b"segments", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

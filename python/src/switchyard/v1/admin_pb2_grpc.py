@@ -165,7 +165,7 @@ class AdminServicer:
         raise NotImplementedError('Method not implemented!')
 
     def BackupMetadata(self, request, context):
-        """BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts.
+        """BackupMetadata sends a file with the chains, the nodes, the cursors and the access tokens, in parts.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

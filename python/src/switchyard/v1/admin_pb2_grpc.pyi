@@ -54,7 +54,7 @@ class AdminStub:
     It needs no metadata store.
     """
     BackupMetadata: _grpc.UnaryStreamMultiCallable[_admin_pb2.BackupMetadataRequest, _admin_pb2.BackupMetadataResponse]
-    """BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts."""
+    """BackupMetadata sends a file with the chains, the nodes, the cursors and the access tokens, in parts."""
     RetireNode: _grpc.UnaryUnaryMultiCallable[_admin_pb2.RetireNodeRequest, _admin_pb2.RetireNodeResponse]
     """RetireNode has everything moved off a node, live or dead, and the node then
     removed. It answers once the cluster has taken that on.
@@ -101,7 +101,7 @@ class AdminAsyncStub(AdminStub):
     It needs no metadata store.
     """
     BackupMetadata: _aio.UnaryStreamMultiCallable[_admin_pb2.BackupMetadataRequest, _admin_pb2.BackupMetadataResponse]  # type: ignore[assignment]
-    """BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts."""
+    """BackupMetadata sends a file with the chains, the nodes, the cursors and the access tokens, in parts."""
     RetireNode: _aio.UnaryUnaryMultiCallable[_admin_pb2.RetireNodeRequest, _admin_pb2.RetireNodeResponse]  # type: ignore[assignment]
     """RetireNode has everything moved off a node, live or dead, and the node then
     removed. It answers once the cluster has taken that on.
@@ -193,7 +193,7 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         request: _admin_pb2.BackupMetadataRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_abc.Iterator[_admin_pb2.BackupMetadataResponse], _abc.AsyncIterator[_admin_pb2.BackupMetadataResponse]]:
-        """BackupMetadata sends a file with the chains, the nodes and the access tokens, in parts."""
+        """BackupMetadata sends a file with the chains, the nodes, the cursors and the access tokens, in parts."""
 
     @_abc_1.abstractmethod
     def RetireNode(

@@ -148,7 +148,8 @@ class LogServicer:
         raise NotImplementedError('Method not implemented!')
 
     def SetCursor(self, request, context):
-        """SetCursor creates or moves a named cursor, which holds trimming back.
+        """SetCursor creates or moves a named cursor, which holds trimming back. It
+        answers once that is durable. A trim that the cursor held follows within about a second.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

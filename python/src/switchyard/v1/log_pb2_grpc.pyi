@@ -62,7 +62,9 @@ class LogStub:
     Trim: _grpc.UnaryUnaryMultiCallable[_log_pb2.TrimRequest, _log_pb2.TrimResponse]
     """Trim discards the entries before a position, as far as cursors allow."""
     SetCursor: _grpc.UnaryUnaryMultiCallable[_log_pb2.SetCursorRequest, _log_pb2.SetCursorResponse]
-    """SetCursor creates or moves a named cursor, which holds trimming back."""
+    """SetCursor creates or moves a named cursor, which holds trimming back. It
+    answers once that is durable. A trim that the cursor held follows within about a second.
+    """
     DeleteCursor: _grpc.UnaryUnaryMultiCallable[_log_pb2.DeleteCursorRequest, _log_pb2.DeleteCursorResponse]
     """DeleteCursor removes a cursor, if it exists."""
 
@@ -100,7 +102,9 @@ class LogAsyncStub(LogStub):
     Trim: _aio.UnaryUnaryMultiCallable[_log_pb2.TrimRequest, _log_pb2.TrimResponse]  # type: ignore[assignment]
     """Trim discards the entries before a position, as far as cursors allow."""
     SetCursor: _aio.UnaryUnaryMultiCallable[_log_pb2.SetCursorRequest, _log_pb2.SetCursorResponse]  # type: ignore[assignment]
-    """SetCursor creates or moves a named cursor, which holds trimming back."""
+    """SetCursor creates or moves a named cursor, which holds trimming back. It
+    answers once that is durable. A trim that the cursor held follows within about a second.
+    """
     DeleteCursor: _aio.UnaryUnaryMultiCallable[_log_pb2.DeleteCursorRequest, _log_pb2.DeleteCursorResponse]  # type: ignore[assignment]
     """DeleteCursor removes a cursor, if it exists."""
 
@@ -183,7 +187,9 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
         request: _log_pb2.SetCursorRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_log_pb2.SetCursorResponse, _abc.Awaitable[_log_pb2.SetCursorResponse]]:
-        """SetCursor creates or moves a named cursor, which holds trimming back."""
+        """SetCursor creates or moves a named cursor, which holds trimming back. It
+        answers once that is durable. A trim that the cursor held follows within about a second.
+        """
 
     @_abc_1.abstractmethod
     def DeleteCursor(

@@ -1,0 +1,46 @@
+# Cursors and access tokens
+
+**Question.** Where do 10,000 moving cursors and 60,000 access tokens live, so that appends and handovers do not notice them?
+**Answer.** In the metadata store still, but under keys of their own, mirrored and decoded off the loop. One node writes all changes to cursors in shared transactions, within a budget.
+**Commits.** `cursors, metastore: cursors and access tokens leave the chain's key and the loop`; `sim, verify: cursors that race with trims, and cursor storms`.
+
+**The problem.** Cursors were in a chain's head, which a handover must win by compare-and-swap after it has sealed. With 500 readers moving once a second a failover took
+6.9 s, and with 1,000 a swap never happened. Each move rewrote all the cursors, so one reader filled the store's 2 GiB in 94 s. Each poll of a database replica copied and
+sorted all the access tokens on the loop, and with 60,000 the answer was too large to send.
+
+## Cursors
+
+| Option | Why not, or why |
+|---|---|
+| A key for each cursor | 10,000 puts a second, each kept for two minutes and sent to every node. A trim would have to compare against all of them |
+| Pages of cursors, by a hash of the name | When all move once a second, every page is dirty at every flush |
+| Acknowledge a forward move from memory | It is safe for trims, but readers also use a cursor to find their place again |
+| An internal log, as Kafka has | It needs its own compaction, repair and restore, and freeing a full disk would depend on appending to one |
+| **Records of changes in the store, compacted as they are written** | A move costs about 25 bytes. Backups and failover come with the store |
+
+A node gathers its clients' calls into rounds, off the loop. It sends each round to one node, which puts what has arrived into one transaction: at most 50 a second, and 1 MiB a second.
+The same transaction deletes the oldest records once most of what is stored has been replaced, and carries over what has not.
+
+| In the tests, with 10,000 cursors | |
+|---|---|
+| All move each second, for 10 s | 510 transactions and 2,520 KiB. Nine were on the chain, for the trim that followed the cursors |
+| The same with names of 128 bytes | The budget holds them back: 13.4 s, 110 transactions, 13,771 KiB |
+| 5,447 KiB of moves, spread over all of them or over only 200 | 5,622 or 7,211 KiB written |
+| One cursor moves 1,000 times | 845 KiB written, since the 9,999 others are carried round |
+
+**A trim never passes a cursor** although they no longer share a key. Each log has a floor beside its cursors. A trim records its wish in the chain, raises the floor as far as the cursors
+allow, and only then raises the trim point. A cursor below the floor is refused. The price is that a held trim follows a cursor within about a second, and not in the same call.
+We first meant to leave retention's wish out of the chain, but then a node with a stale policy could raise the floor.
+
+**Forwarding made a new race.** The writer may freeze with a request in its queue, while the sender writes it by itself and the reader goes on. A late deletion would then remove a cursor
+that had been set again. So a request names the revision at which it began, and does not touch a cursor that has been written since. Our first rule counted such a change as done. That
+could acknowledge a move and not make it, so the caller is now told to ask again.
+
+## Access tokens
+
+Each has a key, but no longer under `live/`, where every `status` had etcd scan them all. The mirror keeps them in order of revision, so a poll costs what it returns, and long answers come in pages.
+A token is deleted a minute after it expires or is revoked, by [a majority of the clocks](clocks.md). A replica that was away for that minute cannot hear of the revocation any more. Tombstones would
+only move that problem, so one key records the last revocation that has been deleted, and a replica that is behind it reads all the tokens again. Expiry itself goes by the cluster's time
+wherever a machine's own is more than 10 s out.
+
+**Not measured.** The machine was too busy for latencies, so the appends' p99 and a failover's pause under these loads are yet to be compared with calm runs.
