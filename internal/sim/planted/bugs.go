@@ -177,6 +177,31 @@ var bugs = []bug{
 		{"internal/controller/logs.go", "c.seal(t, log, open); err != nil", "c.seal(t, log, open); false && err != nil"},
 	}},
 
+	// Cursors.
+	{"cursor-set-below-the-floor", "", []edit{
+		{"internal/cursors/plan.go", "op.Position < d.floor(op.Log) {", "false {"},
+	}},
+	{"trim-goes-by-the-mirror", "", []edit{
+		{
+			"internal/keeper/cursors.go", "results, err := k.ChangeCursors(t, releaseOf(log.Chain).Append(nil))",
+			"results, err := []cursors.Result{{Floor: k.logs.Store.Cursors.Reach(releaseOf(log.Chain))}}, error(nil)",
+		},
+	}},
+	{"cursors-written-blindly", "", []edit{
+		{"internal/metastore/cursors.go", "[]Pair{{Key: feed.versionKey(), Revision: Revision(plan.Revision)}},", "nil,"},
+	}},
+	{"late-cursor-change-lands", "", []edit{
+		{"internal/cursors/plan.go", "known && old.written >= since {", "known && old.written >= since && false {"},
+	}},
+	{"cursors-write-the-chain", "", []edit{
+		{"internal/engine/cursors.go", "	results, err := e.Keeper.ChangeCursors(t, ops)", `for _, i := range sent {
+			if log := e.Logs.Get(changes[i].Log.Name); log != nil {
+				_ = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return &chain.Change{Head: c.Head}, nil })
+			}
+		}
+		results, err := e.Keeper.ChangeCursors(t, ops)`},
+	}},
+
 	// Clocks.
 	{"retention-by-own-clock", "", []edit{
 		{"internal/keeper/trim.go", "Retain(k.peers.Reached(),", "Retain(t.Now(),"},
