@@ -12,6 +12,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Five members](five-members.md) | Growing, shrinking, and what "safe to remove" means |
 | [The `etcd` protocol's members](etcd-members.md) | Inside the nodes, under the metadata store's guard, and only while a segment needs them |
 | [After an I/O error](member-retry.md) | A wedged etcd server is silenced, and another starts on copies of its files |
+| [New addresses](new-addresses.md) | A member belongs to its node's name, and is called wherever that node is now |
 | [Vouching](vouching.md) | Other nodes tell an intact disk from an older copy |
 | [Older parts](older-parts.md) | A part of a data directory put back alone, and a rollback that restarts hide |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |

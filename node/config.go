@@ -108,7 +108,7 @@ func (c *Config) settle() error {
 		return fmt.Errorf("others cannot reach this node at %q: advertise an address", c.Advertise)
 	}
 	if address, ok := c.Founders[c.Name]; ok && address != c.Advertise {
-		return fmt.Errorf("the founders have %s at %s, but it advertises %s", c.Name, address, c.Advertise)
+		return fmt.Errorf("the founders have %s at %s, but it advertises %s; if it has moved since the cluster was founded, use --join instead", c.Name, address, c.Advertise)
 	}
 	return nil
 }

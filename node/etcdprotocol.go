@@ -25,6 +25,7 @@ func (r *run) startEtcdProtocol() error {
 			},
 			Peer:         func(address string) string { return shift(address, etcdPeerPort) },
 			Endpoint:     func(peer string) string { return shift(peer, etcdClientPort-etcdPeerPort) },
+			Address:      r.addressOf,
 			ReplaceAfter: c.RepairAfter,
 
 			Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,

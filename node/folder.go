@@ -123,7 +123,7 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	case m.Cluster == "":
 		m.Founders = founders
 	case m.Founders != founders && m.Founders != "" && founders != "":
-		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q", dir, m.Founders)
+		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q; if only their addresses have changed, use --join instead", dir, m.Founders)
 	}
 	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
 		return nil, err

@@ -36,16 +36,23 @@ type card struct {
 	Node    string `json:"node"`
 	Ticket  uint64 `json:"ticket"`
 	Process uint64 `json:"process"`
+	Address string `json:"address"`
 	// The rest is empty until the node has a cluster.
 	charter
 	Size  int         `json:"size,omitempty"`
 	Seats []etcd.Seat `json:"seats,omitempty"`
+	// Moved has the nodes that have been found at other addresses than the charter's.
+	Moved map[string]string `json:"moved,omitempty"`
 }
 
 func (r *run) serveCard(w http.ResponseWriter, _ *http.Request) {
 	self := r.folder.get()
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(card{self.Node, self.Ticket, r.folder.process, self.charter, self.Members.Size, self.Members.Seats})
+	c := card{self.Node, self.Ticket, r.folder.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Seats, nil}
+	if moved := r.book.shared.Load(); moved != nil {
+		c.Moved = *moved
+	}
+	_ = json.NewEncoder(w).Encode(c)
 }
 
 func (r *run) fetchCard(ctx context.Context, address string) (c card, err error) {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,7 +46,7 @@ func (r *run) startMembers() error {
 				Identity: r.identity, ListenPeer: peerOf(c.Listen), AdvertisePeer: peerOf(c.Advertise),
 				ListenClient: shift(c.Listen, metadataClientPort), AdvertiseClient: shift(c.Advertise, metadataClientPort),
 			},
-			Peer: peerOf, Endpoint: endpointOf, ReplaceAfter: c.RepairAfter,
+			Peer: peerOf, Endpoint: endpointOf, Address: r.addressOf, ReplaceAfter: c.RepairAfter,
 			State: self.Members,
 			Save:  func(state members.State) error { return r.folder.saveMembers(self.Disk, state) },
 
@@ -55,6 +54,7 @@ func (r *run) startMembers() error {
 		})
 		r.engine.AddProblems(r.members.Problems)
 		r.engine.AddMargin(r.members.CheckMargin)
+		r.engine.AddProblems(r.addressProblems)
 		r.loop.Go(r.search)
 		return nil
 	})
@@ -65,19 +65,18 @@ func (r *run) startMembers() error {
 	return err
 }
 
-// search finds the store again for a node that was away while all its members were replaced.
+// search finds the store again for a node that was away while all its members were replaced, or moved.
 func (r *run) search(t *loop.Task) {
 	for {
 		if t.Sleep(t.UntilBeat(searchEvery)); !r.members.Lost() {
 			continue
 		}
-		self := r.folder.get()
-		addresses := slices.Concat(r.config.seeds(), slices.Collect(maps.Values(self.Nodes)))
-		address := addresses[t.Rand.IntN(len(addresses))]
-		card, err := loop.Block(t, cardTimeout, func(ctx context.Context) (card, error) { return r.fetchCard(ctx, address) })
-		if err == nil && card.Cluster == self.Cluster && r.members.Lost() {
-			r.members.Hear(card.Seats)
+		addresses := r.config.seeds()
+		for _, p := range r.engine.Peers.All() {
+			addresses = append(addresses, r.addressOf(p.Name))
 		}
+		r.askAt(t, addresses[t.Rand.IntN(len(addresses))])
+		r.lookAround(t)
 	}
 }
 

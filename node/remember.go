@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/mesh"
-	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -23,22 +22,22 @@ func (r *run) remember(t *loop.Task, edit func(*memory)) {
 
 // followNodes starts from the nodes that the folder remembers, and keeps it up to date.
 func (r *run) followNodes(transport *mesh.Mesh) {
-	nodes, store := maps.Collect(maps.All(r.folder.get().Nodes)), r.engine.Store
-	for name, address := range nodes {
-		transport.SetAddress(name, shift(address, meshPort))
+	nodes, store := map[string]string{}, r.engine.Store
+	r.book.transport, r.book.recorded, r.book.moved = transport, nodes, map[string]string{}
+	for name, address := range r.folder.get().Nodes {
+		r.book.record(name, address)
 	}
 	r.engine.Peers.SetNodes(slices.Collect(maps.Keys(nodes)))
 
 	var changed loop.Signal
 	store.OnNodes(func() {
 		for _, n := range store.Nodes() {
-			nodes[n.Name] = n.Address
-			transport.SetAddress(n.Name, shift(n.Address, meshPort))
+			r.book.record(n.Name, n.Address)
 		}
-		maps.DeleteFunc(nodes, func(name, _ string) bool {
-			n, _ := store.Node(name)
-			return n.State == metastore.Retired
-		})
+		for _, name := range store.Retired() {
+			delete(nodes, name)
+			delete(r.book.moved, name)
+		}
 		if r.witness != nil {
 			r.witness.SetNodes(slices.Collect(maps.Keys(nodes)))
 		}

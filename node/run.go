@@ -57,6 +57,7 @@ type run struct {
 	connections *overload.Connections
 
 	etcdCluster *etcdcluster.Part
+	book        addressBook
 
 	ctx     context.Context // ends with the reason why the run did
 	cancel  context.CancelCauseFunc
@@ -167,6 +168,7 @@ func (r *run) startEngine() error {
 		Cluster: self.Cluster, Name: c.Name, Address: shift(c.Advertise, meshPort), Logger: c.Logger,
 		Listener: r.identity.ForNodes(listener), Dial: r.identity.DialNode,
 		Receive: func(from string, f rpc.Frame) { r.loop.Post(func() { r.engine.Receive(from, f) }) },
+		Greeted: func(node, address string) { r.loop.Post(func() { r.sighted(node, shift(address, -meshPort)) }) },
 		Broken:  func(node string) { r.loop.Post(func() { r.engine.Broken(node) }) },
 	})
 	r.onClose(transport.Close)

@@ -92,7 +92,7 @@ func (m *Member) leaderIsLost(transport http.RoundTripper) bool {
 func (m *Member) reaches(transport http.RoundTripper, peer *membership.Member) bool {
 	ctx, cancel := context.WithTimeout(m.stopping, m.pace.limit())
 	defer cancel()
-	ping, err := http.NewRequestWithContext(ctx, http.MethodGet, peer.PeerURLs[0]+rafthttp.ProbingPrefix, nil)
+	ping, err := http.NewRequestWithContext(ctx, http.MethodGet, m.peerURL(peer)+rafthttp.ProbingPrefix, nil)
 	if err != nil {
 		return false
 	}

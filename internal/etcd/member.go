@@ -69,6 +69,9 @@ type Member struct {
 	seats   atomic.Pointer[[]Seat]
 	listing atomic.Bool
 
+	// redirects has the last argument of Redirect.
+	redirects atomic.Pointer[map[uint64]string]
+
 	defragmenting atomic.Bool
 	closeOnce     sync.Once
 }

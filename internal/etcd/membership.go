@@ -94,6 +94,13 @@ func (c *Client) Promote(ctx context.Context, id uint64) error {
 	})
 }
 
+// Move changes the address of a voter's seat.
+func (c *Client) Move(ctx context.Context, id uint64, peer string) error {
+	return reseat(ctx, c, func(ctx context.Context, r *route) (*pb.MemberUpdateResponse, error) {
+		return r.cluster.MemberUpdate(ctx, &pb.MemberUpdateRequest{ID: id, PeerURLs: []string{schemeOf(c.secure != nil) + "://" + peer}})
+	})
+}
+
 // Remove removes a seat. The caller makes sure that a majority of the rest is up.
 func (c *Client) Remove(ctx context.Context, id uint64) error {
 	return reseat(ctx, c, func(ctx context.Context, r *route) (*pb.MemberRemoveResponse, error) {

@@ -1,14 +1,41 @@
 package etcd
 
 import (
+	"context"
 	"reflect"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
 
 // transport returns what carries the member's Raft messages. etcd does not export it, and has no other
-// way to silence a server that cannot stop. The tests of that fail if an upgrade moves the field.
+// way to silence a server that cannot stop, or to call a member elsewhere. The tests of those fail if an upgrade moves the field.
 func (m *Member) transport() rafthttp.Transporter {
 	field := reflect.ValueOf(m.server).Elem().FieldByName("r").FieldByName("transport")
 	return *(*rafthttp.Transporter)(field.Addr().UnsafePointer())
+}
+
+// Redirect has the member call some others, by ID, at other peer ports than their seats say, and the rest where
+// their seats do. etcd undoes that whenever it applies a change to a seat, so the caller repeats it. It blocks.
+func (m *Member) Redirect(peers map[uint64]string) {
+	_ = m.use(context.Background(), func(context.Context) error {
+		m.redirects.Store(&peers)
+		for _, member := range m.server.Cluster().Members() {
+			m.transport().UpdatePeer(member.ID, []string{m.peerURL(member)})
+		}
+		return nil
+	})
+}
+
+// Redirected reports whether any member is being called elsewhere than at its seat's address.
+func (m *Member) Redirected() bool {
+	peers := m.redirects.Load()
+	return peers != nil && len(*peers) > 0
+}
+
+func (m *Member) peerURL(member *membership.Member) string {
+	if peers := m.redirects.Load(); peers != nil && (*peers)[uint64(member.ID)] != "" {
+		return schemeOf(m.config.Identity != nil) + "://" + (*peers)[uint64(member.ID)]
+	}
+	return member.PeerURLs[0]
 }

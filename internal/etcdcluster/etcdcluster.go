@@ -10,6 +10,7 @@
 package etcdcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -151,7 +152,7 @@ func (p *Part) await(t *loop.Task) {
 	if host.Lost() {
 		var seats []etcd.Seat
 		for _, n := range p.seated() {
-			seats = append(seats, etcd.Seat{Peer: host.Peer(n.Address)})
+			seats = append(seats, etcd.Seat{Peer: host.Peer(cmp.Or(host.Address(n.Name), n.Address))})
 		}
 		host.Hear(seats)
 	}

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -43,6 +45,13 @@ type Process struct {
 
 func newProcess(name, dir string, port, ports int) *Process {
 	return &Process{Name: name, Endpoint: loopback(port), Dir: filepath.Join(dir, name), Log: filepath.Join(dir, name+".log"), port: port, ports: ports}
+}
+
+// MoveTo gives a node other ports, from its next start on. It must not be called beside any other method.
+func (p *Process) MoveTo(port int) {
+	p.Command[slices.Index(p.Command, "--listen")+1] = loopback(port)
+	p.HTTP = strings.Replace(p.HTTP, loopback(p.port+1), loopback(port+1), 1)
+	p.Endpoint, p.port = loopback(port), port
 }
 
 // A run is one life of a Process.

@@ -67,7 +67,7 @@ func (h *Host) survey(seats []etcd.Seat) []place {
 	missing := map[uint64]time.Time{}
 	for _, s := range seats {
 		p, patience := place{node: s.Name}, h.ReplaceAfter
-		if i := slices.IndexFunc(nodes, func(n metastore.Node) bool { return h.Peer(n.Address) == s.Peer }); i >= 0 {
+		if i := slices.IndexFunc(nodes, func(n metastore.Node) bool { return h.holds(n, s) }); i >= 0 {
 			p, nodes = h.place(nodes[i]), slices.Delete(nodes, i, i+1)
 		}
 		if p.up && s.Name == "" {
@@ -139,7 +139,7 @@ func (h *Host) place(n metastore.Node) place {
 // mislabelled lists the nodes whose records are wrong about having a seat.
 func (h *Host) mislabelled(seats []etcd.Seat) []metastore.Node {
 	return slices.DeleteFunc(h.Store.Nodes(), func(n metastore.Node) bool {
-		return h.Kind.Seated(n) == slices.ContainsFunc(seats, func(s etcd.Seat) bool { return s.Peer == h.Peer(n.Address) })
+		return h.Kind.Seated(n) == slices.ContainsFunc(seats, func(s etcd.Seat) bool { return h.holds(n, s) })
 	})
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	Member etcd.MemberConfig
 	// Peer gives the peer port of a node from its address, and Endpoint a client port from a peer port.
 	Peer, Endpoint func(string) string
+	// Address gives the present address of a node from its name, or nothing.
+	Address func(string) string
 	// ReplaceAfter is how long a member may stay away.
 	ReplaceAfter time.Duration
 
@@ -107,7 +109,7 @@ func Start(l *loop.Loop, config Config) *Host {
 	h.Kind.expectMethod().Serve(h.Witness.Endpoint, h.expect)
 	h.Kind.hurryMethod().Handle(h.Witness.Endpoint, h.hurry)
 	h.Kind.votingMethod().Serve(h.Witness.Endpoint, h.confirmVoting)
-	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.relieve), l.Go(h.measureLog)}
+	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.relieve), l.Go(h.measureLog), l.Go(h.followMoves)}
 	return h
 }
 
@@ -215,7 +217,7 @@ func (h *Host) read(t *loop.Task) ([]etcd.Seat, error) {
 
 // Hear takes another node's word for the seats, when those that this one remembers may all be gone.
 func (h *Host) Hear(seats []etcd.Seat) {
-	_ = h.Client.SetEndpoints(Endpoints(slices.Concat(h.State.Seats, seats), h.Endpoint))
+	_ = h.Client.SetEndpoints(slices.Concat(h.endpoints(h.State.Seats), Endpoints(seats, h.Endpoint)))
 }
 
 // route points the client at the members that can answer it.
@@ -225,7 +227,7 @@ func (h *Host) route() {
 		local = h.member
 	}
 	h.Client.SetLocal(local)
-	_ = h.Client.SetEndpoints(Endpoints(h.State.Seats, h.Endpoint))
+	_ = h.Client.SetEndpoints(h.endpoints(h.State.Seats))
 }
 
 func (h *Host) save(t *loop.Task) error {

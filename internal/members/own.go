@@ -37,18 +37,21 @@ func (h *Host) sit(t *loop.Task) {
 
 // seat finds this node's seat, or returns a zero one.
 func (h *Host) seat(seats []etcd.Seat) etcd.Seat {
-	for _, s := range seats {
-		if s.Peer == h.Member.AdvertisePeer || s.ID != 0 && s.ID == h.State.Own {
-			return s
-		}
+	// The ID comes first, because another node may have had this one's address, and not yet been found at its new one.
+	i := slices.IndexFunc(seats, func(s etcd.Seat) bool { return s.ID != 0 && s.ID == h.State.Own })
+	if i < 0 {
+		i = slices.IndexFunc(seats, func(s etcd.Seat) bool { return h.where(s) == h.Member.AdvertisePeer })
 	}
-	return etcd.Seat{}
+	if i < 0 {
+		return etcd.Seat{}
+	}
+	return seats[i]
 }
 
 // owns reports whether the folder holds the data of a seat. The founders' seats
 // have no IDs until they have first been read.
 func (h *Host) owns(s etcd.Seat) bool {
-	return h.State.Own != 0 && (s.ID == h.State.Own || s.ID == 0) && s.Peer == h.Member.AdvertisePeer
+	return h.State.Own != 0 && (s.ID == h.State.Own || s.ID == 0) && h.where(s) == h.Member.AdvertisePeer
 }
 
 // resume starts the member once its disk is vouched for. If that takes long and

@@ -81,8 +81,11 @@ func (s State) groups() []vouch.Group {
 		return g
 	}
 	groups := []vouch.Group{group(func(seat etcd.Seat) bool { return !seat.Learner })}
-	if slices.Contains(s.Seats, s.Changing) {
-		groups = append(groups, group(func(seat etcd.Seat) bool { return seat.Learner == (seat == s.Changing) }))
+	changing := func(seat etcd.Seat) bool { // Its address may have changed since.
+		return seat.ID != 0 && seat.ID == s.Changing.ID && seat.Learner == s.Changing.Learner
+	}
+	if slices.ContainsFunc(s.Seats, changing) {
+		groups = append(groups, group(func(seat etcd.Seat) bool { return seat.Learner == changing(seat) }))
 	}
 	return groups
 }

@@ -35,6 +35,8 @@ type Config struct {
 	// frames to or from the node may have been lost.
 	Receive func(from string, f rpc.Frame)
 	Broken  func(node string)
+	// Greeted, if set, is called likewise with the address that a node gives as it connects.
+	Greeted func(node, address string)
 }
 
 // A Mesh is an [rpc.Transport]. It is safe for concurrent use.
@@ -163,6 +165,9 @@ func (m *Mesh) receive(conn net.Conn) {
 	conn.SetDeadline(time.Time{})
 	p := m.peer(h.From)
 	p.address.CompareAndSwap(nil, &h.Address)
+	if m.config.Greeted != nil {
+		m.config.Greeted(h.From, h.Address)
+	}
 	for {
 		silences := p.silences.Load()
 		f, err := readFrame(r, maxFrameBytes)

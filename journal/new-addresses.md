@@ -1,0 +1,24 @@
+# New addresses
+
+**The question:** how does a cluster come back when every machine has another address?
+**The answer:** a member belongs to its node's name. The nodes find each other through `--join`, call each member where its node is now, and then record that through Raft.
+**The commits:** "members, node: a cluster comes back when all its addresses have changed".
+
+A member's address is in its cluster's Raft log, and a node's is in the metadata store. Changing either takes a majority, which takes addresses that work. A node did not even recognise
+its own seat at a new address, so `status` blamed its folder. The `etcd` protocol's cluster has the same problem, and holds entries.
+
+| Option | Verdict |
+|---|---|
+| Back up the metadata from a member, and restore it at the new addresses | Needs the operator's word that the backup is the latest, and does nothing for the `etcd` protocol |
+| etcd's `--force-new-cluster` on one member | Loses whatever only the other two had committed, unless the operator picks the right one |
+| Rewrite the addresses in each member's files | They are in the snapshot, the database and the log, which all members must agree on |
+| **Call the members elsewhere, and then change the addresses as usual** | No vote changes, and disks are vouched for as after any restart. It needs etcd's transport, which is reached by reflection |
+
+A node takes only another node's own word for a new address, from its card or as it connects, and only while no node of that name answers. What third nodes say is merely where to ask. So addresses
+need no versions, and one address in `--join` is enough. The word holds until that node's record changes. The records cannot simply win, because they are stale when the store first answers again.
+
+Two things in etcd needed care, both found by reading it. It refuses an address that another member has, so machines that trade addresses would wait for each other for ever; one of them first gets an address that leads nowhere. And
+an update forgets that a member is a learner, so learners are not updated.
+
+A single node that moves now keeps its seats, where it used to be given new ones. The simulator has no addresses, and `verify` does not change them: the check is
+`TestAClusterComesBackAtOtherAddresses`, and the runbook itself, which runs with TLS.

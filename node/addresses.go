@@ -1,0 +1,103 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/switchyard-log/switchyard/internal/mesh"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A node records its address in the metadata store as it starts, and the others read it there. But if
+// most of the store's members have new addresses, nobody can write to it until they have found each
+// other. So a node that cannot reach another also takes that node's own word for where it is: from its
+// card, or as it connects. That holds until the store has a new record for it.
+
+// An addressBook says where each node is. All but shared must be used on the loop.
+type addressBook struct {
+	transport *mesh.Mesh
+	// recorded has the addresses in the metadata store, as last heard, and moved those that differ.
+	recorded, moved map[string]string
+	// shared is a copy of moved, for this node's card.
+	shared atomic.Pointer[map[string]string]
+	// leads are the addresses at which the last cards said that other nodes are.
+	leads []string
+}
+
+func (b *addressBook) lookup(name string) string { return cmp.Or(b.moved[name], b.recorded[name]) }
+
+func (b *addressBook) record(name, address string) {
+	if b.recorded[name] != address {
+		b.recorded[name] = address
+		b.move(name, address)
+	}
+}
+
+func (b *addressBook) move(name, address string) {
+	if b.moved[name] = address; address == b.recorded[name] {
+		delete(b.moved, name)
+	}
+	b.shared.Store(new(maps.Clone(b.moved)))
+	b.transport.SetAddress(name, shift(address, meshPort))
+}
+
+// addressOf returns the address of a node, or nothing if it is unknown or has retired.
+func (r *run) addressOf(name string) string {
+	if name == r.config.Name {
+		return r.config.Advertise
+	}
+	return r.book.lookup(name)
+}
+
+// sighted takes a node's own word for its address, unless a node of that name answers where it was.
+func (r *run) sighted(name, address string) {
+	if known := r.addressOf(name); known != "" && known != address && name != r.config.Name && !r.engine.Peers.Get(name).Up {
+		r.config.Logger.Info("a node has a new address", "name", name, "address", address)
+		r.book.move(name, address)
+	}
+}
+
+// lookAround asks for the card at each address that might be that of a node which does not answer.
+func (r *run) lookAround(t *loop.Task) {
+	addresses := slices.Concat(r.config.seeds(), r.book.leads)
+	for _, p := range r.engine.Peers.All() {
+		if p.Up {
+			addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == r.addressOf(p.Name) })
+		}
+	}
+	slices.Sort(addresses)
+	r.book.leads = nil
+	_ = loop.Each(t, slices.Compact(addresses), func(t *loop.Task, _ int, address string) error {
+		r.askAt(t, address)
+		return nil
+	})
+}
+
+// askAt learns what it can from the card at an address.
+func (r *run) askAt(t *loop.Task, address string) {
+	card, err := loop.Block(t, cardTimeout, func(ctx context.Context) (card, error) { return r.fetchCard(ctx, address) })
+	if err != nil || card.Cluster != r.folder.get().Cluster || !r.members.Lost() {
+		return
+	}
+	r.sighted(card.Node, card.Address)
+	for _, name := range slices.Sorted(maps.Keys(card.Nodes)) {
+		if lead := cmp.Or(card.Moved[name], card.Nodes[name]); lead != r.addressOf(name) {
+			r.book.leads = append(r.book.leads, lead)
+		}
+	}
+	r.members.Hear(card.Seats)
+}
+
+// addressProblems tells the operator what to do for a node that has moved, and cannot say so in the store.
+func (r *run) addressProblems() []string {
+	c := &r.config
+	if was := r.book.recorded[c.Name]; was != "" && was != c.Advertise && r.members.Lost() {
+		return []string{fmt.Sprintf("node %s has moved from %s to %s, and finds no majority of the metadata store: "+
+			"if other nodes have moved too, give each --join with the new addresses", c.Name, was, c.Advertise)}
+	}
+	return nil
+}
