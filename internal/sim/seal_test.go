@@ -142,6 +142,7 @@ func tellOfALateSealer(t *testing.T, trimmer string) {
 	tell(t, setting{nodes: 4}, func(s *story) {
 		s.succeed(s.trim(s.task, s.machine(trimmer), 1, forever))
 		s.soon(time.Second, "n4 has heard of the trim", func() bool { return s.n4.node.engine.Logs.Get(s.name).Chain.Trim == 1 })
+		s.drop(messages("sequencer.snapshot", "n4", "")) // The table would come with a mark.
 		var wake func()
 		s.at(messages("store.probe.reply", "", "n4"), func() bool {
 			wake = s.pause(s.n4) // It is about to seal.
