@@ -65,3 +65,6 @@ write. It does not run the founding, the replacement or the retirement. The race
 
 The two faults were one at first, with a coin to choose the disk, and 20 s of it missed the second bug. It has time for only one or two rounds, so that bug can still get through it.
 `TestAMemberOfTheEtcdProtocolDoesNotVoteFromALesserDisk` is the sure check.
+
+`verify` also found a crash that this work had brought in. A member that hears of its own removal closes its database by itself, and one of the new reads that need no majority then
+dereferenced a nil transaction and ended the node. A linearizable read had nearly always failed before it got that far. The server's stop now waits for its users, whoever begins it.

@@ -101,25 +101,52 @@ func StartMember(config MemberConfig) (*Member, error) {
 	}
 	m.server = m.etcd.Server
 	m.listSeats()
-	if err = m.checkScheme(); err == nil {
+	m.users.Add(1) // This is one, until it has started the others.
+	if err = errors.Join(m.checkScheme(), m.delayStop()); err == nil {
 		err = m.listen()
 	}
 	if err != nil {
+		m.users.Done()
 		m.Close()
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
+	defer m.users.Done()
 	m.users.Go(m.keepSmall)
 	m.users.Go(m.settleDoubts)
 	m.users.Go(func() {
 		select {
-		case <-m.server.StopNotify():
-			m.fail(errors.New("the member has stopped; it may have been removed from its cluster"))
 		case <-m.wedged.Done():
 			m.fail(context.Cause(m.wedged))
 		case <-m.stopping.Done():
 		}
 	})
 	return m, nil
+}
+
+var errStopped = errors.New("the member has stopped; it may have been removed from its cluster")
+
+// delayStop keeps the server's files open until its users have left. A server that hears of its own
+// removal closes its database without being asked, and a read after that is a nil dereference.
+func (m *Member) delayStop() error {
+	m.server.GoAttach(func() {
+		<-m.server.StoppingNotify()
+		m.fail(errStopped)
+		m.dismissUsers()
+	})
+	select {
+	case <-m.server.StoppingNotify(): // It may have been too late to attach.
+		return errStopped
+	default:
+		return nil
+	}
+}
+
+// dismissUsers ends every use of the server, and waits for that.
+func (m *Member) dismissUsers() {
+	m.mu.Lock()
+	m.stop()
+	m.mu.Unlock()
+	m.users.Wait()
 }
 
 func (m *Member) embedConfig() *embed.Config {
@@ -252,11 +279,8 @@ func (m *Member) moveLeader(ctx context.Context, to uint64) error {
 func (m *Member) Close() {
 	m.closeOnce.Do(func() {
 		m.unlessWedged(m.HandOver)
-		m.mu.Lock()
-		m.stop()
-		m.mu.Unlock()
 		stopped := m.unlessWedged(func() {
-			m.users.Wait()
+			m.dismissUsers()
 			m.server.HardStop()
 			m.etcd.Close()
 		})

@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/switchyard-log/switchyard/internal/etcd"
@@ -42,5 +43,30 @@ func TestAMemberListsItsSeatsWhileAChangeWaitsForTheDisk(t *testing.T) {
 			t.Errorf("the seats are %v", seats)
 		}
 		member.Leader()
+	}
+}
+
+// etcd closes its database by itself when it hears that it has been removed, and a read that
+// needs no majority would then end the whole process.
+func TestAMemberThatHasBeenRemovedRefusesReads(t *testing.T) {
+	t.Parallel()
+	cluster := etcdtest.New(t, etcd.Data)
+	cluster.Members[0].Start()
+	cluster.Members[1].Start()
+	member := startLocal(t, cluster.Members[2].Config)
+	newNode(t, member, nil, "/").put(pair{Key: "a", Value: []byte("1")})
+	others := newNode(t, nil, cluster.Endpoints()[:2], "/")
+	eventually(t, func() error {
+		_ = others.Client().Remove(t.Context(), member.ID()) // It may have worked even so.
+		if len(member.Err()) == 0 {
+			return errors.New("the member still runs")
+		}
+		return nil
+	})
+
+	for _, n := range []*node{newNode(t, member, nil, "/"), newNode(t, nil, cluster.Endpoints()[2:], "/")} {
+		if _, err := n.Client().ReadImmutable(t.Context(), []byte("/a"), []byte("/b"), 0); err == nil {
+			t.Error("it answered")
+		}
 	}
 }
