@@ -158,6 +158,19 @@ func TestEveryEntryIsFoundInWhateverOrderItsBatchCame(t *testing.T) {
 	}
 }
 
+func TestABatchThatIsSyncedDuringALookupIsNotTakenToLieBeyondIt(t *testing.T) {
+	c, opts := segment([][]int{{100}, {100}}), memfs.SmallOptions()
+	opts.CacheBytes = 1
+	for seed := range uint64(50) {
+		r := startWith(t, memfs.New(), opts, seed)
+		r.writeBatches(c, 0, 1)
+		r.store.Write(1, 1, c.batches[1:], 0, func(error) {})
+		if err := r.find(c, 1, 2); err != nil {
+			require.ErrorIs(t, err, disk.ErrAbsent)
+		}
+	}
+}
+
 func TestALookupNeverReturnsDamagedBytesAndRecordsTheDamage(t *testing.T) {
 	c, intact := segment([][]int{{100}, slices.Repeat([]int{500}, 12), {100, 100}}), memfs.New()
 	r := start(t, intact)

@@ -107,9 +107,6 @@ var bugs = []bug{
 	{"lookup-reads-whole-batches", "", []edit{
 		{"internal/virtuallog/seek.go", ".(loglet.Finder); ok {", ".(loglet.Finder); ok && false {"},
 	}},
-	{"lookup-trusts-a-later-index", "", []edit{
-		{"internal/disk/find.go", "e.Next == p.To && followed", "e.Next == p.To && (followed || c.index.has(p.To))"},
-	}},
 	{"readers-have-no-budget", "", []edit{
 		{"internal/virtuallog/virtuallog.go", "quota.Size = l, size", "quota.Size = l, size<<20"},
 		{"internal/overload/shed.go", "if heap.Use().Limit == math.MaxInt64 {", "if heap.Use().Limit <= math.MaxInt64 {"},
