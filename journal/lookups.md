@@ -2,7 +2,7 @@
 
 **Question.** How can one old entry be read without reading its batch, and its neighbours, whole?
 **Answer.** A copy indexes its batches by position, and a large batch has a directory of checksummed sections.
-**Commits.** `disk, loglet, virtuallog: reads by position, in classes, within budgets`; `bench: random reads of single entries`.
+**Commits.** `disk, loglet, virtuallog: reads by position, in classes, within budgets`; `bench: random reads of single entries`; `archive: an entry is fetched without its block`.
 
 ## The problem
 
@@ -13,7 +13,7 @@ Each probe read a whole piece of 256 KiB, at the priority of a seal. The gateway
 
 | Option | Why not, or what it costs |
 |---|---|
-| Honour the range's end, and keep the probe's batch | Done, and it is what `etcd` and the archive get. But a backlog makes batches of 256 KiB and one append can be 1 MiB, so even one probe is over the 128 KiB allowed |
+| Honour the range's end, and keep the probe's batch | Done, and it is what `etcd` gets. But a backlog makes batches of 256 KiB and one append can be 1 MiB, so even one probe is over the 128 KiB allowed |
 | Smaller batches | Does nothing for one large append, and taxes every append for the sake of rare reads |
 | An index in the gateway, learnt from probes | No bound on a cold read, and every probe is a round trip |
 | A point in memory for each 32 KiB | One read of the disk, but eight times the index. Opening a copy reads its whole index, which by arithmetic alone would be about 128 KiB for a segment of 512 MiB |
@@ -27,7 +27,8 @@ costs a replica one more pass of CRC32C as it writes. The sidecar is now varints
 A batch's own checksum cannot vouch for a part of it. The replica checks the section, and sends only the wanted entries, under a new checksum that covers the segment, the offset and the position.
 If anything on the short way is damaged, the replica reads the piece whole, which records the damage. If no replica can answer, the gateway searches by batches as before. So the index can cost time, but never an answer.
 
-`loglet.Finder` is optional, because it asks a loglet to know the format of a batch. `striped` asks stripe 0 and then bisects the others.
+`loglet.Finder` is optional, because it asks a loglet to know the format of a batch. `striped` asks stripe 0 and then bisects the others. The archive has a directory at the end of each block,
+so a lookup is two ranged requests of at most 20 KiB together, once the segment's index is cached.
 
 ## The figures
 
@@ -47,4 +48,4 @@ The first version trusted the cache of recent writes to hold the copy's highest 
 A test that writes batches in random order against a naive twin found it at once. The simulator did not, because the gateway's search hid it. So the simulator now also fails a lookup that succeeds with no entries.
 That check then found a race in five seeds of 2,500: a batch that was synced during a lookup was taken to begin beyond the position, though it held it.
 
-**Not done.** `etcd` and the archive have no index by position. A lookup there still reads a few whole batches or blocks, though now in the class of history and only once.
+**Not done.** `etcd` has no index by position, and cannot return a part of a value. A lookup there still reads a few whole batches, though within the gateway's budget and only once.

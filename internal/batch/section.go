@@ -3,6 +3,7 @@ package batch
 import (
 	"errors"
 	"hash/crc32"
+	"sort"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -87,9 +88,24 @@ func (s Section) AppendEntries(entries, data []byte, q loglet.Query) []byte {
 	return entries
 }
 
-// Excerpt answers a query with entries of the batch that has that header. The answer's Next is left to the store.
-func Excerpt(header Batch, entries []byte, q loglet.Query) loglet.Excerpt {
-	return loglet.Excerpt{Entries: entries, Sum: excerptSum(header.Segment(), header.Start().Offset, q.From, entries)}
+// Excerpt answers a query with entries of the batch at an offset of a segment. The answer's Next is left to the store.
+func Excerpt(segment uint64, offset loglet.Offset, entries []byte, q loglet.Query) loglet.Excerpt {
+	return loglet.Excerpt{Entries: entries, Sum: excerptSum(segment, offset, q.From, entries)}
+}
+
+// Find answers a query from consecutive batches that are intact, the first of which is at offset from of their placement.
+func Find(from loglet.Offset, batches [][]byte, q loglet.Query) (e loglet.Excerpt) {
+	n := sort.Search(len(batches), func(n int) bool {
+		header, ok := Header(batches[n])
+		return !ok || uint64(header.Start().Position) > q.From
+	})
+	if n > 0 {
+		b := Batch(batches[n-1])
+		whole := Whole(b)
+		e = Excerpt(b.Segment(), b.Start().Offset, whole.AppendEntries(nil, b[whole.From:whole.To], q), q)
+	}
+	e.Next = from + loglet.Offset(n)
+	return e
 }
 
 // excerptSum stands in for the batch's checksum, which only the whole batch can be

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"sort"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -27,7 +26,7 @@ func (s *Store) Find(id uint64, q loglet.Query, done func(loglet.Excerpt, error)
 		done(loglet.Excerpt{}, ErrAbsent)
 		return
 	}
-	if e := excerpt(c.recent.from, c.recent.batches, q); e.Next > c.recent.from && (len(e.Entries) > 0 || c.recent.at(e.Next) != nil) {
+	if e := batch.Find(c.recent.from, c.recent.batches, q); e.Next > c.recent.from && (len(e.Entries) > 0 || c.recent.at(e.Next) != nil) {
 		done(e, nil)
 		return
 	}
@@ -72,7 +71,7 @@ func (c *copyFile) find(t *loop.Task, q loglet.Query) (e loglet.Excerpt, err err
 				return e, err
 			}
 			intact := prefix(batches, p.To-p.From, maxFrameSize)
-			if e = excerpt(p.From, intact, q); len(e.Entries) == 0 && len(intact) < len(batches) {
+			if e = batch.Find(p.From, intact, q); len(e.Entries) == 0 && len(intact) < len(batches) {
 				return e, c.miss()
 			}
 		}
@@ -82,21 +81,6 @@ func (c *copyFile) find(t *loop.Task, q loglet.Query) (e loglet.Excerpt, err err
 		return e, nil
 	}
 	return loglet.Excerpt{}, c.miss()
-}
-
-// excerpt answers a query from consecutive batches, the first of which is at offset from.
-func excerpt(from loglet.Offset, batches [][]byte, q loglet.Query) (e loglet.Excerpt) {
-	n := sort.Search(len(batches), func(n int) bool {
-		header, ok := batch.Header(batches[n])
-		return !ok || uint64(header.Start().Position) > q.From
-	})
-	if n > 0 {
-		b := batch.Batch(batches[n-1])
-		whole := batch.Whole(b)
-		e = batch.Excerpt(b, whole.AppendEntries(nil, b[whole.From:whole.To], q), q)
-	}
-	e.Next = from + loglet.Offset(n)
-	return e
 }
 
 // An opening is the first block of a frame.
@@ -138,7 +122,7 @@ func (i identity) findIn(file File, p point, q loglet.Query) (loglet.Excerpt, er
 	if len(batches) != int(found.To-found.From) {
 		return loglet.Excerpt{}, errNoShortcut
 	}
-	return excerpt(found.From, batches, q), nil
+	return batch.Find(found.From, batches, q), nil
 }
 
 func (i identity) readOpening(file File, position int64) (*opening, error) {
@@ -186,7 +170,7 @@ func (i identity) findByDirectory(file File, o *opening, d directory, q loglet.Q
 		}
 		entries = s.AppendEntries(entries, bytes, q)
 	}
-	e := batch.Excerpt(d.header(), entries, q)
+	e := batch.Excerpt(d.header().Segment(), d.header().Start().Offset, entries, q)
 	e.Next = o.To
 	return e, nil
 }

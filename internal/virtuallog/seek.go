@@ -90,9 +90,8 @@ func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading
 		if b, e.Next, err = l.search(t, s.Number, p, q.Class); b == nil {
 			return e.Next, err
 		}
-		whole := batch.Whole(b)
-		entries, count, _ = batch.LeadingEntries(whole.AppendEntries(nil, b[whole.From:whole.To], q))
-		e.Next++
+		e = batch.Find(e.Next, [][]byte{b}, q)
+		entries, count, _ = batch.LeadingEntries(e.Entries)
 	}
 	h.resize(len(entries))
 	h.send(func() { deliver(entries, count) })

@@ -90,35 +90,45 @@ func (s *Store) open(t *loop.Task, p loglet.Placement) (blob.Store, error) {
 
 // Read implements [loglet.Store].
 func (s *Store) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	return atAnySite(t, s, p, func(blobs blob.Store, site loglet.Placement, x index) ([][]byte, error) {
+		return readBlocks(t, blobs, site, x, r)
+	})
+}
+
+// atAnySite tries a read at each of a placement's locations, with the index that is there.
+func atAnySite[T any](t *loop.Task, s *Store, p loglet.Placement, read func(blob.Store, loglet.Placement, index) (T, error)) (value T, err error) {
 	sites := p.Sites()
 	if p.Location == s.failed {
 		slices.Reverse(sites)
 	}
 	var errs []error
 	for _, site := range sites {
-		batches, err := s.readSite(t, site, r)
+		blobs, x, err := s.openIndex(t, site)
 		if err == nil {
-			return batches, nil
+			value, err = read(blobs, site, x)
+		}
+		if err == nil {
+			return value, nil
 		}
 		s.failed, errs = site.Location, append(errs, err)
 	}
-	return nil, errors.Join(errs...)
+	return value, errors.Join(errs...)
 }
 
-func (s *Store) readSite(t *loop.Task, site loglet.Placement, r loglet.Range) ([][]byte, error) {
+func (s *Store) openIndex(t *loop.Task, site loglet.Placement) (blob.Store, index, error) {
 	blobs, err := s.open(t, site)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	key := indexKey{site.Location, site.ID}
 	x := s.indexes[key]
 	if x == nil {
 		if x, err = fetchIndex(t, blobs, site); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		s.cache(key, x)
 	}
-	return readBlocks(t, blobs, site, x, r)
+	return blobs, x, nil
 }
 
 // readBlocks is Read at one location, whose index is x.

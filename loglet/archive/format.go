@@ -7,19 +7,20 @@ import (
 	"hash/crc32"
 	"sort"
 
+	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
 // A block is what is fetched to read any batch in it, and a part is whole blocks.
 // Each ends with the batch that brings it to its size. All numbers are little-endian.
 //
-//	block:  | length (4) | batch | length (4) | batch | ...
-//	index:  | CRC32C of the rest (4) | version (4) | one entry of 32 bytes for each block |
+//	block:  | length (4) | batch | length (4) | batch | ... | directory (find.go) |
+//	index:  | CRC32C of the rest (4) | version (4) | one entry of 48 bytes for each block |
 const (
 	blockBytes = 256 << 10
 	partBytes  = 8 << 20
 
-	version = 1
+	version = 2
 )
 
 var (
@@ -35,6 +36,10 @@ type entry struct {
 	From, To             loglet.Offset
 	Part, Position, Size uint32
 	Sum                  uint32
+	// First is the position in the log of its first entry.
+	First uint64
+	// Directory is the size of that, which counts in Size and Sum too.
+	Directory, DirectorySum uint32
 }
 
 // An index lists a segment's blocks, in order.
@@ -81,34 +86,45 @@ func decodeBlocks(blocks []entry, data []byte) ([][]byte, error) {
 			}
 			return nil, fmt.Errorf("batches %d to %d fail their checksum", e.From, e.To)
 		}
-		for len(block) > 0 {
-			end := 4 + le.Uint32(block)
-			batches, block = append(batches, block[4:end:end]), block[end:]
-		}
+		batches = splitBatches(batches, block[:e.Size-e.Directory])
 	}
 	return batches, nil
 }
 
+// splitBatches appends the batches in data, which has passed a checksum.
+func splitBatches(batches [][]byte, data []byte) [][]byte {
+	for len(data) > 0 {
+		end := 4 + le.Uint32(data)
+		batches, data = append(batches, data[4:end:end]), data[end:]
+	}
+	return batches
+}
+
 // A layout deals batches into blocks and parts.
 type layout struct {
-	index index
-	next  loglet.Offset
-	block entry    // the one that is growing
-	part  [][]byte // the pieces of its part, so far
+	index     index
+	next      loglet.Offset
+	block     entry     // the one that is growing
+	part      [][]byte  // the pieces of its part, so far
+	directory directory // of that block
 }
 
 // add takes the next batch. If that ends a part, it returns the part and its number.
-func (l *layout) add(batch []byte, last bool) (number int, part [][]byte) {
-	for _, piece := range [][]byte{le.AppendUint32(nil, uint32(len(batch))), batch} {
-		l.part = append(l.part, piece)
-		l.block.Size += uint32(len(piece))
-		l.block.Sum = crc32.Update(l.block.Sum, castagnoli, piece)
+func (l *layout) add(raw []byte, last bool) (number int, part [][]byte) {
+	if header, ok := batch.Header(raw); ok && l.block.Size == 0 {
+		l.block.First = uint64(header.Start().Position)
 	}
+	prefix := le.AppendUint32(nil, uint32(len(raw)))
+	l.directory.add(l.block.Size, prefix, raw)
+	l.write(prefix)
+	l.write(raw)
 	if l.next++; l.block.Size < blockBytes && !last {
 		return 0, nil
 	}
+	directory := l.directory.encode()
+	l.write(directory)
 	done := l.block
-	done.To = l.next
+	done.To, done.Directory, done.DirectorySum, l.directory = l.next, uint32(len(directory)), crc32.Checksum(directory, castagnoli), nil
 	l.index = append(l.index, done)
 	if l.block = (entry{From: l.next, Part: done.Part, Position: done.Position + done.Size}); l.block.Position < partBytes && !last {
 		return 0, nil
@@ -116,4 +132,10 @@ func (l *layout) add(batch []byte, last bool) (number int, part [][]byte) {
 	l.block.Part, l.block.Position = done.Part+1, 0
 	part, l.part = l.part, nil
 	return int(done.Part), part
+}
+
+func (l *layout) write(piece []byte) {
+	l.part = append(l.part, piece)
+	l.block.Size += uint32(len(piece))
+	l.block.Sum = crc32.Update(l.block.Sum, castagnoli, piece)
 }

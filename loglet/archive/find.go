@@ -1,0 +1,139 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sort"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// sectionBytes is about the most that is fetched for one small entry, after its block's directory.
+const sectionBytes = 16 << 10
+
+// A row of a directory describes either a run of small batches, with their lengths, or a section of a large one.
+type row struct {
+	// First is the position in the log of its first entry, and Offset that of its first batch.
+	First, Segment uint64
+	Offset         loglet.Offset
+	// Position is where it begins in its block.
+	Position, Size, Sum uint32
+	// Rest is that of the section, or wholeBatches.
+	Rest int32
+}
+
+const wholeBatches = -1
+
+// A directory lists the rows of one block, in order.
+type directory []row
+
+// add takes in a batch, given its length prefix and where that is in the block.
+func (d *directory) add(position uint32, prefix, raw []byte) {
+	header, ok := batch.Header(raw)
+	if !ok {
+		return
+	}
+	r := row{First: uint64(header.Start().Position), Segment: header.Segment(), Offset: header.Start().Offset, Position: position, Rest: wholeBatches}
+	size := uint32(len(prefix) + len(raw))
+	if size > sectionBytes {
+		for _, s := range batch.Sections(raw, sectionBytes) {
+			r.First, r.Rest = uint64(s.First), int32(s.Rest)
+			r.Position, r.Size, r.Sum = position+uint32(len(prefix)+s.From), uint32(s.To-s.From), crc32.Checksum(raw[s.From:s.To], castagnoli)
+			*d = append(*d, r)
+		}
+		return
+	}
+	if n := len(*d); n == 0 || !(*d)[n-1].takes(position, size) {
+		*d = append(*d, r)
+	}
+	run := &(*d)[len(*d)-1]
+	run.Size, run.Sum = run.Size+size, crc32.Update(crc32.Update(run.Sum, castagnoli, prefix), castagnoli, raw)
+}
+
+// takes reports whether a small batch can join a row.
+func (r row) takes(position, size uint32) bool {
+	return r.Rest == wholeBatches && r.Position+r.Size == position && r.Size+size <= sectionBytes
+}
+
+func (d directory) encode() []byte {
+	b, _ := binary.Append(nil, le, []row(d)) // Rows have a fixed size.
+	return b
+}
+
+// rows returns those that have the entries of a query, as far as they are in one batch.
+func (d directory) rows(q loglet.Query) []row {
+	low := sort.Search(len(d), func(i int) bool { return d[i].First > q.From }) - 1
+	if low < 0 {
+		return nil
+	}
+	high := low + 1
+	for high < len(d) && d[high].Offset == d[low].Offset && d[high].First < q.To {
+		high++
+	}
+	return d[low:high]
+}
+
+// Find implements [loglet.Finder]. The index leads to a block, and that block's directory to the bytes.
+func (s *Store) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Excerpt, error) {
+	return atAnySite(t, s, p, func(blobs blob.Store, site loglet.Placement, x index) (loglet.Excerpt, error) {
+		n := sort.Search(len(x), func(i int) bool { return x[i].First > q.From })
+		if n == 0 {
+			return loglet.Excerpt{}, fmt.Errorf("%s in %s has no position %d", indexName(site), site.Location, q.From)
+		}
+		block, name := x[n-1], partName(site, int(x[n-1].Part))
+		return loop.Block(t, readTimeout, func(ctx context.Context) (loglet.Excerpt, error) {
+			e, err := findIn(block, q, func(position, size uint32) ([]byte, error) {
+				return blobs.GetRange(ctx, name, int64(block.Position+position), int64(size))
+			})
+			if err != nil {
+				err = fmt.Errorf("%s in %s: %w", name, site.Location, err)
+			}
+			return e, err
+		})
+	})
+}
+
+var errChecksum = errors.New("a part of a block fails its checksum")
+
+// findIn answers a query from a block, of which get fetches a range.
+func findIn(block entry, q loglet.Query, get func(position, size uint32) ([]byte, error)) (loglet.Excerpt, error) {
+	if block.Directory == 0 {
+		return loglet.Excerpt{}, errors.ErrUnsupported
+	}
+	data, err := get(block.Size-block.Directory, block.Directory)
+	if err != nil {
+		return loglet.Excerpt{}, err
+	}
+	d := make(directory, len(data)/binary.Size(row{}))
+	if _, err := binary.Decode(data, le, []row(d)); err != nil || crc32.Checksum(data, castagnoli) != block.DirectorySum {
+		return loglet.Excerpt{}, errChecksum
+	}
+	rows := d.rows(q)
+	if len(rows) == 0 {
+		return loglet.Excerpt{}, fmt.Errorf("no batch has position %d", q.From)
+	}
+	first, last := rows[0], rows[len(rows)-1]
+	if data, err = get(first.Position, last.Position+last.Size-first.Position); err != nil {
+		return loglet.Excerpt{}, err
+	}
+	var entries []byte
+	for _, r := range rows {
+		bytes := data[r.Position-first.Position:][:r.Size]
+		if crc32.Checksum(bytes, castagnoli) != r.Sum {
+			return loglet.Excerpt{}, errChecksum
+		}
+		if r.Rest == wholeBatches {
+			return batch.Find(r.Offset, splitBatches(nil, bytes), q), nil
+		}
+		entries = batch.Section{First: batch.Position(r.First), To: len(bytes), Rest: int(r.Rest)}.AppendEntries(entries, bytes, q)
+	}
+	e := batch.Excerpt(first.Segment, first.Offset, entries, q)
+	e.Next = first.Offset + 1
+	return e, nil
+}
