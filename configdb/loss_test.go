@@ -20,7 +20,7 @@ import (
 // loses.
 func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 	t.Parallel()
-	ctx, cluster := testContext(t), switchyardtest.Start(t, switchyardtest.Nodes(5))
+	ctx, cluster := testContext(t), switchyardtest.Start(t, switchyardtest.Nodes(4))
 	log := newLog(t, cluster.Client())
 	config := configdb.Config{Replica: replica.Config{RecoveryDelay: 100 * time.Millisecond}}
 	swap := func(nodes ...string) (segment *api.Segment) {
@@ -34,15 +34,18 @@ func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 	live := connect(t, serve(t, log, config))
 	must(live.Put(ctx, "kept", "v"))(t)
 
-	for _, doomed := range []string{"n4", "n5"} {
-		segment := swap(doomed)
+	for round := range 2 {
+		if round > 0 { // n4 was down until now, so it holds none of the segments since the first loss.
+			cluster.Restart("n4")
+		}
+		segment := swap("n4")
 		var seen int64
 		for i := range 20 {
 			seen = must(live.Put(ctx, fmt.Sprint("lost", i), "v"))(t).Header.Revision
 		}
 		watch := live.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(seen+1), clientv3.WithCreatedNotify())
 		<-watch
-		cluster.Kill(doomed)
+		cluster.Kill("n4")
 		require.Eventually(t, func() bool {
 			_, _, err := log.AcceptLoss(ctx, segment.Number, 0)
 			return err == nil
