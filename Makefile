@@ -45,7 +45,7 @@ unit: export AWS_EC2_METADATA_DISABLED = true
 unit:
 	@tools/install.sh gcc libc6-dev chromium curl jq
 	go build -race ./...
-	@for tool in etcdctl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
+	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	go -C tools/diskrig mod download
 	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m ./...
 	@for module in $(MODULES); do go -C $$module test -race ./... || exit 1; done

@@ -183,8 +183,8 @@ func compaction(t *testing.T, a, b *clientv3.Client) {
 
 func limits(t *testing.T, a, _ *clientv3.Client) {
 	ctx := testContext(t)
-	must(a.Put(ctx, "k", strings.Repeat("x", 1<<20-100)))(t)
-	_, err := a.Put(ctx, "k", strings.Repeat("x", 1<<20))
+	must(a.Put(ctx, "k", strings.Repeat("x", 3<<19-100)))(t)
+	_, err := a.Put(ctx, "k", strings.Repeat("x", 3<<19))
 	require.ErrorIs(t, err, rpctypes.ErrRequestTooLarge)
 	_, err = a.MemberList(ctx)
 	require.Equal(t, codes.Unimplemented, status.Code(err))

@@ -18,6 +18,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -32,6 +37,7 @@ import (
 // The defaults of a [Config].
 const (
 	DefaultHistoryBytes     = 256 << 20
+	DefaultQuotaBytes       = 8 << 30
 	DefaultProgressInterval = 5 * time.Second
 	DefaultLogTimeout       = 3 * time.Second
 )
@@ -43,6 +49,14 @@ type Config struct {
 	// replica compacts them. A compaction holds for all replicas, so the smallest
 	// setting among them decides.
 	HistoryBytes int64
+	// HistoryAge keeps revisions for that long even beyond HistoryBytes, unless history
+	// outgrows QuotaBytes. It does not hold back a client's own compaction.
+	HistoryAge time.Duration
+	// QuotaBytes is about how much memory live keys and leases may take. Beyond it the
+	// replica refuses puts and new leases.
+	QuotaBytes int64
+	// ClientURL, if set, is where clients reach this replica, and puts it on the list of members.
+	ClientURL string
 	// ProgressInterval is how often a quiet watch hears of progress, if it asks to.
 	ProgressInterval time.Duration
 	// LogTimeout is how long the replica may fail to reach the log's tail before it
@@ -57,6 +71,10 @@ type DB struct {
 	replica             *replica.Replica[result]
 	clusterID, memberID uint64
 	contact             atomic.Pointer[contact]
+	full                atomic.Bool
+	// large holds a value for each large request that is on its way.
+	large chan struct{}
+	local *clientv3.Client
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -67,8 +85,13 @@ type DB struct {
 func Start(ctx context.Context, config Config) (*DB, error) {
 	config.HistoryBytes = cmp.Or(config.HistoryBytes, DefaultHistoryBytes)
 	config.ProgressInterval = cmp.Or(config.ProgressInterval, DefaultProgressInterval)
+	config.QuotaBytes = cmp.Or(config.QuotaBytes, DefaultQuotaBytes)
 	config.LogTimeout = cmp.Or(config.LogTimeout, DefaultLogTimeout)
 	db := &DB{config: config, store: mvcc.New(), clusterID: xxhash.Sum64String(config.Replica.Log.Name()), memberID: rand.Uint64() | 1}
+	if config.ClientURL != "" { // so that a replica which restarts takes its own place on the list
+		db.memberID = xxhash.Sum64String(config.ClientURL) | 1
+	}
+	db.large = make(chan struct{}, maxLarge)
 	db.contact.Store(newContact(true))
 
 	var background context.Context
@@ -83,6 +106,15 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	db.running.Go(func() { db.compact(background) })
 	db.running.Go(func() { db.expire(background) })
 	db.running.Go(func() { db.probe(background) })
+	db.local = db.newLocalClient()
+	db.measure()
+	db.running.Go(func() { every(background, upkeepInterval, db.measure) })
+	if config.ClientURL != "" {
+		joining, cancel := context.WithTimeout(ctx, config.LogTimeout)
+		defer cancel()
+		db.join(joining)
+		db.running.Go(func() { every(background, config.LogTimeout, func() { db.join(background) }) })
+	}
 	return db, nil
 }
 
@@ -91,6 +123,10 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 func (db *DB) Close() error {
 	db.stop()
 	db.running.Wait()
+	if db.config.ClientURL != "" {
+		db.leave()
+	}
+	defer db.local.Close()
 	return db.replica.Close()
 }
 
@@ -121,6 +157,9 @@ func (db *DB) NewServer(opts ...grpc.ServerOption) *grpc.Server {
 	pb.RegisterWatchServer(server, watchServer{db: db})
 	pb.RegisterLeaseServer(server, leaseServer{db: db})
 	pb.RegisterMaintenanceServer(server, maintenanceServer{db: db})
+	pb.RegisterClusterServer(server, clusterServer{db: db})
+	v3lockpb.RegisterLockServer(server, v3lock.NewLockServer(db.local))
+	v3electionpb.RegisterElectionServer(server, v3election.NewElectionServer(db.local))
 	grpc_health_v1.RegisterHealthServer(server, healthServer{db: db})
 	return server
 }

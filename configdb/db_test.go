@@ -45,6 +45,11 @@ func startCluster(t *testing.T) *client.Client { return switchyardtest.Start(t).
 
 // serve starts a replica in this process, and returns its address.
 func serve(t *testing.T, log *client.Log, config configdb.Config) string {
+	_, address := serveDB(t, log, config)
+	return address
+}
+
+func serveDB(t *testing.T, log *client.Log, config configdb.Config) (*configdb.DB, string) {
 	config.Replica.Log, config.Replica.Logger = log, slog.New(slog.NewTextHandler(t.Output(), nil))
 	db, err := configdb.Start(testContext(t), config)
 	require.NoError(t, err)
@@ -57,7 +62,7 @@ func serve(t *testing.T, log *client.Log, config configdb.Config) string {
 		require.Empty(t, db.Status().Diverged)
 		db.Close()
 	})
-	return listener.Addr().String()
+	return db, listener.Addr().String()
 }
 
 func connect(t *testing.T, endpoints ...string) *clientv3.Client {

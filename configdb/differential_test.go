@@ -28,9 +28,11 @@ var (
 	requests = flag.Int("requests", 2000, "how many random requests to compare with etcd")
 )
 
-func startEtcd(t *testing.T) string {
+func startEtcd(t *testing.T) string { return startEtcdIn(t, t.TempDir()) }
+
+func startEtcdIn(t *testing.T, dir string) string {
 	config := embed.NewConfig()
-	config.Dir, config.UnsafeNoFsync = t.TempDir(), true
+	config.Dir, config.UnsafeNoFsync = dir, true
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config.ListenClientUrls, config.ListenPeerUrls = anyPort, anyPort

@@ -26,6 +26,7 @@ func TestEtcdctl(t *testing.T) {
 		return strings.Join(strings.Fields(string(output)), " ")
 	}
 
+	require.Equal(t, 2, strings.Count(run("endpoint status"), "kB, 4.1 kB, 0%"), "an empty database")
 	require.Equal(t, "OK", run("put app/color red"))
 	require.Equal(t, "OK app/color red", run("put app/color blue --prev-kv"))
 	require.Equal(t, "OK", run("put app/size 3"))

@@ -2,6 +2,7 @@ package configdb
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/switchyard-log/switchyard/replica"
 )
 
 // To a replica that is cut off from the log, but not from its clients, the database
@@ -54,6 +57,22 @@ func (db *DB) requireLeader(ctx context.Context) error {
 	return nil
 }
 
+// unhealthy says why clients should go to another replica, in words that anyone may
+// see. A full database is not a reason: all replicas are, and clients must reach one to delete.
+func (db *DB) unhealthy() (reason string) {
+	switch doubt := context.Cause(db.replica.Trust()); {
+	case db.Err() != nil:
+		return replica.ErrStopped.Error()
+	case errors.Is(doubt, replica.ErrDiverged):
+		return replica.ErrDiverged.Error()
+	case doubt != nil:
+		return replica.ErrRecovering.Error()
+	case !db.contact.Load().inTouch:
+		return status.Convert(errCutOff).Message()
+	}
+	return ""
+}
+
 // healthServer is gRPC's health check, for the server as a whole.
 type healthServer struct {
 	grpc_health_v1.UnimplementedHealthServer
@@ -86,10 +105,10 @@ func (s healthServer) Watch(req *grpc_health_v1.HealthCheckRequest, stream grpc_
 }
 
 func (s healthServer) status(req *grpc_health_v1.HealthCheckRequest) grpc_health_v1.HealthCheckResponse_ServingStatus {
-	switch db := s.db; {
+	switch {
 	case req.Service != "":
 		return grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
-	case db.contact.Load().inTouch && db.replica.Trust().Err() == nil && db.Err() == nil:
+	case s.db.unhealthy() == "":
 		return grpc_health_v1.HealthCheckResponse_SERVING
 	}
 	return grpc_health_v1.HealthCheckResponse_NOT_SERVING

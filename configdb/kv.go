@@ -1,10 +1,12 @@
 package configdb
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 )
 
 type kvServer struct {
@@ -19,8 +21,27 @@ func (s kvServer) Range(ctx context.Context, req *pb.RangeRequest) (*pb.RangeRes
 	return read(ctx, s.db, req.Serializable, func() (*pb.RangeResponse, error) { return s.db.store.Range(req) })
 }
 
+// RangeStream sends what Range would, in pieces. The last has the header and the count.
+func (s kvServer) RangeStream(req *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	resp, err := s.Range(stream.Context(), req)
+	if err != nil {
+		return err
+	}
+	from, size := 0, 0
+	for i, kv := range resp.Kvs {
+		if size += proto.Size(kv); size > fragmentBytes && i > from {
+			if err := stream.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: resp.Kvs[from:i]}}); err != nil {
+				return err
+			}
+			from, size = i, proto.Size(kv)
+		}
+	}
+	resp.Kvs = resp.Kvs[from:]
+	return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp})
+}
+
 func (s kvServer) Put(ctx context.Context, req *pb.PutRequest) (*pb.PutResponse, error) {
-	if err := checkPut(req); err != nil {
+	if err := cmp.Or(checkPut(req), s.db.checkQuota()); err != nil {
 		return nil, err
 	}
 	return propose[*pb.PutResponse](ctx, s.db, opPut, req)
@@ -35,6 +56,9 @@ func (s kvServer) DeleteRange(ctx context.Context, req *pb.DeleteRangeRequest) (
 
 func (s kvServer) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if err := checkTxn(req); err != nil {
+		return nil, err
+	}
+	if err := s.db.checkQuota(); err != nil && mayPut(req) {
 		return nil, err
 	}
 	serializable := true

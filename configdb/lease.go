@@ -31,6 +31,9 @@ func (s leaseServer) LeaseGrant(ctx context.Context, req *pb.LeaseGrantRequest) 
 	if req.TTL > maxTTL {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
+	if err := s.db.checkQuota(); err != nil {
+		return nil, err
+	}
 	grant := &pb.LeaseGrantRequest{ID: req.ID, TTL: max(req.TTL, minTTL)}
 	if grant.ID == 0 {
 		grant.ID = 1 + rand.Int64N(math.MaxInt64)

@@ -1,12 +1,15 @@
 package configdb
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
+	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -16,7 +19,8 @@ import (
 )
 
 // A command is one of these bytes, and then etcd's own request, already validated.
-// That of opExpire is a list of terms: a lease and a position, 8 bytes each.
+// That of opExpire is a list of terms: a lease and a position, 8 bytes each. For
+// opPart, opRun and opImport see large.go.
 type op byte
 
 const (
@@ -28,6 +32,13 @@ const (
 	opRevoke
 	opRenew
 	opExpire
+	opPart
+	opRun
+	opImport
+	opAddMember
+	opRemoveMember
+	// opUnknown and above come from a later version.
+	opUnknown
 )
 
 type result struct {
@@ -44,7 +55,7 @@ type machine struct {
 }
 
 // digestVersion is raised whenever [mvcc.Store.Digest] changes.
-const digestVersion = 1
+const digestVersion = 2
 
 func (m *machine) Digest() replica.Digest {
 	return replica.Digest{Version: digestVersion, Sum: m.store.Digest()}
@@ -70,7 +81,7 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 		m.store.Leap(1 + maxExpiries*int64(batch.Correction+1))
 	}
 	for c := range batch.Commands() {
-		if len(c.Data) > 0 && op(c.Data[0]) > opExpire {
+		if len(c.Data) > 0 && op(c.Data[0]) >= opUnknown {
 			return fmt.Errorf("its operation is number %d, which needs a newer version", c.Data[0])
 		}
 		c.Result = m.apply(c)
@@ -103,9 +114,37 @@ func (m *machine) apply(c *replica.Command[result]) result {
 		})
 	case opExpire:
 		for body = body[:min(len(body), 16*maxExpiries)]; len(body) >= 16; body = body[16:] {
-			m.store.Expire(mvcc.Term{Lease: int64(binary.LittleEndian.Uint64(body)), Since: binary.LittleEndian.Uint64(body[8:])})
+			m.store.Expire(mvcc.Term{Lease: int64(numberAt(body, 0)), Since: numberAt(body, 1)})
 		}
 		return result{}
+	case opPart:
+		if len(body) >= 16 {
+			m.store.AddPart(numberAt(body, 0), int64(numberAt(body, 1)), body[16:])
+			return result{}
+		}
+	case opRun:
+		if request, ok := m.assemble(body); ok {
+			return m.apply(&replica.Command[result]{Position: c.Position, Data: request, Awaited: c.Awaited})
+		}
+		return result{err: errPartsMissing}
+	case opImport:
+		if encoded, ok := m.assemble(body); ok {
+			err := m.store.Import(bytes.NewReader(encoded))
+			return result{&pb.PutResponse{Header: &pb.ResponseHeader{Revision: m.store.Stats().Revision}}, err}
+		}
+		return result{err: errors.New("another import was under way")}
+	case opAddMember:
+		return run(body, decode, func(req *pb.Member) (response, error) {
+			m.store.AddMember(mvcc.Member{ID: req.ID, Name: req.Name, URL: strings.Join(req.ClientURLs, ",")})
+			return new(pb.MemberAddResponse), nil
+		})
+	case opRemoveMember:
+		return run(body, decode, func(req *pb.MemberRemoveRequest) (response, error) {
+			if !m.store.RemoveMember(req.ID) {
+				return nil, rpctypes.ErrGRPCMemberNotFound
+			}
+			return &pb.MemberRemoveResponse{Header: &pb.ResponseHeader{Revision: m.store.Stats().Revision}, Members: membersOf(m.store)}, nil
+		})
 	}
 	return result{err: errMalformed}
 }
@@ -122,8 +161,7 @@ func run[Request any](body []byte, decode func([]byte) (*Request, error), apply 
 func expiryOf(terms []mvcc.Term) []byte {
 	command := []byte{byte(opExpire)}
 	for _, term := range terms {
-		command = binary.LittleEndian.AppendUint64(command, uint64(term.Lease))
-		command = binary.LittleEndian.AppendUint64(command, term.Since)
+		command = appendNumbers(command, uint64(term.Lease), term.Since)
 	}
 	return command
 }
@@ -140,7 +178,15 @@ func propose[Response response](ctx context.Context, db *DB, op op, req proto.Me
 	if *command, err = (proto.MarshalOptions{}).MarshalAppend(append((*command)[:0], byte(op)), req); err != nil {
 		return resp, err
 	}
-	result, err := db.replica.Propose(ctx, *command)
+	var result result
+	switch size := len(*command); {
+	case size > maxRequestBytes:
+		return resp, rpctypes.ErrGRPCRequestTooLarge
+	case size > replica.MaxCommand:
+		result, err = db.proposeLarge(ctx, bytes.NewReader(*command))
+	default:
+		result, err = db.replica.Propose(ctx, *command)
+	}
 	if err != nil {
 		return resp, etcdError(err)
 	}

@@ -16,19 +16,21 @@ type maintenanceServer struct {
 	db *DB
 }
 
-func (s maintenanceServer) header() *pb.ResponseHeader {
-	return &pb.ResponseHeader{ClusterId: s.db.clusterID, MemberId: s.db.memberID, RaftTerm: 1, Revision: s.db.store.Stats().Revision}
+func (db *DB) header() *pb.ResponseHeader {
+	return &pb.ResponseHeader{ClusterId: db.clusterID, MemberId: db.memberID, RaftTerm: 1, Revision: db.store.Stats().Revision}
 }
 
 // Status calls every replica that reaches the log the leader, since each takes writes,
 // and gives its position in the log as the Raft index.
 func (s maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
-	stats, status := s.db.store.Stats(), s.db.Status()
+	live, status := s.db.liveBytes(), s.db.Status()
 	resp := &pb.StatusResponse{
-		Header:           s.header(),
+		Header:           s.db.header(),
 		Version:          version.Version,
-		DbSize:           stats.LiveBytes + stats.HistoryBytes,
-		DbSizeInUse:      stats.LiveBytes,
+		DbSize:           live + s.db.store.Stats().HistoryBytes,
+		DbSizeInUse:      live,
+		DbSizeQuota:      s.db.config.QuotaBytes,
+		StorageVersion:   storageVersion,
 		Leader:           s.db.memberID,
 		RaftTerm:         1,
 		RaftIndex:        status.Position,
@@ -46,15 +48,19 @@ func (s maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.Statu
 	return resp, nil
 }
 
-// Alarm lists CORRUPT while this replica's state is disputed. A replica that has
-// outvoted another raises none, since an alarm fails etcdctl's health check.
+// Alarm lists NOSPACE while the quota is reached, and CORRUPT while this replica's state
+// is disputed. A replica that has outvoted another raises none, since an alarm fails
+// etcdctl's health check.
 func (s maintenanceServer) Alarm(ctx context.Context, req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if req.Action != pb.AlarmRequest_GET {
 		return s.UnimplementedMaintenanceServer.Alarm(ctx, req)
 	}
-	resp := &pb.AlarmResponse{Header: s.header()}
+	resp := &pb.AlarmResponse{Header: s.db.header()}
 	if s.db.Status().Disputed {
 		resp.Alarms = []*pb.AlarmMember{{MemberID: s.db.memberID, Alarm: pb.AlarmType_CORRUPT}}
+	}
+	if s.db.full.Load() {
+		resp.Alarms = append(resp.Alarms, &pb.AlarmMember{MemberID: s.db.memberID, Alarm: pb.AlarmType_NOSPACE})
 	}
 	return resp, nil
 }
@@ -62,7 +68,7 @@ func (s maintenanceServer) Alarm(ctx context.Context, req *pb.AlarmRequest) (*pb
 // Hash gives the low half of the replica's rolling checksum.
 func (s maintenanceServer) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
 	return read(ctx, s.db, false, func() (*pb.HashResponse, error) {
-		return &pb.HashResponse{Header: s.header(), Hash: uint32(s.db.Status().Checksum)}, nil
+		return &pb.HashResponse{Header: s.db.header(), Hash: uint32(s.db.Status().Checksum)}, nil
 	})
 }
 

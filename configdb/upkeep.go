@@ -41,10 +41,28 @@ func (db *DB) prune(ctx context.Context) {
 	every(ctx, upkeepInterval, func() { db.store.Prune(db.config.HistoryBytes * 3 / 2) })
 }
 
-// compact keeps history within its budget.
+// compact keeps history within its budget, but for what is younger than HistoryAge.
+// That is kept too, as long as history is no larger than the quota.
 func (db *DB) compact(ctx context.Context) {
+	type sample struct {
+		at       time.Time
+		revision int64
+	}
+	// Replayed history counts as new. Only the first sample can be older than HistoryAge.
+	samples := []sample{{time.Now(), 0}}
 	every(ctx, upkeepInterval, func() {
-		if revision, due := db.store.CompactionFor(db.config.HistoryBytes); due {
+		if age := db.config.HistoryAge; time.Since(samples[len(samples)-1].at) >= age/100 {
+			samples = append(samples, sample{time.Now(), db.store.Stats().Revision})
+			for len(samples) > 1 && time.Since(samples[1].at) >= age {
+				samples = samples[1:]
+			}
+		}
+		revision, due := db.store.CompactionFor(db.config.HistoryBytes)
+		if !due {
+			return
+		}
+		forced, _ := db.store.CompactionFor(max(db.config.HistoryBytes, db.config.QuotaBytes))
+		if revision = max(forced, min(revision, samples[0].revision)); revision > max(0, db.store.Stats().Compacted) {
 			propose[*pb.CompactionResponse](ctx, db, opCompact, &pb.CompactionRequest{Revision: revision})
 		}
 	})

@@ -26,12 +26,13 @@ func (s *Store) Compact(revision int64) (*pb.CompactionResponse, error) {
 	return &pb.CompactionResponse{Header: s.header()}, nil
 }
 
-// Leap raises the revision to at least the given one, and compacts all before it.
-// Whoever watches or reads from an earlier revision then has to list again.
+// Leap raises the revision to at least the given one, counted from that of an import,
+// and compacts all before it. Whoever watches or reads from an earlier revision then has
+// to list again.
 func (s *Store) Leap(revision int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.revision = max(s.revision+1, revision)
+	s.revision = max(s.revision+1, s.imported+revision)
 	s.compacted = s.revision
 }
 

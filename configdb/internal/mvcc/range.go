@@ -47,31 +47,67 @@ func (s *state) scan(sp span, revision int64) iter.Seq[*version] {
 	}
 }
 
+// short reports whether a span can be scanned in one step.
+func (s *state) short(sp span) bool {
+	if sp.single() {
+		return true
+	}
+	n := 0
+	s.ordered.Ascend(sp.key, func(key string, _ *record) bool {
+		n++
+		return n <= step && sp.contains(key)
+	})
+	return n <= step
+}
+
+// view calls look with the versions in a span that were live at a revision, or now if
+// that is 0. However many there are, it holds up writes for only a step at a time.
+func (s *Store) view(sp span, revision int64, look func(Stats, iter.Seq[*version])) error {
+	s.mu.RLock()
+	if s.short(sp) {
+		defer s.mu.RUnlock()
+		err := s.checkRevision(revision)
+		if err == nil {
+			look(s.stats(), s.scan(sp, cmp.Or(revision, s.revision)))
+		}
+		return err
+	}
+	s.mu.RUnlock()
+
+	s.mu.Lock()
+	now, err := s.stats(), s.checkRevision(revision)
+	revision = cmp.Or(revision, s.revision)
+	past := s.pin(revision)
+	s.mu.Unlock()
+	defer past.release()
+	if err == nil {
+		look(now, past.scan(sp, revision))
+	}
+	return err
+}
+
 // Range answers a range request.
 func (s *Store) Range(req *pb.RangeRequest) (*pb.RangeResponse, error) {
-	s.mu.RLock()
-	if err := s.checkRevision(max(req.Revision, 0)); err != nil {
-		s.mu.RUnlock()
+	var f found
+	err := s.view(spanOf(req.Key, req.RangeEnd), max(req.Revision, 0), func(now Stats, versions iter.Seq[*version]) {
+		f = filter(req, now.Revision, versions)
+	})
+	if err != nil {
 		return nil, err
 	}
-	found := s.find(req)
-	s.mu.RUnlock()
-	return found.response(req), nil
+	return f.response(req), nil
 }
 
 // Hash summarizes the keys that were live at a revision, or now if that is 0, by
 // visiting them all.
-func (s *Store) Hash(revision int64) (*pb.HashKVResponse, error) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if err := s.checkRevision(revision); err != nil {
-		return nil, err
-	}
-	resp := &pb.HashKVResponse{Header: s.header(), HashRevision: cmp.Or(revision, s.revision), CompactRevision: s.compacted}
-	for v := range s.scan(span{end: unbounded}, resp.HashRevision) {
-		resp.Hash += uint32(v.hash)
-	}
-	return resp, nil
+func (s *Store) Hash(revision int64) (resp *pb.HashKVResponse, err error) {
+	err = s.view(span{end: unbounded}, revision, func(now Stats, versions iter.Seq[*version]) {
+		resp = &pb.HashKVResponse{Header: &pb.ResponseHeader{Revision: now.Revision}, HashRevision: cmp.Or(revision, now.Revision), CompactRevision: now.Compacted}
+		for v := range versions {
+			resp.Hash += uint32(v.hash)
+		}
+	})
+	return resp, err
 }
 
 func (s *state) header() *pb.ResponseHeader { return &pb.ResponseHeader{Revision: s.revision} }
@@ -97,13 +133,17 @@ func (s *state) find(req *pb.RangeRequest) found {
 	if req.Revision > 0 {
 		revision = req.Revision
 	}
+	return filter(req, s.revision, s.scan(spanOf(req.Key, req.RangeEnd), revision))
+}
+
+func filter(req *pb.RangeRequest, now int64, versions iter.Seq[*version]) found {
 	// As in etcd, the limit comes before the sort unless an order or a filter is given.
 	filtered := req.MinModRevision|req.MaxModRevision|req.MinCreateRevision|req.MaxCreateRevision != 0
 	reordered := req.SortOrder == pb.RangeRequest_DESCEND || req.SortOrder == pb.RangeRequest_ASCEND && req.SortTarget != pb.RangeRequest_KEY
 	wantsAll := req.Limit <= 0 || filtered || reordered
 
-	f := found{revision: s.revision}
-	for v := range s.scan(spanOf(req.Key, req.RangeEnd), revision) {
+	f := found{revision: now}
+	for v := range versions {
 		f.count++
 		if !req.CountOnly && (wantsAll || int64(len(f.versions)) <= req.Limit) &&
 			within(v.modified, req.MinModRevision, req.MaxModRevision) &&

@@ -6,26 +6,28 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
-	"sync"
 )
 
 // A snapshot is signed varints, and strings that follow their length:
 //
-//	format revision compacted
+//	format revision compacted imported
+//	number of members,  each: id name url
+//	number of pending,  each: id, number of parts, each part
 //	number of leases,   each: id ttl since
 //	number of versions, each: key value created modified count lease
 //
 // First come the versions that were live just before the compacted revision, in
 // key order, and then history.
-const snapshotFormat = 1
+const snapshotFormat = 2
 
 // An image is the content of a snapshot.
 type image struct {
-	revision, compacted int64
-	leases              []lease
-	versions            []*version
+	revision, compacted, imported int64
+	members                       []Member
+	pending                       []pending
+	leases                        []lease
+	versions                      []*version
 }
 
 // Snapshot captures the store as it is, and returns a function that writes that
@@ -33,46 +35,30 @@ type image struct {
 //
 // Nothing is copied: versions are immutable, and stay in place until pruned.
 func (s *Store) Snapshot() (write func(io.Writer) error, release func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	im := &image{revision: s.revision, compacted: s.compacted, leases: make([]lease, 0, len(s.leases.byID))}
-	for _, l := range s.leases.byID {
-		im.leases = append(im.leases, lease{Term: l.Term, ttl: l.ttl})
-	}
-	s.pins = append(s.pins, s.compacted)
-	// While the pin holds, this part of history is not written to, and no record
-	// loses a version that the image needs. A restore leaves both alone as well.
-	ordered, history := s.ordered, s.history[s.historyFrom(s.compacted):]
-	release = sync.OnceFunc(func() { s.unpin(im.compacted) })
-
+	im, gather, release := s.capture()
 	return func(w io.Writer) error {
-		for next, more := "", true; more; runtime.Gosched() {
-			visited := 0
-			more = false
-			s.mu.RLock()
-			ordered.Ascend(next, func(key string, r *record) bool {
-				if visited++; visited > step {
-					next, more = key, true
-				} else if v := r.at(im.compacted - 1); v != nil {
-					im.versions = append(im.versions, v)
-				}
-				return !more
-			})
-			s.mu.RUnlock()
-		}
-		for _, c := range history {
-			im.versions = append(im.versions, c.version)
-		}
+		gather()
 		release()
 		return im.write(w)
 	}, release
 }
 
-func (s *Store) unpin(revision int64) {
+// capture returns an image that lacks its versions until gather has run.
+func (s *Store) capture() (im *image, gather, release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	i := slices.Index(s.pins, revision)
-	s.pins = slices.Delete(s.pins, i, i+1)
+	im = &image{revision: s.revision, compacted: s.compacted, imported: s.imported, members: s.members, pending: s.pending, leases: make([]lease, 0, len(s.leases.byID))}
+	for _, l := range s.leases.byID {
+		im.leases = append(im.leases, lease{Term: l.Term, ttl: l.ttl})
+	}
+	// While the pin holds, this part of history is not written to either.
+	past, history := s.pin(s.compacted), s.history[s.historyFrom(s.compacted):]
+	return im, func() {
+		im.versions = slices.Collect(past.scan(span{end: unbounded}, im.compacted-1))
+		for _, c := range history {
+			im.versions = append(im.versions, c.version)
+		}
+	}, past.release
 }
 
 func (im *image) write(to io.Writer) error {
@@ -82,7 +68,24 @@ func (im *image) write(to io.Writer) error {
 			w.Write(binary.AppendVarint(w.AvailableBuffer(), n))
 		}
 	}
-	numbers(snapshotFormat, im.revision, im.compacted, int64(len(im.leases)))
+	text := func(data []byte) {
+		numbers(int64(len(data)))
+		w.Write(data)
+	}
+	numbers(snapshotFormat, im.revision, im.compacted, im.imported, int64(len(im.members)))
+	for _, m := range im.members {
+		numbers(int64(m.ID))
+		text([]byte(m.Name))
+		text([]byte(m.URL))
+	}
+	numbers(int64(len(im.pending)))
+	for _, p := range im.pending {
+		numbers(int64(p.id), int64(len(p.parts)))
+		for _, part := range p.parts {
+			text(part)
+		}
+	}
+	numbers(int64(len(im.leases)))
 	for _, l := range im.leases {
 		numbers(l.Lease, l.ttl, int64(l.Since))
 	}
@@ -90,8 +93,7 @@ func (im *image) write(to io.Writer) error {
 	for i, v := range im.versions {
 		numbers(int64(len(v.record.key)))
 		w.WriteString(v.record.key)
-		numbers(int64(len(v.value)))
-		w.Write(v.value)
+		text(v.value)
 		numbers(v.created, v.modified, v.count, v.lease)
 		im.versions[i] = nil
 	}
@@ -127,8 +129,19 @@ func readState(d *decoder) (state, error) {
 	if format := d.number(); d.err == nil && format != snapshotFormat {
 		return s, fmt.Errorf("its format is %d, and this version knows only %d", format, snapshotFormat)
 	}
-	s.revision, s.compacted = d.number(), d.number()
+	s.revision, s.compacted, s.imported = d.number(), d.number(), d.number()
 	s.pruned = max(0, s.compacted-1)
+	for n := d.number(); n > 0 && d.err == nil; n-- {
+		s.members = append(s.members, Member{uint64(d.number()), string(d.bytes()), string(d.bytes())})
+	}
+	s.setMembers(s.members)
+	for n := d.number(); n > 0 && d.err == nil; n-- {
+		p := pending{id: uint64(d.number())}
+		for parts := d.number(); parts > 0 && d.err == nil; parts-- {
+			p = p.with(d.bytes())
+		}
+		s.pending = append(s.pending, p)
+	}
 	for n := d.number(); n > 0 && d.err == nil; n-- {
 		id, ttl, since := d.number(), d.number(), d.number()
 		s.leases.add(&lease{Term: Term{id, uint64(since)}, ttl: ttl})

@@ -28,7 +28,7 @@ type Store struct {
 	state
 	watches watches
 	// pins has the compacted revision of each snapshot that is still gathering
-	// versions. Pruning stays below them all.
+	// versions, and the revision of each long range. Pruning stays below them all.
 	pins []int64
 }
 
@@ -50,6 +50,13 @@ type state struct {
 	spent int64
 
 	leases leases
+
+	// These two are replaced, never modified, so a snapshot can keep them.
+	pending     []pending // oldest first
+	members     []Member
+	membersHash uint64
+	// imported is the revision that an import brought, or zero.
+	imported int64
 
 	liveKeys, liveBytes int64
 	liveHash            uint64 // the sum over the live versions
@@ -97,7 +104,7 @@ func newState() state {
 // Stats describes a store at one moment.
 type Stats struct {
 	Revision, Compacted int64
-	Keys                int64
+	Keys, Leases        int64
 	// LiveBytes and HistoryBytes estimate the memory of the newest versions, and of the rest.
 	LiveBytes, HistoryBytes int64
 }
@@ -106,7 +113,11 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return Stats{s.revision, s.compacted, s.liveKeys, s.liveBytes, s.costFrom(0)}
+	return s.stats()
+}
+
+func (s *state) stats() Stats {
+	return Stats{s.revision, s.compacted, s.liveKeys, int64(len(s.leases.byID)), s.liveBytes, s.costFrom(0)}
 }
 
 // Digest summarizes the revisions, the live keys and the leases, in constant
@@ -114,7 +125,11 @@ func (s *Store) Stats() Stats {
 func (s *Store) Digest() uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return hashOf(s.revision, s.compacted, int64(s.liveHash), int64(s.leases.hash))
+	var pending uint64
+	for _, p := range s.pending {
+		pending += p.id + p.hash
+	}
+	return hashOf(s.revision, s.compacted, s.imported, int64(s.liveHash), int64(s.leases.hash), int64(s.membersHash), int64(pending))
 }
 
 // add makes v the newest version of its key, and appends it to history.
