@@ -2,6 +2,7 @@ package configdb_test
 
 import (
 	"fmt"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -34,6 +35,11 @@ func TestCommandWithAFolderOfItsOwn(t *testing.T) {
 	}
 	start()
 	t.Cleanup(db.Kill)
+
+	// One port speaks both gRPC and HTTP.
+	health := must(http.Get("http://" + db.Endpoint + "/health"))(t)
+	health.Body.Close()
+	require.Equal(t, http.StatusOK, health.StatusCode)
 
 	// It lets the log be trimmed behind its snapshots, but does not ask for that.
 	c := connect(t, db.Endpoint)

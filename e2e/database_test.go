@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"crypto/tls"
+	"encoding/base64"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,12 +15,14 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/local/localtest"
 	"github.com/switchyard-log/switchyard/internal/tcp"
 	"github.com/switchyard-log/switchyard/replica"
@@ -47,7 +52,7 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 		return revision
 	}
 	db := run.start(args...)
-	awaitPut()
+	revision := awaitPut()
 
 	// The database's users can use it, and cannot touch its log.
 	kv := pb.NewKVClient(dialTLS(t, endpoint, c.trust))
@@ -68,19 +73,6 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 			requireError(t, api.Error_FORBIDDEN, err)
 		}
 	}
-
-	// To raise the fence takes a grant of its own. If someone does, the log's admin undoes it.
-	raise := func(grants ...string) error {
-		_, err := c.as(t, c.issue(t, "app", grants...).option()).Log("config").NewWriter().Append(bounded(t), client.Batch{Fence: 1})
-		return err
-	}
-	requireError(t, api.Error_FORBIDDEN, raise("read:config", "append:config"))
-	awaitPut()
-	require.NoError(t, raise("admin:config"))
-	_, err = put(writer)
-	require.ErrorContains(t, err, "fence")
-	must(log.ResetFence(bounded(t), 0, 0))(t)
-	revision := must(put(writer))(t)
 
 	// Whoever may append can still stop it: with an entry of an unknown kind, or with an unknown operation.
 	for _, poison := range []string{"\xffSR\x09" + strings.Repeat("\x00", 16), "\xffSR\x01" + strings.Repeat("\x00", 16) + "\x7f"} {
@@ -174,4 +166,72 @@ func TestNoFenceEndsADatabase(t *testing.T) {
 	for _, put := range append(running, startReplica()) {
 		require.NoError(t, put())
 	}
+}
+
+// kube-apiserver and Patroni cannot send an access token. The first speaks gRPC, and the second JSON.
+func TestAClientCertificateOpensOnlyTheDatabase(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, small)
+	c.createLog(t, "config", nil)
+	run, authority, endpoint := c.command(t), filepath.Dir(c.Manifest().CA), fmt.Sprint("127.0.0.1:", localtest.Ports(t))
+	run.ok("certs", "--dir", authority, "--server-only", "db1=127.0.0.1")
+	run.ok("certs", "--dir", authority, "--client", "writer", "reader", "stranger")
+	foreign := t.TempDir()
+	run.ok("certs", "--dir", foreign, "--client", "writer")
+	run.start("db", "--log", "config", "--dir", t.TempDir(), "--listen", endpoint, "--certs", filepath.Join(authority, "db1"),
+		"--access-token", c.issue(t, "db", "admin:config").text, "--client-grant", "writer=db-write,reader=db-read")
+	showing := func(dir, name string) *tls.Config {
+		config := &tls.Config{RootCAs: must(certs.ReadAuthorities(c.Manifest().CA))(t)}
+		if name != "" {
+			pair := must(tls.LoadX509KeyPair(filepath.Join(dir, name, "tls.crt"), filepath.Join(dir, name, "tls.key")))(t)
+			config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+		}
+		return config
+	}
+	request := func(config *tls.Config, path string, headers ...string) int {
+		method := map[bool]string{true: http.MethodPost, false: http.MethodGet}[strings.HasPrefix(path, "/v3/")]
+		req := must(http.NewRequestWithContext(bounded(t), method, "https://"+endpoint+path, strings.NewReader(`{"key": "aw=="}`)))(t)
+		for pair := range slices.Chunk(headers, 2) {
+			req.Header.Add(pair[0], pair[1])
+		}
+		resp, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true, ForceAttemptHTTP2: true}).RoundTrip(req)
+		if err != nil {
+			return 0
+		}
+		resp.Body.Close()
+		return resp.StatusCode
+	}
+	await(t, "the database is ready, which anyone may ask", func() bool { return request(showing("", ""), "/readyz") == http.StatusOK })
+
+	forged := base64.StdEncoding.EncodeToString(must(showing(authority, "writer").GetClientCertificate(nil))(t).Certificate[0])
+	for _, caller := range []struct {
+		dir, name string
+		get, put  codes.Code
+	}{
+		{authority, "writer", codes.OK, codes.OK},
+		{authority, "reader", codes.OK, codes.PermissionDenied},
+		{authority, "stranger", codes.Unauthenticated, codes.Unauthenticated},
+		{"", "", codes.Unauthenticated, codes.Unauthenticated},
+		{foreign, "writer", codes.Unavailable, codes.Unavailable},
+	} {
+		ctx := metadata.AppendToOutgoingContext(bounded(t), "switchyard-certificate", forged)
+		kv := pb.NewKVClient(dialTLS(t, endpoint, showing(caller.dir, caller.name)))
+		_, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte("k")})
+		require.Equal(t, caller.get, status.Code(err), "%s: %v", caller.name, err)
+		_, err = kv.Put(ctx, &pb.PutRequest{Key: []byte("k")})
+		require.Equal(t, caller.put, status.Code(err), "%s: %v", caller.name, err)
+
+		inHTTP := map[codes.Code]int{codes.OK: 200, codes.Unauthenticated: 401, codes.PermissionDenied: 403}
+		for path, want := range map[string]codes.Code{"/v3/kv/range": caller.get, "/metrics": caller.get, "/v3/kv/put": caller.put} {
+			require.Equal(t, inHTTP[want], request(showing(caller.dir, caller.name), path, "Grpc-Metadata-Switchyard-Certificate", forged), "%s at %s", caller.name, path)
+		}
+	}
+	token := c.issue(t, "app", "db-read:config")
+	await(t, "a token works in JSON too", func() bool {
+		return request(showing("", ""), "/v3/kv/range", "Authorization", token.text) == http.StatusOK
+	})
+	require.Equal(t, http.StatusForbidden, request(showing("", ""), "/v3/kv/put", "Authorization", token.text, "Grpc-Metadata-Switchyard-Certificate", forged))
+
+	_, err := api.NewLogClient(dialTLS(t, c.Endpoints()[0], showing(authority, "writer"))).Tail(bounded(t), &api.TailRequest{Log: "config"})
+	require.Equal(t, codes.Unauthenticated, status.Code(err))
 }

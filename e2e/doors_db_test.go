@@ -34,7 +34,7 @@ func testDatabaseDoor(t *testing.T, c *secureCluster, strangers map[string]acces
 	})
 
 	conn := dialTLS(t, endpoint, c.trust)
-	reads := strings.Fields("Range RangeStream Watch LeaseTimeToLive LeaseLeases Status Alarm Hash HashKV Check")
+	reads := strings.Fields("Range RangeStream Watch LeaseTimeToLive LeaseLeases Status Alarm Hash HashKV Check MemberList Leader Observe")
 	for _, method := range methods(t, new(configdb.DB).NewServer()) {
 		for reason, token := range strangers {
 			assert.ErrorContains(t, knock(token.on(bounded(t)), conn, method), reason, method.FullName())

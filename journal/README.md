@@ -64,6 +64,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [State on disk](state-on-disk.md) | A machine saves a bookmark with each batch, and its snapshots share pieces with the one before last |
 | [Corrections](corrections.md) | One kind of entry takes a database past a bad entry, and past a loss |
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
+| [Standing in for etcd](standing-in.md) | Large requests and imports go through the log in parts, and members are only a directory |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
 | [Slips](slips.md) | The node refuses what would destroy entries, and says what would be lost |
 | [One survey](truth.md) | `status`, `/healthz` and the metrics show the same answers from every node |

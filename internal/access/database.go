@@ -32,6 +32,20 @@ var DatabaseRules = map[string]Need{
 	"/etcdserverpb.Maintenance/Hash":   DBRead,
 	"/etcdserverpb.Maintenance/HashKV": DBRead,
 
+	"/etcdserverpb.Maintenance/Snapshot": DBAdmin,
+
+	"/etcdserverpb.Cluster/MemberList":   DBRead,
+	"/etcdserverpb.Cluster/MemberRemove": DBAdmin,
+
+	"/v3lockpb.Lock/Lock":   DBWrite,
+	"/v3lockpb.Lock/Unlock": DBWrite,
+
+	"/v3electionpb.Election/Leader":   DBRead,
+	"/v3electionpb.Election/Observe":  DBRead,
+	"/v3electionpb.Election/Campaign": DBWrite,
+	"/v3electionpb.Election/Proclaim": DBWrite,
+	"/v3electionpb.Election/Resign":   DBWrite,
+
 	"/grpc.health.v1.Health/Check": Known,
 	"/grpc.health.v1.Health/Watch": Known,
 }

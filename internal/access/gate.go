@@ -26,6 +26,10 @@ type Gate struct {
 	Log string
 	// Admitted, if set, sees each call whose headers have passed. A server can have only one tap handle.
 	Admitted tap.ServerInHandle
+	// Certified gives the grants of callers who show a client certificate and no token, by its common name.
+	Certified map[string]Grants
+
+	behindGateway bool
 }
 
 // Options puts TLS and the gate on a server.
@@ -59,7 +63,7 @@ func (g *Gate) authenticate(ctx context.Context, call *tap.Info) (context.Contex
 		// A node can write to the metadata store, so this gives it nothing new. It is how the first token is made.
 		return context.WithValue(ctx, callerKey{}, &Caller{"node:" + node, Grants{"cluster"}, context.Background()}), nil
 	}
-	caller, err := g.Keyring.Authenticate(text)
+	caller, err := g.identify(text, g.certificateOf(ctx, call))
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,9 @@ type Request struct {
 	Hosts []string
 	// Node makes the holder a member of the cluster, which may do anything. Without
 	// it, the certificate is good only for serving.
-	Node    bool
+	Node bool
+	// Client makes it good only for calling a config database that knows the name.
+	Client  bool
 	Expires time.Time
 }
 
@@ -81,6 +83,9 @@ func (a *Authority) Issue(r Request) (string, error) {
 	if r.Node {
 		template.Subject.OrganizationalUnit = []string{nodeUnit}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
+	}
+	if r.Client {
+		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	}
 	for _, host := range r.Hosts {
 		if ip := net.ParseIP(host); ip != nil {

@@ -30,12 +30,15 @@ copy again: nothing needs a restart. Clients need only DIR/ca.crt.
 Whoever has a node's folder, or DIR/ca.key, can do anything to the cluster. Keep
 ca.key off the nodes.`,
 		Example: `  switchyard certs a=10.0.0.1 b=10.0.0.2 c=10.0.0.3,c.example.com
-  switchyard certs --server-only db1=10.0.0.9`,
+  switchyard certs --server-only db1=10.0.0.9
+  switchyard certs --client kube-apiserver`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	dir := cmd.Flags().String("dir", "certs", "the authority's `folder`")
 	days := cmd.Flags().Uint16("days", 365, "how long the certificates are good for")
 	serverOnly := cmd.Flags().Bool("server-only", false, "for 'switchyard db': good for serving clients, but not for joining the cluster")
+	client := cmd.Flags().Bool("client", false, "for a caller that 'switchyard db --client-grant' names; give no hosts")
+	cmd.MarkFlagsMutuallyExclusive("server-only", "client")
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 {
@@ -44,15 +47,19 @@ ca.key off the nodes.`,
 		var requests []certs.Request
 		for _, arg := range args {
 			name, hosts, ok := strings.Cut(arg, "=")
-			if !ok {
+			if ok && *client {
+				return withHelpHint(cmd, fmt.Errorf("%q has hosts, and a client's certificate takes none", arg))
+			} else if !ok && !*client {
 				return withHelpHint(cmd, fmt.Errorf("%q is not NAME=HOST", arg))
 			}
 			if err := controller.CheckName("node", name); err != nil {
 				return err
 			}
-			requests = append(requests, certs.Request{
-				Name: name, Hosts: strings.Split(hosts, ","), Node: !*serverOnly, Expires: time.Now().AddDate(0, 0, int(*days)),
-			})
+			request := certs.Request{Name: name, Client: *client, Expires: time.Now().AddDate(0, 0, int(*days))}
+			if !*client {
+				request.Hosts, request.Node = strings.Split(hosts, ","), !*serverOnly
+			}
+			requests = append(requests, request)
 		}
 		authority, err := certs.OpenAuthority(*dir)
 		if err != nil {

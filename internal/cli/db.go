@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,7 +9,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,14 +28,15 @@ import (
 
 type dbFlags struct {
 	*clientFlags
-	log, dir, listen, snapshots, certs    string
-	history, snapshotEvery                byteSize
-	insecure, single                      bool
-	checkEvery, recoveryDelay, logTimeout time.Duration
+	log, dir, listen, snapshots, certs, advertise     string
+	clientGrants                                      []string
+	history, quota, snapshotEvery                     byteSize
+	insecure, single                                  bool
+	historyAge, checkEvery, recoveryDelay, logTimeout time.Duration
 }
 
 func newDBCommand() *cobra.Command {
-	f := dbFlags{history: configdb.DefaultHistoryBytes}
+	f := dbFlags{history: configdb.DefaultHistoryBytes, quota: configdb.DefaultQuotaBytes}
 	cmd := &cobra.Command{
 		Use:   "db",
 		Short: "Run one replica of the config database, which speaks etcd's v3 API",
@@ -49,7 +53,8 @@ or more, and three to outvote a wrong one, or else say --single-replica.
 
 With --certs, callers need an access token that grants db-read, db-write or db-admin
 on the log's name. None of those gives access to the log itself. The replica's own
-needs admin on it.`,
+needs admin on it. A caller that cannot send a token, such as kube-apiserver, shows a
+client certificate instead: see --client-grant.`,
 		Example: `  switchyard log create config
   switchyard db --log config --dir /tmp/db1 --listen 127.0.0.1:2379 &
   etcdctl put greeting hello`,
@@ -62,6 +67,10 @@ needs admin on it.`,
 	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
 	cmd.Flags().Var(&f.snapshotEvery, "snapshot-every", "the `size` of the writes between two snapshots (default: twice the last snapshot, and at least 1GiB)")
 	cmd.Flags().Var(&f.history, "history", "the `size` of the past revisions to keep")
+	cmd.Flags().DurationVar(&f.historyAge, "history-age", 0, "how long to keep past revisions even beyond --history, as long as they fit --quota")
+	cmd.Flags().Var(&f.quota, "quota", "the `size` of the live data beyond which puts are refused")
+	cmd.Flags().StringVar(&f.advertise, "advertise", "", "the `host:port` that the list of members gives for this replica (default: --listen, with this machine's name for a wildcard)")
+	cmd.Flags().StringSliceVar(&f.clientGrants, "client-grant", nil, "let in the client certificate with a common name, as `NAME=db-read`, db-write or db-admin")
 	cmd.Flags().BoolVar(&f.single, "single-replica", false, "this is the only replica: write snapshots and trim with no other to confirm its state")
 	cmd.Flags().DurationVar(&f.checkEvery, "check-every", replica.DefaultReportInterval, "how often the replicas compare their checksums")
 	cmd.Flags().DurationVar(&f.recoveryDelay, "recovery-delay", replica.DefaultRecoveryDelay, "after an accepted loss, how long to listen for replicas that still hold the lost entries")
@@ -72,13 +81,17 @@ needs admin on it.`,
 	must(cmd.MarkFlagRequired("log"))
 	must(cmd.Flags().MarkHidden("json"))
 	takeSettings(cmd)
-	cmd.AddCommand(newDBSkipCommand())
+	cmd.AddCommand(newDBSkipCommand(), newDBImportCommand())
 	return cmd
 }
 
 func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	ctx := cmd.Context()
 	config, err := f.config(ctx)
+	if err != nil {
+		return withHelpHint(cmd, err)
+	}
+	certified, err := f.certified()
 	if err != nil {
 		return withHelpHint(cmd, err)
 	}
@@ -106,12 +119,13 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if _, err := config.Replica.Log.Tail(reach); err != nil {
 		return f.explain(reach, err)
 	}
-	failed := make(chan error, 2)
-	var guard []grpc.ServerOption
+	failed := make(chan error, 4)
+	var gate *access.Gate
 	if identity != nil {
-		if guard, err = f.guard(reach, cluster, identity, failed); err != nil {
+		if gate, err = f.guard(reach, cluster, identity, failed); err != nil {
 			return err
 		}
+		gate.Certified = certified
 	}
 	db, err := configdb.Start(ctx, config)
 	if err != nil {
@@ -123,9 +137,16 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	server := db.NewServer(guard...)
+	server, web, err := newDBServers(db, gate)
+	if err != nil {
+		return err
+	}
 	defer server.Stop()
-	go func() { failed <- server.Serve(listener) }()
+	defer web.Close()
+	forHTTP, forGRPC, split := identity.Split(listener)
+	go func() { failed <- server.Serve(forGRPC) }()
+	go func() { failed <- web.Serve(forHTTP) }()
+	go func() { failed <- split() }()
 	logger.Info("serving", "listen", listener.Addr(), "position", db.Status().Position)
 	select {
 	case err := <-failed:
@@ -140,6 +161,51 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	return nil
 }
 
+// newDBServers returns the two servers that share the port. The gate may be nil.
+func newDBServers(db *configdb.DB, gate *access.Gate) (*grpc.Server, *http.Server, error) {
+	var inFront, behindGateway []grpc.ServerOption
+	if gate != nil {
+		inFront, behindGateway = gate.Options(), gate.BehindGateway()
+	}
+	handler, err := db.NewHandler(behindGateway...)
+	web := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
+	if err == nil && gate != nil {
+		gate.GuardGateway(web, "/health", "/readyz", "/livez", "/version")
+	}
+	return db.NewServer(inFront...), web, err
+}
+
+// certified reads --client-grant.
+func (f *dbFlags) certified() (map[string]access.Grants, error) {
+	if len(f.clientGrants) > 0 && f.certs == "" {
+		return nil, errors.New("--client-grant needs --certs")
+	}
+	certified := map[string]access.Grants{}
+	for _, text := range f.clientGrants {
+		name, right, _ := strings.Cut(text, "=")
+		if name == "" || !slices.Contains([]string{"db-read", "db-write", "db-admin"}, right) {
+			return nil, fmt.Errorf("--client-grant %q is not NAME=db-read, NAME=db-write or NAME=db-admin", text)
+		}
+		certified[name] = append(certified[name], right+":"+f.log)
+	}
+	return certified, nil
+}
+
+// clientURL is where the list of members says that this replica is.
+func (f *dbFlags) clientURL(hostname string) (string, error) {
+	host, port, err := net.SplitHostPort(cmp.Or(f.advertise, f.listen))
+	if err != nil || port == "0" {
+		return "", err
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = hostname
+	}
+	if f.certs != "" {
+		return "https://" + net.JoinHostPort(host, port), nil
+	}
+	return "http://" + net.JoinHostPort(host, port), nil
+}
+
 // advise adds the way past an entry that the replica could not apply.
 func (f *dbFlags) advise(err error) error {
 	if e, ok := errors.AsType[*replica.EntryError](err); ok {
@@ -150,7 +216,7 @@ func (f *dbFlags) advise(err error) error {
 
 // guard checks the database's callers against the cluster's access tokens, which it
 // follows until the client is closed. If it is no longer allowed to, the replica fails.
-func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *certs.Identity, failed chan<- error) ([]grpc.ServerOption, error) {
+func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *certs.Identity, failed chan<- error) (*access.Gate, error) {
 	gate := &access.Gate{Identity: identity, Keyring: new(access.Keyring), Rules: access.DatabaseRules, Log: f.log}
 	if err := gate.Keyring.Refresh(ctx, cluster, f.log); err != nil {
 		return nil, err
@@ -162,12 +228,16 @@ func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *c
 		}
 		failed <- fmt.Errorf("cannot follow the access tokens: %w", err)
 	}()
-	return gate.Options(), nil
+	return gate, nil
 }
 
 func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {
 	host, _ := os.Hostname()
 	config.HistoryBytes, config.LogTimeout = int64(f.history), f.logTimeout
+	config.HistoryAge, config.QuotaBytes = f.historyAge, int64(f.quota)
+	if config.ClientURL, err = f.clientURL(host); err != nil {
+		return config, err
+	}
 	config.Replica = replica.Config{
 		Name: host + "/" + f.listen, SingleReplica: f.single, SnapshotBytes: int64(f.snapshotEvery),
 		ReportInterval: f.checkEvery, RecoveryDelay: f.recoveryDelay,

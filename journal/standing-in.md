@@ -1,0 +1,34 @@
+# Standing in for etcd
+
+**The question:** what does the config database need before Kubernetes or Patroni can move onto it, and off it again?
+**The answer:** mostly etcd's own code on top of the same store. What does not fit one entry of the log goes through it in parts.
+**The commits:** "configdb: what Kubernetes and Patroni need of etcd", "access, cli: client certificates and HTTP for the config database".
+
+## The problem
+
+A real kube-apiserver ran on the database only with a node's certificate, which can do anything to the cluster. A Secret of 1 MiB was refused, a page of a large range held up
+all writes, nothing bounded memory, and there was no way to move data in or out. None of the choices below was settled by measurement.
+
+## Requests larger than an entry
+
+- **Raising the log's limit** to 1.5 MiB would change every budget in the nodes for the sake of one database.
+- **Parts in package `replica`** would serve any database, but a snapshot or a bookmark can fall between two parts, so the library would have to keep state of its own in both.
+- **Parts as commands of the database** need nothing new: they are state like any other. This was chosen. A proposer that dies leaves its parts behind, so the store keeps those of at most 64 requests.
+  One that is pushed out fails without having run.
+
+An import is the same thing at a larger size. Writing it into the snapshot store would be quicker, but would put there a state that no replica has confirmed.
+
+## The quota is checked before the log
+
+etcd raises an alarm through Raft, which stays until an operator clears it. Here the replica that takes a request compares the live data with its own setting. Replicas then need not agree on the
+quota, and a full database mends itself once keys are deleted. The data can go over by what arrives in 50 ms and what is in flight.
+
+## Members
+
+Listing only the replica that answers would be simplest, but a client that syncs its endpoints would then keep just that one. Leases would take crashed replicas off the list, but an idle log would never be idle.
+So the list is ordinary state, which a replica joins at its start and leaves when it is stopped, and a crashed one stays listed as it does in etcd.
+
+## One port
+
+Patroni takes its endpoints from the list of members, so HTTP has to be on the port that gRPC is on. Serving gRPC through `net/http` would put every call on a slower transport. The port is split by the first bytes instead,
+and under TLS by the protocols that the ClientHello offers: only gRPC offers h2 alone.
