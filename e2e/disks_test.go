@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -160,39 +161,70 @@ func TestAMetadataMemberDoesNotVoteFromALesserDisk(t *testing.T) {
 	}
 }
 
+// Replicas a and b acknowledge an entry while cut off from c and the metadata store. On five nodes or more they
+// need a witness for that, which goes wherever b does.
 func TestAReplicaDoesNotDecideATailFromALesserDisk(t *testing.T) {
 	t.Parallel()
-	for kind, prepare := range disks {
-		t.Run(kind, func(t *testing.T) {
-			t.Parallel()
-			cl := startCuttable(t, 6)
-			a, b, c := cl.Node("n4"), cl.Node("n5"), cl.Node("n6")
-			log := cl.createLog(t, "orders", &api.Layout{Nodes: []string{"n5", "n4", "n6"}}, "first")
-			require.ElementsMatch(t, []string{"n4", "n5", "n6"}, openSegment(t, log).Nodes)
+	for nodes, names := range map[int][]string{4: {"n4", "n1", "n2"}, 7: {"n6", "n7", "n5", "n4"}} {
+		for kind, prepare := range disks {
+			t.Run(fmt.Sprintf("%s, of %d nodes", kind, nodes), func(t *testing.T) {
+				t.Parallel()
+				cl := startCuttable(t, nodes)
+				a, b, c := cl.Node(names[0]), cl.Node(names[1]), cl.Node(names[2])
+				withB := []*local.Process{b}
+				for _, witness := range names[3:] {
+					withB = append(withB, cl.Node(witness))
+				}
+				log := cl.createLog(t, "orders", &api.Layout{Nodes: []string{b.Name, a.Name, c.Name}}, "first")
+				require.ElementsMatch(t, names[:3], openSegment(t, log).Nodes)
 
-			// The metadata store is with c, so the segment stays where it is.
-			heal := cl.cutOff(a, b)
-			spoil := prepare(t, a)
-			requireAppend(t, at(t, b).Log("orders"), "acknowledged", 1)
-			outliveTheWindow()
-			a.Kill()
-			require.NoError(t, spoil())
-			healB := cl.cutOff(b)
-			heal()
-			cl.revive(t, a)
-			require.NoError(t, a.WaitReady(bounded(t)))
+				// The metadata store is with c, so the segment stays where it is.
+				heal := cl.cutOff(append(withB, a)...)
+				spoil := prepare(t, a)
+				requireAppend(t, at(t, b).Log("orders"), "acknowledged", 1)
+				outliveTheWindow()
+				a.Kill()
+				require.NoError(t, spoil())
+				healB := cl.cutOff(withB...)
+				heal()
+				cl.revive(t, a)
+				require.NoError(t, a.WaitReady(bounded(t)))
 
-			ctx, cancel := context.WithTimeout(t.Context(), undecided)
-			defer cancel()
-			_, err := at(t, c, a).Log("orders").Tail(ctx)
-			requireError(t, api.Error_UNKNOWN, err)
-			awaitProblem(t, at(t, c), "the tail cannot be decided")
+				ctx, cancel := context.WithTimeout(t.Context(), undecided)
+				defer cancel()
+				_, err := at(t, c, a).Log("orders").Tail(ctx)
+				requireError(t, api.Error_UNKNOWN, err)
+				awaitProblem(t, at(t, c), "the tail cannot be decided")
 
-			healB()
-			requireAppend(t, log, "last", 2)
-			cl.requireAgreement(t, "orders", []string{"first", "acknowledged", "last"})
-		})
+				healB()
+				requireAppend(t, log, "last", 2)
+				cl.requireAgreement(t, "orders", []string{"first", "acknowledged", "last"})
+			})
+		}
 	}
+}
+
+// The rest would vouch for a's disk from just after the cut, so a and b must not acknowledge anything.
+func TestTwoReplicasAloneAcknowledgeNothingOnFiveNodesOrMore(t *testing.T) {
+	t.Parallel()
+	cl := startCuttable(t, 6)
+	a, b, c := cl.Node("n4"), cl.Node("n5"), cl.Node("n6")
+	cl.createLog(t, "orders", &api.Layout{Nodes: []string{"n5", "n4", "n6"}}, "first")
+
+	heal := cl.cutOff(a, b)
+	rollBack := must(a.Snapshot())(t)
+	ctx, cancel := context.WithTimeout(t.Context(), undecided)
+	defer cancel()
+	_, err := at(t, b).Log("orders").Append(ctx, []byte("unwitnessed"))
+	requireError(t, api.Error_UNKNOWN, err)
+	awaitProblem(t, at(t, b), "fewer than two other nodes keep its count")
+
+	a.Kill()
+	b.Kill()
+	require.NoError(t, rollBack())
+	heal()
+	cl.revive(t, a)
+	requireAppend(t, at(t, c).Log("orders"), "last", 1)
 }
 
 func TestAnOperatorVouchesForANodeWhoseWitnessIsGone(t *testing.T) {

@@ -65,6 +65,19 @@ func TestADeathDuringARestartNeedsNoOperatorOnFiveNodes(t *testing.T) {
 	}
 }
 
+// A rack loses power. The sequencer never returns, and a replica reboots on its own disk.
+func TestASequencerDiesAsItsReplicaRestarts(t *testing.T) {
+	t.Parallel()
+	c := start(t, patient(5))
+	c.awaitAllHealthy(t)
+	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n1"}}, "before")
+	freeze(t, c.Node("n4"), c.Node("n5"))
+	c.Node("n4").Kill()
+	c.Node("n5").Kill()
+	c.restart(t, c.Node("n5"))
+	requireService(t, log, 1)
+}
+
 func TestARestartNeedsNoOperatorOnceThreeNodesHaveShrunk(t *testing.T) {
 	t.Parallel()
 	c := start(t, hasty)

@@ -15,6 +15,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [New addresses](new-addresses.md) | A member belongs to its node's name, and is called wherever that node is now |
 | [Vouching](vouching.md) | Other nodes tell an intact disk from an older copy |
 | [Older parts](older-parts.md) | A part of a data directory put back alone, and a rollback that restarts hide |
+| [A quorum of witnesses](witness-quorum.md) | A replica that restarts as its sequencer dies |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
 | [Zones](zones.md) | Zones rank above penalties, and an old suspicion needs other nodes' agreement |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |

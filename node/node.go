@@ -11,8 +11,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// errRenewed ends a run whose folder has been given a new identity. Another run follows.
-var errRenewed = errors.New("the folder has a new identity")
+// errRenewed ends a run that another must follow, as when its folder has been given a new identity.
+var errRenewed = errors.New("the node begins a new run")
 
 // A Node is a running member of a cluster.
 type Node struct {

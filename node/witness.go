@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/vouch"
@@ -23,7 +24,12 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	store.Expect(recorded.Parts[vouch.SegmentsPart])
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
 		Disk: self.Disk, Run: r.engine.Run, Found: found, Save: save, Timer: r.engine.TimeFsync,
-		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
+		Writes:    func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
+		Witnesses: r.engine.Witnesses,
+		Stranded: func() {
+			r.config.Logger.Warn("most of this node's witnesses were replaced while it was out of touch, so it starts again")
+			r.cancel(errRenewed)
+		},
 		Refuted: func(why string) {
 			r.config.Logger.Warn("this folder is an older copy, and starts again under a new identity", "why", why)
 			r.loop.Offload(func(context.Context) { r.cancel(cmp.Or(r.folder.renew(), errRenewed)) }, func() {})
@@ -39,6 +45,10 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 		if err := r.witness.Err(); err != nil {
 			return []string{fmt.Sprintf("an older copy of the folder of %s would go unnoticed (%v): check its disk", r.config.Name, err)}
 		}
+		if held := r.witness.Unwitnessed(); held > 4*vouch.Tick {
+			return []string{fmt.Sprintf("%s has acknowledged no append for %v, as fewer than two other nodes keep its count: bring back a third node",
+				r.config.Name, held.Round(time.Second))}
+		}
 		return nil
 	})
 	return nil
@@ -52,4 +62,11 @@ func (r *run) writing() {
 	if r.witness != nil {
 		r.witness.Rouse()
 	}
+}
+
+func (r *run) appending() func(func()) {
+	if r.witness == nil {
+		return func(acknowledge func()) { acknowledge() } // No record of this run names a witness yet.
+	}
+	return r.witness.Appending()
 }

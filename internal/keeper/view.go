@@ -92,6 +92,9 @@ func (k *Keeper) away(p *peers.Peer) bool {
 	return votes > 0
 }
 
+// Leaving reports whether a node is retiring, or has been away for so long that its copies are replaced.
+func (k *Keeper) Leaving(name string) bool { return k.view.nodes[name].leaving }
+
 // present reports whether a member answers, from the disk that it was given.
 func (k *Keeper) present(m loglet.Member) bool {
 	s := k.view.nodes[m.Node]

@@ -63,6 +63,11 @@ func (h *Host) expect(t *loop.Task, _ string, seat *etcd.Seat) (*rpc.Nothing, er
 	if err := h.save(t); err != nil {
 		return nil, err
 	}
+	if !seat.Learner && h.Kind.name == MetadataStore.name {
+		if err := h.Witness.Release(t); err != nil {
+			return nil, err
+		}
+	}
 	return &rpc.Nothing{}, h.Witness.Publish(t, votersBut(seats, seat.ID))
 }
 

@@ -116,6 +116,9 @@ func (s *Store) Chains() []*chain.Chain {
 	return slices.SortedFunc(maps.Values(s.chains), func(a, b *chain.Chain) int { return strings.Compare(a.Name, b.Name) })
 }
 
+// Loaded reports whether the mirror has had all of the store, at some time.
+func (s *Store) Loaded() bool { return s.loaded }
+
 // AwaitLoaded waits until the mirror has been filled once.
 func (s *Store) AwaitLoaded(t *loop.Task) {
 	for !s.loaded {

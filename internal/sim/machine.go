@@ -116,7 +116,7 @@ func (m *machine) start() {
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing}
+			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
 			replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			return virtuallog.Protocols{
@@ -147,6 +147,14 @@ func (m *machine) start() {
 func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
 		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Writes: store.Writes, Timer: n.engine.TimeFsync,
+		Witnesses: n.engine.Witnesses,
+		Stranded: func() {
+			m.w.tracef(Story, m.name, "has lost its witnesses")
+			n.After(m.w.around(m.w.plan.DiskLatency), func() {
+				m.kill()
+				m.start()
+			})
+		},
 		Save: func(counter []byte) error {
 			if n.diskDead {
 				return syscall.EIO
@@ -199,6 +207,13 @@ func (n *node) writing() {
 	if n.witness != nil {
 		n.witness.Rouse()
 	}
+}
+
+func (n *node) appending() func(func()) {
+	if n.witness == nil {
+		return func(acknowledge func()) { acknowledge() }
+	}
+	return n.witness.Appending()
 }
 
 // kill ends the node as SIGKILL does: what it wrote and did not sync stays visible, for now.

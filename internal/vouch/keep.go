@@ -32,7 +32,12 @@ type receipt struct{ Disk uint64 }
 func (w *Witness) tell(nodes []string, urgent bool) {
 	request := &keepRequest{w.ledger.own.current(), urgent}
 	for _, name := range nodes {
-		keepMethod.Go(w.Endpoint, name, request, patience*w.tick(), func(*receipt, error) {})
+		keepMethod.Go(w.Endpoint, name, request, patience*w.tick(), func(r *receipt, err error) {
+			if err == nil {
+				w.ledger.Kept(name, r.Disk, request.Mark.Count)
+				w.settleGate()
+			}
+		})
 	}
 }
 
@@ -57,7 +62,7 @@ func (w *Witness) keep(from string, request *keepRequest, reply func(*receipt, e
 
 // Publish returns once each of some nodes would refute any copy of this node's disk from before the call.
 func (w *Witness) Publish(t *loop.Task, nodes []string) error {
-	for next := w.ledger.recorded + 1; w.ledger.own.current().Count < next; {
+	for next := w.ledger.NextCount(); w.ledger.own.current().Count < next; {
 		w.ledger.news = true
 		w.save()
 		if w.saved.Wait(t); w.err != nil {

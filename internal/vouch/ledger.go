@@ -21,6 +21,9 @@ type Record struct {
 	// InSight lists, for each node, the others with which it could not have worked
 	// without this one hearing of it.
 	InSight map[string][]string
+	// Witnesses has those of each run for which they have not yet vouched, and Proven the other runs that had any.
+	Witnesses map[uint64]Witnesses `cbor:",omitempty"`
+	Proven    []uint64             `cbor:",omitempty"`
 	// Parts says how far each part of the data directory had been synced.
 	Parts map[string]Extents `cbor:",omitempty"`
 }
@@ -32,6 +35,8 @@ type Word struct {
 	// Wants, in a question, names the nodes that the speaker cannot hear for itself.
 	Wants []string `cbor:",omitempty"`
 
+	// Disk, in an answer, is the identity of the speaker's disk, or zero if that has been refuted.
+	Disk uint64 `cbor:",omitempty"`
 	// Holds, in an answer, lists the marks of the speaker's earlier runs that the question
 	// had and that its disk holds. Its present mark makes them redundant.
 	Holds []Mark `cbor:",omitempty"`
@@ -52,6 +57,7 @@ type peer struct {
 	// tried is set once a question has ended, and answered once one has been answered.
 	tried, answered bool
 	heard           int      // the tick of its last answer
+	disk            uint64   // [Word.Disk] of that answer
 	doubting        bool     // that answer had doubts
 	standsIn        []string // all that it has stood in for
 }
@@ -77,6 +83,8 @@ type Ledger struct {
 	// running when it lost sight of a pair cannot tell their end from a cut.
 	inherited map[pair]bool
 
+	quorum
+
 	refutedBy string
 	byHand    bool
 	// news is set when there is something that should not wait a tick to be saved.
@@ -89,10 +97,12 @@ func NewLedger(name string, disk, run uint64, found Record) *Ledger {
 	l := &Ledger{
 		name: name, heard: map[string]hearsay{}, peers: map[string]*peer{},
 		sighted: map[pair]int{}, inherited: map[pair]bool{},
+		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}},
 	}
 	mark := Mark{Disk: disk, Run: run}
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {
 		l.own, l.compared, mark.Boot = own.since(found.Compared), found.Compared, own.current().Boot+1
+		l.inherit(found, l.own)
 		for node, others := range found.InSight {
 			for _, other := range others {
 				l.inherited[pair{node, other}] = true
@@ -139,6 +149,7 @@ func (l *Ledger) Record() Record {
 	for _, others := range r.InSight {
 		slices.Sort(others)
 	}
+	l.record(&r)
 	l.news = false
 	return r
 }
@@ -161,7 +172,7 @@ func (l *Ledger) identity() uint64 {
 func (l *Ledger) Ask(to string) *Word {
 	question := &Word{Marks: l.marks(l.name, to)}
 	for _, name := range l.nodes {
-		if p := l.peers[name]; name != to && (!p.answered || p.doubting || l.now-p.heard > restTicks) {
+		if name != to && (!l.inTouch(name) || l.peers[name].doubting) {
 			question.Wants = append(question.Wants, name)
 		}
 	}
@@ -171,7 +182,7 @@ func (l *Ledger) Ask(to string) *Word {
 // Answer takes a node's question, and returns the answer.
 func (l *Ledger) Answer(from string, question *Word) *Word {
 	l.absorb(from, question.Marks)
-	answer := &Word{Marks: l.marks(append([]string{l.name, from}, question.Wants...)...)}
+	answer := &Word{Disk: l.identity(), Marks: l.marks(append([]string{l.name, from}, question.Wants...)...)}
 	for _, m := range question.Marks[l.name] {
 		if l.own.holds(m) && m.Run != l.own.current().Run {
 			answer.Holds = append(answer.Holds, m)
@@ -194,7 +205,9 @@ func (l *Ledger) Hear(from string, answer *Word) {
 	l.heard[from] = l.heard[from].without(func(m Mark) bool { return slices.Contains(answer.Holds, m) })
 	p := l.peers[from]
 	p.tried, p.answered, p.heard, p.doubting = true, true, l.now, len(answer.Doubts) > 0
+	p.disk = answer.Disk
 	l.noteCompared()
+	l.prove()
 	for _, name := range answer.StandsIn {
 		if !slices.Contains(p.standsIn, name) {
 			p.standsIn = append(p.standsIn, name)
@@ -218,7 +231,10 @@ func (l *Ledger) noteCompared() {
 }
 
 // Unanswered notes that a question to a node got no answer.
-func (l *Ledger) Unanswered(to string) { l.peers[to].tried = true }
+func (l *Ledger) Unanswered(to string) {
+	l.peers[to].tried = true
+	l.prove()
+}
 
 // Silent notes that a question to a node has waited for restTicks in vain. Its pairs
 // that nobody else has answered for meanwhile are out of sight, without more patience.

@@ -9,6 +9,7 @@
 // listening. Nothing is acknowledged without a majority of some group: a segment's
 // replicas, or the members of the metadata store. So a disk is vouched for within
 // a group, once every majority that it could have worked with is accounted for.
+// On five nodes or more, a quorum of witnesses can vouch for a replica too (quorum.go).
 //
 // [Ledger] makes the decisions, and [Witness] runs it on a node's loop.
 package vouch

@@ -52,8 +52,8 @@ func (l *Ledger) Verdict(g Group) Verdict {
 		return Verdict{Why: why}
 	}
 	// That is the weakest evidence, so anyone outside the group may yet refute it.
-	if i := slices.IndexFunc(l.nodes, func(name string) bool { return !l.peers[name].tried }); i >= 0 {
-		return Verdict{Why: "it waits to hear whether " + l.nodes[i] + " answers"}
+	if name := l.untried(); name != "" {
+		return Verdict{Why: "it waits to hear whether " + name + " answers"}
 	}
 	return Verdict{Vouched: true}
 }
@@ -68,6 +68,20 @@ func (l *Ledger) Ran(run uint64) bool {
 }
 
 func (l *Ledger) answered(name string) bool { return l.peers[name] != nil && l.peers[name].answered }
+
+func (l *Ledger) inTouch(name string) bool {
+	return l.answered(name) && l.now-l.peers[name].heard <= restTicks
+}
+
+// untried names a node to which no question of this run has ended yet, if there is one.
+func (l *Ledger) untried() string {
+	for _, name := range l.nodes {
+		if !l.peers[name].tried {
+			return name
+		}
+	}
+	return ""
+}
 
 // accounts reports whether, with a witness's help, this run needs no more from a node.
 func (l *Ledger) accounts(witness, name string) bool {

@@ -38,6 +38,10 @@ type Config struct {
 	// Writes, if set, returns a number that changes whenever the node writes something
 	// that it must not forget. While it stands still the node counts less often.
 	Writes func() uint64
+	// Witnesses, if set, says at each tick who should keep this node's count: see quorum.go.
+	Witnesses func() Witnesses
+	// Stranded is called if too few of those that it named before are left. The node must then begin a new run.
+	Stranded func()
 	// Refuted is called once, on the loop, if the disk is refuted. The node must then
 	// give it a new identity and begin a new run.
 	Refuted func(why string)
@@ -60,6 +64,7 @@ type Witness struct {
 	keeping bool // a save is due, for a count that has been heard
 	// owed are the answers to the nodes that wait for the next save to keep their counts.
 	owed []func(*receipt, error)
+	gate
 
 	// found is what the last run recorded of each part, and parts measures those that this run tracks.
 	found map[string]Extents
@@ -124,7 +129,7 @@ func (w *Witness) Verdict(g Group) Verdict { return w.ledger.Verdict(g) }
 
 // Vouched reports whether the disk holds all that an earlier run acknowledged in a group.
 func (w *Witness) Vouched(run uint64, members []string, majority int) bool {
-	return w.ledger.Ran(run) && w.Verdict(Group{members, majority}).Vouched
+	return w.ledger.Ran(run) && w.Verdict(Group{members, majority}).Vouched || w.ledger.Proven(run)
 }
 
 // Err says why the count is not advancing, if it is not.
@@ -165,6 +170,9 @@ func (w *Witness) count(t *loop.Task) {
 			before := writes
 			writes = w.config.Writes()
 			w.resting = writes == before
+		}
+		if w.tickGate() {
+			w.resting = false
 		}
 		if !w.resting || w.ledger.now-counted >= restTicks {
 			counted = w.ledger.now
@@ -255,6 +263,7 @@ func (w *Witness) settle() {
 	if w.ledger.news {
 		w.save()
 	}
+	w.settleGate()
 	if w.ledger.refutedBy != "" && !w.refuted {
 		w.refuted = true
 		w.config.Refuted(w.Verdict(Group{}).Why)

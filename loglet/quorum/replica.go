@@ -26,9 +26,11 @@ type Replica struct {
 	// Vouched, if set, says whether the disk is known to hold all that an earlier run
 	// acknowledged as one of a majority of those nodes.
 	Vouched func(run uint64, nodes []string, majority int) bool
-	// Writing, if set, is called before each write that a seal may come to rely on, and
-	// when a copy is prepared for them.
+	// Writing, if set, is called before each repair, and when a copy is prepared for appends.
 	Writing func()
+	// Appending, if set, is called before each append is written. What it returns holds back the
+	// acknowledgement until no disk that lacks the append could be vouched for, and keeps their order.
+	Appending func() (whenWitnessed func(acknowledge func()))
 
 	endpoint *rpc.Endpoint
 	// copies outlives seals and deletions, as a tombstone for late messages. It
@@ -48,6 +50,9 @@ func (r *Replica) Serve(e *rpc.Endpoint) {
 	r.endpoint, r.copies = e, map[uint64]*copyState{}
 	if r.Writing == nil {
 		r.Writing = func() {}
+	}
+	if r.Appending == nil {
+		r.Appending = func() func(func()) { return func(acknowledge func()) { acknowledge() } }
 	}
 	prepareMethod.Handle(e, r.prepare)
 	appendMethod.Handle(e, r.append)
@@ -94,11 +99,15 @@ func (r *Replica) append(_ string, req *writeRequest, reply func(*openReply, err
 		reply(nil, fmt.Errorf("batch %d came before batch %d", req.From, c.next))
 	case req.From == c.next: // Anything lower is a repeat, and the original answers for it.
 		c.next += loglet.Offset(len(req.Blobs))
-		r.Writing()
+		whenWitnessed := r.Appending()
 		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) {
 			// A seal that came during the sync reported a tail without this batch.
 			c.failed = cmp.Or(c.failed, err)
-			reply(&openReply{Sealed: c.sealed}, c.failed)
+			if c.sealed || c.failed != nil {
+				reply(&openReply{Sealed: c.sealed}, c.failed)
+			} else {
+				whenWitnessed(func() { reply(&openReply{}, nil) })
+			}
 		})
 	}
 }

@@ -20,7 +20,7 @@ var bugs = []bug{
 		{replica, "cmp.Or(c.failed, err)", "cmp.Or(err)"},
 	}},
 	{"seal-checked-on-receipt", "BUG_SEAL_CHECKED_ON_RECEIPT", []edit{
-		{replica, "reply(&openReply{Sealed: c.sealed}, c.failed)", "reply(&openReply{}, c.failed)"},
+		{replica, "if c.sealed || c.failed != nil {", "if c.failed != nil {"},
 	}},
 	{"restart-forgets-seal", "BUG_STRANGER_IS_OPEN", []edit{
 		{replica, "sealed: m.Run != r.Run", "sealed: m.Run == 0"},
@@ -45,6 +45,17 @@ var bugs = []bug{
 	}},
 	{"restarts-hide-a-rollback", "", []edit{
 		{"internal/vouch/mark.go", "&& h[0].Boot < compared", ""},
+	}},
+
+	// The quorum of witnesses.
+	{"one-witness-is-enough", "BUG_ONE_HOLDER", []edit{
+		{"internal/vouch/quorum.go", "keeping >= holders", "keeping >= 1"},
+	}},
+	{"two-witnesses-may-be-absent", "BUG_ALL_BUT_TWO", []edit{
+		{"internal/vouch/quorum.go", "absent < holders", "absent <= holders"},
+	}},
+	{"wiped-witness-counts", "BUG_WIPED_WITNESS_COUNTS", []edit{
+		{"internal/vouch/quorum.go", "l.peers[name].disk != disk", "disk == 0"},
 	}},
 
 	// The seal.

@@ -1,0 +1,43 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/vouch"
+)
+
+// manyNodes is the size from which no two nodes are a majority, so that two need never serve alone.
+const manyNodes = 5
+
+// Witnesses is for [vouch.Config]. It names every other node that has not been given up.
+//
+// A replica acknowledges nothing without two of them, which must not stop a log while the metadata
+// store has a majority. So a member of the store is a witness for as long as it has its seat, and
+// there are no witnesses while the store is so small that two are a majority.
+func (e *Engine) Witnesses() vouch.Witnesses {
+	if !e.Store.Loaded() {
+		return nil
+	}
+	nodes, seated := e.Store.Nodes(), 0
+	for _, n := range nodes {
+		if n.Metadata {
+			seated++
+		}
+	}
+	serving := slices.DeleteFunc(slices.Clone(nodes), func(n metastore.Node) bool { return n.State != metastore.Serving })
+	chosen := slices.DeleteFunc(nodes, func(n metastore.Node) bool { return !n.Metadata && e.Keeper.Leaving(n.Name) })
+	if seated == 0 && len(chosen) < manyNodes {
+		chosen = serving // The store is an operator's own, and says nothing of which nodes must serve.
+	}
+	if seated == 0 && len(chosen) < manyNodes || seated > 0 && seated < manyNodes-1 {
+		return nil
+	}
+	witnesses := vouch.Witnesses{}
+	for _, n := range chosen {
+		if n.Name != e.Name {
+			witnesses[n.Name] = n.Disk
+		}
+	}
+	return witnesses
+}

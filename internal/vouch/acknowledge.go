@@ -1,0 +1,141 @@
+package vouch
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// A replica is busy if it has been given more than quietAppends in this tick or the last.
+	quietAppends = 8
+	// hurried is how many witnesses are asked to save a count at once. The rest hear at the next tick.
+	hurried = 4
+	// releaseTicks is how long a node does without witnesses after [Witness.Release].
+	releaseTicks = 4 * patience
+)
+
+// A gate holds back a replica's acknowledgements until its witnesses keep a count: see quorum.go.
+//
+// A quiet replica waits for a count that is later than the append, which costs a message and a
+// witness's fsync. A busy one cannot afford that, and waits only for the count of the tick before
+// the last, which is normally kept already. Cut off from its witnesses, it stops within two ticks.
+type gate struct {
+	// lastTick and tickBefore are the first counts that followed those ticks.
+	lastTick, tickBefore uint64
+	// appends counts those of this tick, and appendsBefore those of the last.
+	appends, appendsBefore int
+
+	// held is in the order of the acknowledgements, each of which stands for those before it.
+	held []heldAcknowledgement
+	// wanted are the counts that appends need and that the witnesses have not been hurried for.
+	// All up to hurriedFor have been.
+	wanted     []uint64
+	hurriedFor uint64
+
+	// releasedUntil is a tick, and stranded counts those for which only former witnesses have been missing.
+	releasedUntil, stranded int
+}
+
+type heldAcknowledgement struct {
+	count uint64
+	since time.Time
+	send  func()
+}
+
+// Appending is called when a replica is given an append. Once that is synced, the replica
+// passes its acknowledgement to the function that is returned, which sends it in due course.
+func (w *Witness) Appending() (whenWitnessed func(acknowledge func())) {
+	if w.appends == 0 && len(w.ledger.witnesses) == 0 {
+		w.ledger.SetWitnesses(w.chooseWitnesses()) // A run that has just begun does not wait for a tick.
+	}
+	count := w.ledger.NextCount()
+	if w.appends++; max(w.appends, w.appendsBefore) > quietAppends {
+		count = w.tickBefore
+	}
+	if count > w.hurriedFor && !slices.Contains(w.wanted, count) && !w.ledger.Witnessed(count) {
+		w.wanted = append(w.wanted, count)
+		w.ledger.news = w.ledger.news || count == w.ledger.NextCount()
+		w.settle()
+	}
+	w.Rouse()
+	return func(acknowledge func()) {
+		if len(w.held) == 0 && w.ledger.Witnessed(count) {
+			acknowledge()
+			return
+		}
+		w.held = append(w.held, heldAcknowledgement{count, w.Now(), acknowledge})
+	}
+}
+
+// Unwitnessed is how long the oldest acknowledgement has been held back, if any is.
+func (w *Witness) Unwitnessed() time.Duration {
+	if len(w.held) == 0 {
+		return 0
+	}
+	return w.Since(w.held[0].since)
+}
+
+// tickGate starts a tick, and reports whether the gate needs the witnesses to be told of it.
+func (w *Witness) tickGate() (needed bool) {
+	w.tickBefore, w.lastTick = w.lastTick, w.ledger.NextCount()
+	w.appendsBefore, w.appends = w.appends, 0
+	chosen := w.chooseWitnesses()
+	w.ledger.SetWitnesses(chosen)
+
+	// A node that was cut off while most of its witnesses were replaced can never finish the change.
+	// A new run can begin afresh, as no older disk is vouched for in the segments that name it.
+	if w.stranded++; len(w.ledger.former) == 0 || len(chosen) == 0 || !w.ledger.keep(chosen, w.ledger.changedAt) {
+		w.stranded = 0
+	} else if w.stranded == patience {
+		w.config.Stranded()
+	}
+	return len(w.held) > 0 || len(w.ledger.former) > 0
+}
+
+func (w *Witness) chooseWitnesses() Witnesses {
+	if w.config.Witnesses == nil || w.ledger.now < w.releasedUntil {
+		return nil
+	}
+	return w.config.Witnesses()
+}
+
+// Release returns once this node acknowledges without witnesses, as it will for a few seconds. It comes
+// before two nodes become a majority: if the third then died, the two could no longer give up their witnesses.
+func (w *Witness) Release(t *loop.Task) error {
+	w.releasedUntil = w.ledger.now + releaseTicks
+	for began := w.ledger.now; len(w.ledger.witnesses)+len(w.ledger.former) > 0; w.Changed.WaitFor(t, w.tick()) {
+		if w.ledger.now-began > patience {
+			return errors.New("too few witnesses answer")
+		}
+	}
+	return nil
+}
+
+// settleGate hurries some witnesses once a count that is wanted has been saved, and sends what may be sent.
+func (w *Witness) settleGate() {
+	saved := w.ledger.own.current().Count
+	if ready := func(count uint64) bool { return count <= saved }; slices.ContainsFunc(w.wanted, ready) {
+		w.wanted, w.hurriedFor = slices.DeleteFunc(w.wanted, ready), saved
+		w.tell(w.nearestWitnesses(), true)
+	}
+	for len(w.held) > 0 && w.ledger.Witnessed(w.held[0].count) {
+		send := w.held[0].send
+		w.held[0], w.held = heldAcknowledgement{}, w.held[1:]
+		send()
+	}
+}
+
+// nearestWitnesses picks those that answer and whose names follow this node's, so that a large cluster shares the work.
+func (w *Witness) nearestWitnesses() []string {
+	names := slices.Sorted(maps.Keys(w.ledger.witnesses))
+	i, _ := slices.BinarySearch(names, w.Name)
+	names = slices.Concat(names[i:], names[:i])
+	if len(names) > hurried {
+		names = slices.DeleteFunc(names, func(name string) bool { return !w.ledger.inTouch(name) })
+	}
+	return names[:min(len(names), hurried)]
+}

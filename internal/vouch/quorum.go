@@ -1,0 +1,117 @@
+package vouch
+
+import (
+	"maps"
+	"slices"
+)
+
+// A rack loses power. The sequencer of a segment never returns, and a replica reboots. The third
+// replica cannot say whether the two went on without it for a while, so the group cannot vouch
+// for the one that rebooted. A quorum of witnesses can: a replica acknowledges an append only
+// once two of its witnesses keep a count that refutes the disk from before (acknowledge.go).
+// After a restart one of those two is among any that leave out just one witness.
+//
+// spec/witness.pml is a model of this file.
+
+// holders is how many witnesses must keep a count. With more, a bare majority of five nodes could not serve.
+const holders = 2
+
+// Witnesses has the identity of each witness's disk, by name. A node with another disk has forgotten
+// what it kept, and is not that witness. With none, a run acknowledges alone and only its group vouches.
+type Witnesses map[string]uint64
+
+// A quorum is a ledger's state as the subject of a quorum of witnesses.
+type quorum struct {
+	// witnesses are this run's. Each record names them, and a disk is judged by those that it names.
+	witnesses Witnesses
+	// former are those of the counts before changedAt. An older copy of the disk would ask them,
+	// so they remain in force, and no other change is made, until two of them keep that count.
+	former    Witnesses
+	changedAt uint64
+	// kept is the highest count of this run that each node has said is on its disk.
+	kept map[string]keptCount
+
+	// unproven has the last witnesses of each earlier run for which they have not yet vouched. A later
+	// run cannot choose others for it, or it might leave out the very two who know better.
+	unproven map[uint64]Witnesses
+	proven   []uint64
+}
+
+type keptCount struct{ disk, count uint64 }
+
+// inherit takes over what an earlier run knew of the last few runs.
+func (q *quorum) inherit(found Record, own history) {
+	for _, m := range own[max(0, len(own)-keptRuns):] {
+		if witnesses := found.Witnesses[m.Run]; witnesses != nil {
+			q.unproven[m.Run] = witnesses
+		}
+		if slices.Contains(found.Proven, m.Run) {
+			q.proven = append(q.proven, m.Run)
+		}
+	}
+}
+
+func (q *quorum) record(r *Record) {
+	r.Witnesses, r.Proven = maps.Clone(q.unproven), slices.Clone(q.proven)
+	if len(q.witnesses) > 0 {
+		r.Witnesses[history(r.Own).current().Run] = q.witnesses
+	}
+}
+
+// SetWitnesses changes this run's witnesses, unless the last change is unfinished.
+func (l *Ledger) SetWitnesses(witnesses Witnesses) {
+	if len(l.former) == 0 && !maps.Equal(witnesses, l.witnesses) {
+		l.former, l.witnesses, l.changedAt = l.witnesses, witnesses, l.NextCount()
+		l.news = true
+	}
+}
+
+// NextCount is the first count that no copy of the disk made so far can have.
+func (l *Ledger) NextCount() uint64 { return l.recorded + 1 }
+
+// Kept notes that a node has one of this run's counts on its disk.
+func (l *Ledger) Kept(name string, disk, count uint64) {
+	if known := l.kept[name]; known.disk != disk || known.count < count {
+		l.kept[name] = keptCount{disk, count}
+	}
+	if l.keep(l.former, l.changedAt) {
+		l.former = nil
+	}
+}
+
+// Witnessed reports whether no quorum would vouch for a copy of the disk from before a count.
+func (l *Ledger) Witnessed(count uint64) bool {
+	return l.keep(l.witnesses, count) && l.keep(l.former, count)
+}
+
+func (q *quorum) keep(witnesses Witnesses, count uint64) bool {
+	keeping := 0
+	for name, disk := range witnesses {
+		if kept := q.kept[name]; kept.disk == disk && kept.count >= count {
+			keeping++
+		}
+	}
+	return len(witnesses) == 0 || keeping >= holders
+}
+
+// Proven reports whether a quorum has vouched that the disk holds all that an earlier run acknowledged.
+func (l *Ledger) Proven(run uint64) bool { return l.refutedBy == "" && slices.Contains(l.proven, run) }
+
+// prove looks for such quorums. It waits until every node has been tried, since any may yet refute the disk.
+func (l *Ledger) prove() {
+	if len(l.unproven) == 0 || l.refutedBy != "" || l.untried() != "" {
+		return
+	}
+	for _, run := range slices.Sorted(maps.Keys(l.unproven)) {
+		absent := 0
+		for name, disk := range l.unproven[run] {
+			if !l.answered(name) || l.peers[name].disk != disk {
+				absent++
+			}
+		}
+		if absent < holders {
+			l.proven = append(l.proven, run)
+			delete(l.unproven, run)
+		}
+	}
+}

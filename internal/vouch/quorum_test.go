@@ -1,0 +1,80 @@
+package vouch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (w *world) witnesses(names ...string) Witnesses {
+	witnesses := Witnesses{}
+	for _, name := range names {
+		witnesses[name] = w.nodes[name].disk.id
+	}
+	return witnesses
+}
+
+// keep has a count once more, and some nodes keep that count, which it returns.
+func (w *world) keep(names ...string) uint64 {
+	a := w.nodes["a"]
+	a.save()
+	mark := a.ledger.own.current()
+	for _, name := range names {
+		m := w.nodes[name]
+		m.ledger.absorb("a", map[string]hearsay{"a": {mark}})
+		m.save()
+		a.ledger.Kept(name, m.ledger.identity(), mark.Count)
+	}
+	return mark.Count
+}
+
+// fiveNodes returns a world in which a has the others for witnesses, and a's run.
+func fiveNodes() (*world, uint64) {
+	w := newWorld("a", "b", "c", "d", "e")
+	a := w.nodes["a"].ledger
+	a.SetWitnesses(w.witnesses("b", "c", "d", "e"))
+	w.run(1)
+	return w, a.own.current().Run
+}
+
+func TestAllButOneWitnessProveARun(t *testing.T) {
+	w, run := fiveNodes()
+	w.kill("b", "c")
+	w.start("a")
+	w.run(1)
+	require.False(t, w.nodes["a"].ledger.Proven(run), "b and c may know better")
+
+	// The next run cannot choose others to speak for that one.
+	w.nodes["a"].ledger.SetWitnesses(w.witnesses("b", "d", "e"))
+	w.run(1)
+	w.start("a")
+	w.run(1)
+	require.False(t, w.nodes["a"].ledger.Proven(run))
+
+	intact := w.nodes["c"].disk
+	w.restartFrom("c", image{id: w.newID()})
+	w.run(1)
+	require.False(t, w.nodes["a"].ledger.Proven(run), "c has forgotten")
+
+	w.restartFrom("c", intact)
+	w.run(2)
+	require.True(t, w.nodes["a"].ledger.Proven(run))
+	w.kill("c", "d", "e")
+	w.start("a")
+	require.True(t, w.nodes["a"].ledger.Proven(run), "what has been proven stays so")
+}
+
+func TestFormerWitnessesStayInForceUntilTwoKeepALaterCount(t *testing.T) {
+	w, _ := fiveNodes()
+	a := w.nodes["a"].ledger
+	require.False(t, a.Witnessed(w.keep("b")))
+	require.True(t, a.Witnessed(w.keep("b", "c")))
+
+	a.SetWitnesses(nil)
+	require.False(t, a.Witnessed(w.keep("b")), "a copy of the disk from before would ask c, d and e")
+	a.SetWitnesses(w.witnesses("b", "c", "d"))
+	a.SetWitnesses(nil)
+	require.False(t, a.Witnessed(w.keep("b")), "a second change must not hide the first")
+	w.keep("e")
+	require.True(t, a.Witnessed(w.keep()))
+}

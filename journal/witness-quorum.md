@@ -1,0 +1,40 @@
+# A quorum of witnesses
+
+**Question.** How can a replica be vouched for when it restarts just as the other replica of its majority dies?
+**Answer.** On five nodes or more it acknowledges only while two others keep its count, so all but one of them can vouch for it.
+**Commits.** `vouch: a quorum of witnesses, so that a replica may restart as its sequencer dies`
+
+## The problem
+
+A rack loses power: the sequencer never returns, and a replica reboots. To the other nodes that looks exactly like a cut, during which the two acknowledged more, and
+after which the replica's disk went back. Five metadata members do not help, since a segment has three replicas. No evidence after the fact can tell the two stories apart,
+so the second must be made impossible: two nodes alone must not acknowledge.
+
+## What was considered
+
+| Option | Why not, or why |
+|---|---|
+| Commit only when a third node has received the batch | No window at all, but a message more for each batch, and the slowest replica is back in the append's latency |
+| A lease: acknowledge for 500 ms after a count that two witnesses keep | An append just after a cut is acknowledged and can be lost, which the rollback test on real processes does |
+| Always wait for a witnessed count | Two fsyncs in a row for every append |
+| Wait while quiet, and use the count of the tick before last while busy (chosen) | A quiet log has no window. A busy one has at most two ticks, of the kind that the guarantees already listed |
+
+The cost in latency has not been measured. By construction it is a message and a witness's fsync for a replica with at most 8 appends in a tick, and nothing for a busier one.
+
+## Who the witnesses are
+
+All other nodes that have not been given up. A small fixed set was the first idea, but the loss of a zone can take three of four, and would then stop a log whose
+majorities are alive. For the same reason a metadata member stays a witness while it has its seat, and there are none while the store has three voters.
+
+The set is recorded on the disk that is in doubt, so changing it needs care. [The model](../spec/witness.pml) has 1.6 million states, and breaks without each of these:
+
+- The former witnesses stay in force until two of them keep a count that names the new ones, and changes do not overlap.
+- A witness answers only once the count is on its disk, and one with another disk is absent.
+- Each run is judged by its own last set. Otherwise a disk that had gone back could drop the two who know better, restart, and be vouched for.
+
+Two ways to get stuck came from reading. When the store goes from four voters to three, a death just afterwards would leave two nodes unable to give up their witnesses, so
+they give them up first. And a node that was cut off while its witnesses were replaced can never finish the change, so it begins a new run.
+
+## What it does not do
+
+Four nodes have three voters, so two of them may be all the majorities and must serve alone. They get no quorum of witnesses.
