@@ -282,11 +282,8 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 
 	cmd.ok("log", "accept-loss", "scratch", "--from", "0", "--yes")
 	cmd.ok("log", "delete", "scratch", "--yes")
-	for _, name := range []string{"n4", "n5"} {
-		_, stderr, exitCode := cmd.run([]string{"node", "retire", name, "--wait"})
-		require.Equal(t, 1, exitCode)
-		require.Contains(t, stderr, name+` has retired, but log "orders" would not survive the loss of n1`)
-	}
+	cmd.finishes("node", "retire", "n4", "--wait")
+	cmd.finishes("node", "retire", "n5", "--wait")
 	c.awaitHealthy(t)
 }
 

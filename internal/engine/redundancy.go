@@ -22,7 +22,12 @@ func (e *Engine) Redundancy(t *loop.Task) keeper.Progress {
 			p.Done, p.Stuck = false, append(p.Stuck, err.Error())
 		}
 	}
-	if p.Impossible = cmp.Or(e.Keeper.TooFewNodes(false), e.Keeper.TooFewCopies(t)); p.Impossible != "" {
+	if why, forGood := e.Keeper.TooFewCopies(t); forGood {
+		p.Impossible = why
+	} else if why != "" {
+		p.Done, p.Stuck = false, append(p.Stuck, why)
+	}
+	if p.Impossible = cmp.Or(e.Keeper.TooFewNodes(false), p.Impossible); p.Impossible != "" {
 		p.Done = false
 	}
 	return p

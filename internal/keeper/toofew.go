@@ -42,13 +42,15 @@ func (k *Keeper) TooFewNodes(withoutAway bool) string {
 	return ""
 }
 
-// TooFewCopies is [Keeper.TooFewNodes] for a segment that was made with one or two copies.
-func (k *Keeper) TooFewCopies(t *loop.Task) string {
+// TooFewCopies describes a segment that was made with one copy, if there is one. That is for good
+// if its log still wants only one. Otherwise the keepers add the others.
+func (k *Keeper) TooFewCopies(t *loop.Task) (why string, forGood bool) {
 	for c, s := range k.Segments(t) {
-		if !s.Empty() && anyGroup(s.Placement, func(group []loglet.Member) bool { return len(group) < minCopies }) {
-			return fmt.Sprintf("log %q would not survive the loss of %s, as segment %d has fewer than %d copies",
+		if !forGood && !s.Empty() && anyGroup(s.Placement, func(group []loglet.Member) bool { return len(group) < minCopies }) {
+			why = fmt.Sprintf("log %q would not survive the loss of %s, as segment %d has fewer than %d copies",
 				c.Name, strings.Join(slices.Sorted(slices.Values(s.Placement.Nodes())), " or "), s.Number, minCopies)
+			forGood = c.Layout.Replicas < minCopies
 		}
 	}
-	return ""
+	return why, forGood
 }
