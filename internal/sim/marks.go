@@ -67,9 +67,11 @@ var (
 	MinorityAway  = mark("a minority stayed away in the liveness phase")
 	VouchedResume = mark("all lost power, and a minority never came back")
 
-	Endured        = mark("the logs served through a fault that lasted")
-	EnduredSeveral = mark("the logs served with a bad disk and a zone away")
-	BackFromCut    = mark("a zone came back from a cut")
+	Endured              = mark("the logs served through a fault that lasted")
+	EnduredSeveral       = mark("the logs served with a bad disk and a zone away")
+	BackFromCut          = mark("a zone came back from a cut")
+	ServedThroughOverlap = mark("a log served although a machine was lost during another's restart")
+	NeededOperator       = mark("a log waited for an operator, in one of the listed cases")
 )
 
 func (w *world) reach(m Mark) { w.result.Reached[m]++ }

@@ -40,10 +40,10 @@ func (w *world) startNemesis() *nemesis {
 }
 
 // victim favours the machines that an open segment depends on.
-func (n *nemesis) victim() *machine {
-	open := pick(n.dice, n.audit.truth.Chains()...).Open()
-	names := append(open.Placement.Nodes(), open.Sequencer, open.Sequencer, pick(n.dice, n.machines...).name)
-	return n.machine(pick(n.dice, names...))
+func (w *world) victim() *machine {
+	open := pick(w.dice, w.audit.truth.Chains()...).Open()
+	names := append(open.Placement.Nodes(), open.Sequencer, open.Sequencer, pick(w.dice, w.machines...).name)
+	return w.machine(pick(w.dice, names...))
 }
 
 func (n *nemesis) strike(m *machine) {

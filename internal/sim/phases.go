@@ -38,23 +38,11 @@ func (w *world) direct(t *loop.Task) {
 	for _, l := range loads {
 		l.start()
 	}
-	loads[0].churn()
-	if w.plan.Vouching && slices.ContainsFunc(w.plan.Faults, func(name string) bool { return strings.HasPrefix(name, "older-") }) {
-		t.Sleep(w.between(time.Millisecond, 100*time.Millisecond))
-		for _, m := range w.machines {
-			m.backup = m.backUp()
-		}
-		t.Sleep(2 * vouch.Tick)
+	if w.plan.Combination {
+		w.holdCombination(t, loads)
+	} else {
+		w.torment(t, loads)
 	}
-	n := w.startNemesis()
-	t.Sleep(w.plan.Length)
-	if w.chance(0.03) { // Whatever is broken stays so, until every patience has run out.
-		n.task.Cancel()
-		n.undoAfter(forever, w.cut(across(n.victim().name)))
-		t.Sleep(7 * time.Second)
-	}
-
-	n.relent()
 	core, healed := w.healMajority(), w.now
 	for _, l := range loads {
 		l.stopping, l.reachable = true, core
@@ -80,6 +68,27 @@ func (w *world) direct(t *loop.Task) {
 		w.settle(t)
 		w.endure(t, loads)
 	}
+}
+
+// torment lets the nemesis do its worst for a while, and then undoes it all.
+func (w *world) torment(t *loop.Task, loads []*workload) {
+	loads[0].churn()
+	if w.plan.Vouching && slices.ContainsFunc(w.plan.Faults, func(name string) bool { return strings.HasPrefix(name, "older-") }) {
+		t.Sleep(w.between(time.Millisecond, 100*time.Millisecond))
+		for _, m := range w.machines {
+			m.backup = m.backUp()
+		}
+		t.Sleep(2 * vouch.Tick)
+	}
+	n := w.startNemesis()
+	t.Sleep(w.plan.Length)
+	if w.chance(0.03) { // Whatever is broken stays so, until every patience has run out.
+		n.task.Cancel()
+		n.undoAfter(forever, w.cut(across(n.victim().name)))
+		t.Sleep(7 * time.Second)
+	}
+
+	n.relent()
 }
 
 // settle heals everything, and requires the keepers to finish. Then it destroys

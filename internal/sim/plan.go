@@ -40,6 +40,8 @@ type plan struct {
 	Aim float64
 	// Vouching is unset in a run in which no disk is ever vouched for.
 	Vouching bool
+	// Combination is set in a run that checks the sixth promise, in place of the nemesis.
+	Combination bool
 	// Scrutiny is the share of commits that are checked against the disks.
 	Scrutiny float64
 }
@@ -89,6 +91,7 @@ func drawPlan(random *rand.Rand) plan {
 	if d.chance(0.2) {
 		p.GreedGap, p.ReaderBytes = pick(d, 30*ms, 150*ms), 1<<20
 	}
+	p.Combination = p.Vouching && p.EntryBytes < 1<<10 && d.chance(0.15)
 	for share := pick(d, 0.15, 0.4, 1); len(p.Faults) == 0; {
 		for _, f := range faults {
 			if d.chance(share) {

@@ -33,6 +33,8 @@ type Result struct {
 	// Simulated is how long the run took on its own clock, and Recovery how long
 	// after the healing all that was unfinished had finished.
 	Simulated, Recovery time.Duration
+	// Outage is the longest that a log took to serve while a combination of faults was held in place.
+	Outage time.Duration
 }
 
 // Run simulates one seed, and writes its trace to out.

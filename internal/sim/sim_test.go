@@ -41,6 +41,7 @@ func TestSeeds(t *testing.T) {
 		mu                       sync.Mutex
 		times, seeds             = map[Mark]int{}, map[Mark]int{}
 		simulated, worstRecovery time.Duration
+		worstOutage              time.Duration
 		worstSeed                uint64
 		taken, failed            atomic.Uint64
 		workers                  sync.WaitGroup
@@ -59,6 +60,7 @@ func TestSeeds(t *testing.T) {
 					times[m] += n
 					seeds[m] += min(n, 1)
 				}
+				worstOutage = max(worstOutage, result.Outage)
 				if simulated += result.Simulated; result.Recovery > worstRecovery {
 					worstRecovery, worstSeed = result.Recovery, seed
 				}
@@ -72,6 +74,7 @@ func TestSeeds(t *testing.T) {
 	}
 
 	t.Logf("%d seeds simulated %v; the slowest recovery, of seed %d, took %v", *seedsFlag, simulated.Round(time.Second), worstSeed, worstRecovery.Round(time.Millisecond))
+	t.Logf("with faults held in place, the longest wait for service was %v", worstOutage.Round(time.Millisecond))
 	for _, m := range marks {
 		t.Logf("%9d times in %6d seeds: %s", times[m], seeds[m], m)
 		if times[m] == 0 && *seedsFlag >= markedSeeds {

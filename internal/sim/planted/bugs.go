@@ -47,6 +47,17 @@ var bugs = []bug{
 		{"internal/vouch/mark.go", "&& h[0].Boot < compared", ""},
 	}},
 
+	// A death during a restart.
+	{"only-the-group-vouches", "", []edit{
+		{"internal/vouch/witness.go", " || w.ledger.Proven(run)", ""},
+	}},
+	{"dead-replica-stays-in-the-segment", "", []edit{
+		{"internal/controller/assess.go", "len(absent) > 0 &&", "false &&"},
+	}},
+	{"clean-stop-ignores-a-dead-replica", "", []edit{
+		{"internal/engine/engine.go", "e.sharesWith(absent)", "e.sharesWith(nil)"},
+	}},
+
 	// The quorum of witnesses.
 	{"one-witness-is-enough", "BUG_ONE_HOLDER", []edit{
 		{"internal/vouch/quorum.go", "keeping >= holders", "keeping >= 1"},
