@@ -33,7 +33,8 @@ The set is recorded on the disk that is in doubt, so changing it needs care. [Th
 - Each run is judged by its own last set. Otherwise a disk that had gone back could drop the two who know better, restart, and be vouched for.
 
 Two ways to get stuck came from reading. When the store goes from four voters to three, a death just afterwards would leave two nodes unable to give up their witnesses, so
-they give them up first. And a node that was cut off while its witnesses were replaced can never finish the change, so it begins a new run.
+they give them up first. My first version did so for a fixed 8 s, and the first run of `verify --faults combination` met a death during a restart in those
+seconds, after the store had grown again. The member's own configuration now decides. And a node that was cut off while its witnesses were replaced can never finish the change, so it begins a new run.
 
 ## What it does not do
 

@@ -24,8 +24,13 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	store.Expect(recorded.Parts[vouch.SegmentsPart])
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
 		Disk: self.Disk, Run: r.engine.Run, Found: found, Save: save, Timer: r.engine.TimeFsync,
-		Writes:    func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
-		Witnesses: r.engine.Witnesses,
+		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
+		Witnesses: func() vouch.Witnesses {
+			if r.members.MayPair() {
+				return nil // Two nodes may have to serve alone.
+			}
+			return r.engine.Witnesses()
+		},
 		Stranded: func() {
 			r.config.Logger.Warn("most of this node's witnesses were replaced while it was out of touch, so it starts again")
 			r.cancel(errRenewed)

@@ -64,7 +64,8 @@ func (h *Host) expect(t *loop.Task, _ string, seat *etcd.Seat) (*rpc.Nothing, er
 		return nil, err
 	}
 	if !seat.Learner && h.Kind.name == MetadataStore.name {
-		if err := h.Witness.Release(t); err != nil {
+		// If the third voter died just after the removal, the other two could no longer give up their witnesses.
+		if err := h.Witness.AwaitAlone(t); err != nil {
 			return nil, err
 		}
 	}
@@ -93,6 +94,11 @@ func (s State) groups() []vouch.Group {
 		groups = append(groups, group(func(seat etcd.Seat) bool { return seat.Learner == changing(seat) }))
 	}
 	return groups
+}
+
+// MayPair reports whether this node has a member which, with one other, is a majority or is about to be.
+func (h *Host) MayPair() bool {
+	return h != nil && h.State.Own != 0 && slices.ContainsFunc(h.State.groups(), func(g vouch.Group) bool { return g.Majority <= 2 })
 }
 
 // verdict vouches for the member's disk only if all those groups do.

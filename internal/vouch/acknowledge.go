@@ -14,8 +14,6 @@ const (
 	quietAppends = 8
 	// hurried is how many witnesses are asked to save a count at once. The rest hear at the next tick.
 	hurried = 4
-	// releaseTicks is how long a node does without witnesses after [Witness.Release].
-	releaseTicks = 4 * patience
 )
 
 // A gate holds back a replica's acknowledgements until its witnesses keep a count: see quorum.go.
@@ -36,8 +34,8 @@ type gate struct {
 	wanted     []uint64
 	hurriedFor uint64
 
-	// releasedUntil is a tick, and stranded counts those for which only former witnesses have been missing.
-	releasedUntil, stranded int
+	// stranded counts the ticks for which only former witnesses have been missing.
+	stranded int
 }
 
 type heldAcknowledgement struct {
@@ -97,16 +95,14 @@ func (w *Witness) tickGate() (needed bool) {
 }
 
 func (w *Witness) chooseWitnesses() Witnesses {
-	if w.config.Witnesses == nil || w.ledger.now < w.releasedUntil {
+	if w.config.Witnesses == nil {
 		return nil
 	}
 	return w.config.Witnesses()
 }
 
-// Release returns once this node acknowledges without witnesses, as it will for a few seconds. It comes
-// before two nodes become a majority: if the third then died, the two could no longer give up their witnesses.
-func (w *Witness) Release(t *loop.Task) error {
-	w.releasedUntil = w.ledger.now + releaseTicks
+// AwaitAlone returns once this node acknowledges without witnesses. [Config.Witnesses] must name none by now.
+func (w *Witness) AwaitAlone(t *loop.Task) error {
 	for began := w.ledger.now; len(w.ledger.witnesses)+len(w.ledger.former) > 0; w.Changed.WaitFor(t, w.tick()) {
 		if w.ledger.now-began > patience {
 			return errors.New("too few witnesses answer")
