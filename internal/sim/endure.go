@@ -144,6 +144,10 @@ func (o *ordeal) canLose(machines ...*machine) bool {
 	if len(o.except(o.away, o.broken, o.slow, machines)) == 0 || len(left) <= slices.Max(o.plan.Replicas)/2 {
 		return false
 	}
+	// The store here is like an operator's own etcd, with which five nodes or more need three to serve.
+	if o.plan.Vouching && len(o.staying()) >= 5 && len(left) < 3 {
+		return false
+	}
 	return !slices.ContainsFunc(o.segments(), func(s *chain.Segment) bool {
 		return slices.ContainsFunc(stripes(s.Placement), func(p loglet.Placement) bool {
 			intact := p.Filter(func(member loglet.Member) bool {
