@@ -229,10 +229,11 @@ func TestARetirementSaysWhyItIsStuckAndCanBeCancelled(t *testing.T) {
 
 func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 	t.Parallel()
-	c := start(t, five("--repair-after", "1s"))
+	c := start(t, local.Config{Nodes: 6, NodeArgs: []string{"--repair-after", "1s"}})
 	alone := func(node string) *api.Layout { return &api.Layout{Replicas: 1, Nodes: []string{node}} }
 	log := c.createLog(t, "orders", alone("n1"))
-	want := grow(t, log, grow(t, log, grow(t, log, nil, alone("n4")), alone("n1")), alone("n1"))
+	want := grow(t, log, grow(t, log, grow(t, log, nil, alone("n6")), alone("n1")), alone("n1"))
+	c.Node("n6").Kill() // before the log wants three copies, or the keepers might make them in time
 
 	// Two of the three copies of the open segment go too, with its sequencer.
 	_, err := log.Swap(bounded(t), &api.Layout{Replicas: 3, Nodes: []string{"n4", "n5", "n1"}})
@@ -282,8 +283,9 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 
 	cmd.ok("log", "accept-loss", "scratch", "--from", "0", "--yes")
 	cmd.ok("log", "delete", "scratch", "--yes")
-	cmd.finishes("node", "retire", "n4", "--wait")
-	cmd.finishes("node", "retire", "n5", "--wait")
+	for _, name := range []string{"n4", "n5", "n6"} {
+		cmd.finishes("node", "retire", name, "--wait")
+	}
 	c.awaitHealthy(t)
 }
 
