@@ -43,4 +43,10 @@ A token is deleted a minute after it expires or is revoked, by [a majority of th
 only move that problem, so one key records the last revocation that has been deleted, and a replica that is behind it reads all the tokens again. Expiry itself goes by the cluster's time
 wherever a machine's own is more than 10 s out.
 
+## The other ways to fill the store
+
+A log's admin could name one node a million times in a swap, which was stored, or add a key with each swap or each segment of 4 KiB. A wish now names at most 128 nodes. Once the logs have
+300,000 segments, no log is created, and those with more than half the average are not swapped on request and roll only at 512 MiB. Failovers are never held back. The tombstone of a
+deleted log's name still stays for ever.
+
 **Not measured.** The machine was too busy for latencies, so the appends' p99 and a failover's pause under these loads are yet to be compared with calm runs.

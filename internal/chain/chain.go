@@ -51,6 +51,9 @@ type Head struct {
 	LostTo batch.Position `json:"lost_to,omitempty"`
 }
 
+// DefaultSegmentBytes is the size at which a segment rolls, unless its layout says otherwise.
+const DefaultSegmentBytes = 512 << 20
+
 // A Layout says what kind of segment the log opens.
 type Layout struct {
 	Protocol     string `json:"protocol"`

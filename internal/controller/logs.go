@@ -19,6 +19,8 @@ const (
 	minSegmentBytes = 4 << 10
 	maxSegmentBytes = 16 << 30
 	maxStripes      = 16
+	// A wish is stored in the chain, so its size must be bounded.
+	maxWishedNodes = 128
 	// A swap waits this long for each earlier one, before it takes its place.
 	wishPatience = 3 * time.Second
 	// A wish waits this long for enough nodes to answer, before it is refused.
@@ -26,7 +28,7 @@ const (
 )
 
 var (
-	defaultLayout = chain.Layout{Protocol: "quorum", Replicas: 3, SegmentBytes: 512 << 20}
+	defaultLayout = chain.Layout{Protocol: "quorum", Replicas: 3, SegmentBytes: chain.DefaultSegmentBytes}
 	validName     = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,127}$`)
 )
 
@@ -50,6 +52,8 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, e
 		return nil, api.Errorf(api.Error_INVALID, "a log has 3 or 5 replicas, or 1 if it need not survive; not %d", l.Replicas)
 	case l.SegmentBytes < minSegmentBytes || l.SegmentBytes > maxSegmentBytes:
 		return nil, api.Errorf(api.Error_INVALID, "a segment holds between 4 KiB and 16 GiB, not %d bytes", l.SegmentBytes)
+	case len(wish.Nodes) > maxWishedNodes:
+		return nil, api.Errorf(api.Error_INVALID, "a layout names at most %d nodes, not %d", maxWishedNodes, len(wish.Nodes))
 	case l.Stripes < 0 || l.Stripes > maxStripes:
 		return nil, api.Errorf(api.Error_INVALID, "a log has at most %d stripes, not %d", maxStripes, l.Stripes)
 	}
@@ -151,6 +155,9 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 		ahead uint64 // the wish that this one waits for
 		began time.Time
 	)
+	if c.logs.Store.Crowds(log.Chain) && !log.Chain.Heard(wish.ID) {
+		return nil, c.logs.Store.Overcrowding()
+	}
 	// A refusal is final, so it must not rest on a list of nodes that is behind.
 	if _, err := c.settle(new(wish), log.Chain.Layout); err != nil {
 		if err := c.logs.Store.Sync(t); err != nil {

@@ -13,6 +13,9 @@ import (
 
 // CreateLog makes a log with the wish's layout, and waits until it takes appends.
 func (e *Engine) CreateLog(t *loop.Task, name string, wish chain.Wish) error {
+	if e.Store.Crowded() && e.Logs.Get(name) == nil {
+		return e.Store.Overcrowding()
+	}
 	log, err := e.Controller.Create(t, name, wish)
 	if err == nil {
 		_, err = e.Gateway.Tail(t, log)

@@ -129,6 +129,9 @@ func (e *Engine) surveyNodes(s *Survey, nodes []*peers.Peer, heard []*testimony)
 		}
 	}
 	s.Problems = append(s.Problems, e.Peers.ClockProblems()...)
+	if e.Store.Crowded() {
+		s.Problems = append(s.Problems, e.Store.Overcrowding().Error())
+	}
 }
 
 func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {

@@ -120,7 +120,7 @@ func (k *Keeper) overdue(w *ward, own *sequencer.Sequencer) string {
 			return "retention"
 		}
 	}
-	if c.Policy.Archive.Protocol != "" && age >= cmp.Or(c.Policy.ArchiveAfter, idleAge) {
+	if c.Policy.Archive.Protocol != "" && age >= cmp.Or(c.Policy.ArchiveAfter, idleAge) && !k.logs.Store.Crowds(c) {
 		return "archiving"
 	}
 	return ""

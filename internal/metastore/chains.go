@@ -181,6 +181,7 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 	}
 	slices.SortFunc(change.Segments, func(a, b *chain.Segment) int { return cmp.Compare(a.Number, b.Number) })
 
+	had := segmentsOf(s.chains[name])
 	if change.Head.ID == 0 {
 		delete(s.chains, name)
 		s.deletions[name] = change.Head.Deletions
@@ -191,6 +192,7 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 		}
 		s.chains[name] = next
 	}
+	s.segments += segmentsOf(s.chains[name]) - had
 	s.versions[name] = pairs[i].Revision
 	for _, f := range s.onChain {
 		f(name)

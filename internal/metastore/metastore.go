@@ -58,6 +58,8 @@ type Store struct {
 	// Cursors and Tokens may be used from any goroutine. On the loop, use them through [Store.Aside].
 	Cursors *cursors.Table
 	Tokens  *Tokens
+	// MaxSegments is how many segments all the chains together should have. See room.go.
+	MaxSegments int
 	// Offload, if set, runs work away from the loop, and then done on it.
 	Offload func(work, done func())
 
@@ -78,6 +80,8 @@ type Store struct {
 	onNodes   []func()
 	onGarbage []func(Bin)
 
+	segments int // of all the chains
+
 	cursorFeed, tokenFeed *feed
 	// cursorsWritten is the revision of this node's last change to cursors.
 	cursorsWritten Revision
@@ -89,7 +93,7 @@ type Store struct {
 // New starts to mirror kv.
 func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
-		kv: kv, endpoint: e, logger: logger,
+		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
 		Cursors: new(cursors.Table), Tokens: new(Tokens), deletions: map[string][]uint64{},
 	}

@@ -293,6 +293,9 @@ func (s *Sequencer) Full() bool { return s.fills(s.mark) }
 func (s *Sequencer) fills(e batch.Edge) bool {
 	const block, minBlocks = 4 << 10, 16 << 10
 	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes)
+	if s.host.logs.Store.Crowds(s.log.Chain) {
+		limit = max(limit, chain.DefaultSegmentBytes)
+	}
 	return e.Bytes >= limit || uint64(e.Offset) >= max(limit/block, minBlocks)
 }
 

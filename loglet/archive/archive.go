@@ -32,6 +32,8 @@ const (
 	writeTimeout = 30 * time.Second
 	// maxRead bounds what one read fetches.
 	maxRead = 4 << 20
+	// maxLocation bounds a URL, which the metadata store keeps once for each segment.
+	maxLocation = 1024
 	// cachedIndexes is how many segments can be read at once without fetching an index again.
 	cachedIndexes = 64
 )
@@ -67,6 +69,9 @@ func partName(p loglet.Placement, n int) string { return fmt.Sprintf("%s%06d", p
 func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
 	p := loglet.Placement{ID: s.loop.NewID(), Location: r.Location, Mirror: r.Mirror}
 	for _, site := range p.Sites() {
+		if len(site.Location) > maxLocation {
+			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive's URL has at most %d bytes", maxLocation)
+		}
 		if err := blob.Check(site.Location); err != nil {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "%v", err)
 		}
