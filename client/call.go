@@ -185,9 +185,40 @@ func changeAt[T any](ctx context.Context, to *conn, timeouts int, call func(cont
 	return value, err
 }
 
-// probe checks that the node is alive. Any answer of its own will do.
+// A probing is one check of a node, which any number of calls may be waiting for.
+type probing struct {
+	done chan struct{}
+	err  error
+}
+
+// probe checks that the node is alive. Calls share the check that is under way: a process that
+// moves thousands of cursors would otherwise slow the node down with checks, and so send more.
 func (c *conn) probe(ctx context.Context, timeouts int) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+	c.mu.Lock()
+	p := c.probing
+	if p == nil {
+		p = &probing{done: make(chan struct{})}
+		c.probing = p
+		go func() { // It ends when the node answers or is found silent.
+			p.err = c.check(timeouts)
+			c.mu.Lock()
+			c.probing = nil
+			c.mu.Unlock()
+			close(p.done)
+		}()
+	}
+	c.mu.Unlock()
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return reason(ctx, ctx.Err())
+	}
+}
+
+// check asks for a sign of life. Any answer of the node's own will do.
+func (c *conn) check(timeouts int) error {
+	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	dog := watchdog{cancel: cancel}
 	dog.start(c.nodes.patience(c.nodes.silence, timeouts))

@@ -22,9 +22,10 @@ type conn struct {
 
 	lines line.Client
 
-	mu     sync.Mutex
-	shared *grpc.ClientConn
-	closed bool
+	mu      sync.Mutex
+	shared  *grpc.ClientConn
+	closed  bool
+	probing *probing
 }
 
 func newConn(ns *nodes, n *node) *conn {

@@ -2,7 +2,7 @@
 
 **Question.** Where do 10,000 moving cursors and 60,000 access tokens live, so that appends and handovers do not notice them?
 **Answer.** In the metadata store still, but under keys of their own, mirrored and decoded off the loop. One node writes all changes to cursors in shared transactions, within a budget.
-**Commits.** `cursors, metastore: cursors and access tokens leave the chain's key and the loop`; `sim, verify: cursors that race with trims, and cursor storms`.
+**Commits.** `cursors, metastore: cursors and access tokens leave the chain's key and the loop`; `sim, verify: cursors that race with trims, and cursor storms`; `metastore, controller: no log's admin can fill the metadata store`; `client: concurrent changes share a probe`.
 
 **The problem.** Cursors were in a chain's head, which a handover must win by compare-and-swap after it has sealed. With 500 readers moving once a second a failover took
 6.9 s, and with 1,000 a swap never happened. Each move rewrote all the cursors, so one reader filled the store's 2 GiB in 94 s. Each poll of a database replica copied and
@@ -35,6 +35,10 @@ We first meant to leave retention's wish out of the chain, but then a node with 
 **Forwarding made a new race.** The writer may freeze with a request in its queue, while the sender writes it by itself and the reader goes on. A late deletion would then remove a cursor
 that had been set again. So a request names the revision at which it began, and does not touch a cursor that has been written since. Our first rule counted such a change as done. That
 could acknowledge a move and not make it, so the caller is now told to ask again.
+
+**On real processes**, five nodes with TLS on a machine with four times more work than cores, bare gRPC calls made 9,955 of 10,000 moves a second, with no error and no handover. The nodes
+used 2.4 cores together. The same 10,000 readers sharing five Go clients made only 1,325 to 2,856. Every waiting call probed its node by itself, so slow answers brought more probes.
+Calls now share a probe, and two runs made 8,742 and 7,032. We did not see the Go client reach 10,000 on that machine.
 
 ## Access tokens
 
