@@ -56,7 +56,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 				s := begin(w, task, max(3, in.replicas))
 				script(s)
 				s.heal()
-				s.finish(task, s.machines, nil)
+				s.finish(task, s.staying(), nil)
 			}))
 		})
 		if len(result.Violations) > 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/vouch"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 func TestAReplicaThatRestartsAsItsSequencerDiesIsVouchedForByAQuorum(t *testing.T) {
@@ -94,5 +95,27 @@ func TestANodeWhoseWitnessesWereAllReplacedAcknowledgesAgain(t *testing.T) {
 		s.swapTo("quorum", "n5", "n4", "n3")
 		s.drop(messages("quorum.append", "", "n3"))
 		s.expect(s.send(s.n5).answered(), "n5 acknowledges nothing")
+	})
+}
+
+// This is the remedy that the guarantees give for a cluster with an operator's own etcd.
+func TestTwoOfFiveServeOnceTheRestRetireAndTheyRestart(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		gone := []*machine{s.n3, s.n4, s.n5}
+		for _, m := range gone {
+			m.cutPower()
+		}
+		s.expect(!s.send(s.n1).answered(), "two nodes acknowledged an append alone")
+		for _, m := range gone {
+			m.leaving = true
+			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.Keeper.Retire(t, m.name) })
+			s.succeed(err)
+		}
+		for _, m := range []*machine{s.n2, s.n1} {
+			s.wait(removedAfter)
+			m.kill()
+			m.start()
+		}
+		s.write(s.n2)
 	})
 }
