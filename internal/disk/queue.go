@@ -80,7 +80,13 @@ type queue struct {
 }
 
 // admit counts a read against its log's share of its class, or reports that it must be refused.
+//
+// A critical read never is. A log has only a few, so the number of logs bounds them, and when
+// a node with a thousand logs is lost, a refusal would only make their seals begin again.
 func (s *Store) admit(p loglet.Priority, bytes int) (leave func(), ok bool) {
+	if p.Class == loglet.Critical {
+		return func() {}, true
+	}
 	if p.Class >= loglet.Classes || !s.queues[p.Class].quota.Take(p.Log, bytes) {
 		return nil, false
 	}

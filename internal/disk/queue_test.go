@@ -160,6 +160,17 @@ func TestASlowDeviceIsGivenReadsAtEachClasssRateUpToItsWindow(t *testing.T) {
 	require.Equal(t, 18, given(true, 10*time.Millisecond, loglet.Follow, loglet.History, loglet.Repair))
 }
 
+func TestLateTimersCostAClassNoneOfItsRate(t *testing.T) {
+	r, _ := large(t, 20)
+	r.must(r.write(2, 0, 1))
+	r.stall, r.late = true, 900*time.Microsecond
+	for offset := range loglet.Offset(20) {
+		r.scan(offset, ofHistory, func() {})
+	}
+	r.pass(20 * time.Millisecond)
+	require.GreaterOrEqual(t, len(r.stalled), 11)
+}
+
 func TestALogBeyondItsShareOfAClassIsRefusedAndNobodyElseIs(t *testing.T) {
 	r, _ := history(t, 8)
 	r.stall = true
@@ -177,6 +188,9 @@ func TestALogBeyondItsShareOfAClassIsRefusedAndNobodyElseIs(t *testing.T) {
 	})
 	require.False(t, refused(loglet.Priority{Class: loglet.History, Log: 2}))
 	require.False(t, refused(loglet.Priority{Class: loglet.Follow, Log: 1}))
+	for range 1000 {
+		require.False(t, refused(loglet.Priority{Class: loglet.Critical}))
+	}
 
 	r.resume()
 	r.rest()

@@ -26,7 +26,8 @@ type driver struct {
 	events  []*event // in order of time
 	stall   bool     // offloaded work is set aside
 	stalled []func()
-	quick   bool // offloaded work always takes the same few microseconds
+	late    time.Duration // by which timers fire
+	quick   bool          // offloaded work always takes the same few microseconds
 }
 
 type event struct {
@@ -38,6 +39,9 @@ func (d *driver) Now() time.Time { return d.now }
 func (d *driver) Soon(f func())  { d.After(0, f) }
 
 func (d *driver) After(delay time.Duration, f func()) func() {
+	if delay > 0 {
+		delay += d.late
+	}
 	e := &event{d.now.Add(max(0, delay)), f}
 	i := len(d.events)
 	for i > 0 && d.events[i-1].at.After(e.at) {
