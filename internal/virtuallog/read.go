@@ -19,9 +19,10 @@ import (
 const (
 	// One read asks for about spanBytes. A reader that is behind has one more out for each
 	// page that it has taken, up to maxSpans, so a client that leaves early has cost little.
+	// It takes that many to gain on a busy log while a saturated disk takes 100 ms over each.
 	spanBytes   = 1 << 20
 	spanBatches = 4096
-	maxSpans    = 16
+	maxSpans    = 32
 	// A follower that is more than followerBytes behind is a reader of history like any other.
 	followerBytes = 256 << 20
 )
