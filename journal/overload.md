@@ -48,3 +48,18 @@ Reads that are starting have a budget too, counted in reads and not in bytes, so
 
 A retry after a refusal or a stall takes a token, of which a client has 100 for each log's reads and as many for its appends. Unlike gRPC's and the AWS SDK's budgets, an empty one does not fail the call, since
 the clients promise to retry until the deadline. That leaves a backlog, and at ten tokens a second 10,000 waiting calls would take a quarter of an hour to drain. So a retry that succeeds earns two.
+
+## The checks
+
+The simulator has bursts of single reads and readers that stall, in pools of 1 MiB, and requires every other client to finish beside them. `verify` has `single-reads`, `stalled-reads` and `greedy-neighbour`.
+Each old bug was [planted](planted-bugs.md), with 200 or 300 seeds.
+
+| Bug | Seeds | Stories | `verify` |
+|---|---|---|---|
+| `lookup-reads-whole-batches` | missed | 1 | missed |
+| `readers-have-no-budget` | missed | 1 | no client stops another |
+| `stalled-readers-stay` | seed 21, service resumes | 1 | no client stops another |
+| `reader-leaks-its-memory` | seed 21, no client stops another | missed | missed |
+| `one-budget-for-all-logs` | missed | missed | no client stops another |
+
+The budget for appends is outside the loop, so only `verify` can see it. `verify` does not count the disk's reads, since scrubs and repairs run all along.

@@ -16,10 +16,14 @@ They served the oldest history first, whoever wanted it, so random old reads sta
 | The disk estimated its latency, and read one more piece at once for each 2 ms | A saturated disk must still serve readers | Each class is guaranteed 128 MiB/s, which is a piece each 2 ms. No estimate is needed |
 | The oldest segment went first, by `Range.Rank` | Readers that are behind converge, and share each read | Classes go in order, and logs take turns. Only among one log's scans of history does the disk go from the lowest position up, which its own index tells it |
 | Gateways agreed on a replica once disks seemed slow | The same | They always agree for scans of history, and spare only the busiest sequencer |
-| A reader drew back when its reads queued, unless its log grew fast | To keep the queues short, yet gain on the log | A window that opens with each page taken, up to 16 MiB, from a bounded pool. The queue is at the disk, where appends do not wait in it |
+| A reader drew back when its reads queued, unless its log grew fast | To keep the queues short, yet gain on the log | A window that opens with each page taken, up to 24 MiB for a lone reader, from a bounded pool. The queue is at the disk, where appends do not wait in it |
 
 **Strict priority alone was rejected.** A greedy reader of history would stop repair, and followers that fall behind at every fault would stop the reader that a trim waits for.
 **So was first come, first served within a log.** Seven readers at different places would each get a seventh of the disks, which is the arithmetic by which seed 23 of `verify` filled its disk.
+
+Critical reads are never refused. The number of logs bounds them, and a refusal would only restart a seal.
+
+**Seed 23 has not been run at full size on this design.** The rates and windows above were chosen to equal what the loops reached on a saturated disk. At a tenth of its rate, with greedy clients added, it passed.
 
 ## Shares
 

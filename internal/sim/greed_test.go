@@ -4,10 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -70,5 +73,23 @@ func TestStalledReadersHoldBoundedMemoryAndStopNoOtherClient(t *testing.T) {
 		for _, task := range append(stalled, follower.task) {
 			task.Cancel()
 		}
+	})
+}
+
+func TestTailChecksThatWaitForALogAreBounded(t *testing.T) {
+	tell(t, setting{large: true}, func(s *story) {
+		s.drop(across("n3"))
+		refused := 0
+		_, err := askLog(s.task, s.client, s.n3, forever, func(_ *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+			for range 100_000 {
+				n.engine.Gateway.CheckTail(log, func(_ *sequencer.Tail, err error) {
+					if api.AsError(err).GetCode() == api.Error_REFUSED {
+						refused++
+					}
+				})
+			}
+			return nil, nil
+		})
+		s.expect(err == nil && refused == 100_000-1<<16, "%d were refused: %v", refused, err)
 	})
 }
