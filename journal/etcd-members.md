@@ -61,7 +61,7 @@ write. It does not run the founding, the replacement or the retirement. The race
 | Planted bug | The simulator, 500 seeds | `verify`, 20 s |
 |---|---|---|
 | A founder founds again on an empty disk | seed 40, and seed 111 after other faults were added | caught: reads never finished |
-| A member keeps its seat when its disk is refuted | missed: that line is in package `node`, which it does not run | caught in one run and missed in another |
+| A member keeps its seat when its disk is refuted | missed: that line is in package `node`, which it does not run | caught in both runs with five members, and missed in the one with three |
 
 The two faults were one at first, with a coin to choose the disk, and 20 s of it missed the second bug. It has time for only one or two rounds, so that bug can still get through it.
 `TestAMemberOfTheEtcdProtocolDoesNotVoteFromALesserDisk` is the sure check.
