@@ -72,7 +72,7 @@ func (b bucket) sealAndList(t *loop.Task, p loglet.Placement) ([]blob.Object, er
 	if err := b.put(t, sealOf(p), nil); err != nil {
 		return nil, err
 	}
-	return loop.Block(t, timeout, func(ctx context.Context) ([]blob.Object, error) { return b.store.List(ctx, batchesOf(p)) })
+	return b.list(t, batchesOf(p))
 }
 
 // Read returns one batch, which is all that it must.
@@ -109,6 +109,26 @@ func (b bucket) Delete(t *loop.Task, p loglet.Placement) error {
 	return err
 }
 
+// Locations, List and Inspect make it a [loglet.Lister], whose segments can be found without the metadata store.
+func (b bucket) Locations() []string { return []string{""} }
+
+func (b bucket) List(t *loop.Task, _ string) (all []loglet.Placement, _ error) {
+	batches, err := b.list(t, "batches/")
+	for _, object := range batches {
+		var p loglet.Placement
+		if _, err := fmt.Sscanf(object.Name, "batches/%x/", &p.ID); err == nil && object.Name == batchOf(p, 0) {
+			all = append(all, p)
+		}
+	}
+	return all, err
+}
+
+// Inspect counts the last batch as uncommitted. Each of the others had committed before the next was written.
+func (b bucket) Inspect(t *loop.Task, p loglet.Placement) (loglet.Extent, error) {
+	batches, err := b.list(t, batchesOf(p))
+	return loglet.Extent{Tail: loglet.Offset(len(batches)), Commit: loglet.Offset(max(len(batches)-1, 0))}, err
+}
+
 func (b bucket) commit(t *loop.Task, p loglet.Placement, offset loglet.Offset, batch []byte) error {
 	if err := b.put(t, batchOf(p, offset), batch); err != nil {
 		return err
@@ -123,7 +143,7 @@ func (b bucket) commit(t *loop.Task, p loglet.Placement, offset loglet.Offset, b
 	return err
 }
 
-// put and get leave the loop to wait for the bucket, so that the node goes on.
+// put, get and list leave the loop to wait for the bucket, so that the node goes on.
 func (b bucket) put(t *loop.Task, name string, data []byte) error {
 	return t.Block(timeout, func(ctx context.Context) error { return b.store.Put(ctx, name, bytes.NewReader(data)) })
 }
@@ -137,6 +157,10 @@ func (b bucket) get(t *loop.Task, name string) ([]byte, error) {
 		defer object.Close()
 		return io.ReadAll(object)
 	})
+}
+
+func (b bucket) list(t *loop.Task, prefix string) ([]blob.Object, error) {
+	return loop.Block(t, timeout, func(ctx context.Context) ([]blob.Object, error) { return b.store.List(ctx, prefix) })
 }
 
 type appender struct {

@@ -220,6 +220,14 @@ func (p *Part) run(state State) error {
 	return nil
 }
 
+// Known returns the generation that this node's data directory remembers, or zero if that has retired.
+func (p *Part) Known() uint64 {
+	if !p.followed.Exists() {
+		return 0
+	}
+	return p.followed.Generation
+}
+
 // Client returns the way to a generation of the cluster. For one that has retired, it returns [loglet.ErrSpoiled].
 func (p *Part) Client(generation uint64) (*etcd.Client, error) {
 	if later(p.followed, metastore.EtcdCluster{Generation: generation}) {

@@ -4,9 +4,10 @@
 // A segment is these keys, under a prefix made of its placement's ID:
 //
 //	made              for ever: the ID has been used, so nothing makes the others again
-//	data/kept         until the segment is deleted
 //	data/open         until the segment is sealed
 //	data/batch/OFFSET one for each batch
+//
+// One more key, kept/ID, lasts until the segment is deleted. Those of all segments lie together, so that they can be listed.
 //
 // A batch is written only once all before it are, so the keys are dense and their
 // count is the tail. Every transaction is harmless to repeat, however late: it
@@ -17,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -43,6 +45,8 @@ const (
 type Cluster interface {
 	// Generation returns the one on which new segments are placed.
 	Generation() (uint64, error)
+	// Known returns the generation that this node knows to exist, or zero. Unlike Generation, it founds none.
+	Known() uint64
 	// Client returns the way to a generation, or [loglet.ErrSpoiled] if that has retired.
 	Client(generation uint64) (*etcd.Client, error)
 	// Holders says which nodes run a generation's members.
@@ -76,11 +80,13 @@ func (l *Loglet) Holders(p loglet.Placement) loglet.Holders { return l.cluster.H
 // keys names the keys of one placement.
 type keys string
 
+const keptPrefix = "/switchyard-loglet/kept/"
+
 func keysOf(p loglet.Placement) keys { return keys(fmt.Sprintf("/switchyard-loglet/%016x/", p.ID)) }
 
 func (k keys) made() string    { return string(k) + "made" }
 func (k keys) data() string    { return string(k) + "data/" }
-func (k keys) kept() string    { return k.data() + "kept" }
+func (k keys) kept() string    { return keptPrefix + path.Base(string(k)) }
 func (k keys) open() string    { return k.data() + "open" }
 func (k keys) batches() string { return k.data() + "batch/" }
 
@@ -185,13 +191,13 @@ func (l *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 func (l *Loglet) Delete(t *loop.Task, p loglet.Placement) error {
 	k := keysOf(p)
 	// A full etcd refuses any transaction that could write, so the usual case has none.
-	deleted, err := l.write(t, p, etcd.Present(k.made()), etcd.DeletePrefix(k.data()))
+	deleted, err := l.write(t, p, etcd.Present(k.made()), etcd.DeletePrefix(k.data()), etcd.Delete(k.kept()))
 	if errors.Is(err, loglet.ErrSpoiled) {
 		return nil // It went with its cluster.
 	} else if err != nil || deleted.Succeeded {
 		return err
 	}
-	_, err = l.write(t, p, nil, etcd.Put(k.made(), nil), etcd.DeletePrefix(k.data()))
+	_, err = l.write(t, p, nil, etcd.Put(k.made(), nil), etcd.DeletePrefix(k.data()), etcd.Delete(k.kept()))
 	return err
 }
 

@@ -90,6 +90,7 @@ func (h Harness) storeChecks() []check {
 		{"FillInterrupted", checkFillInterrupted},
 		{"FillConcurrent", checkFillConcurrent},
 		{"DeleteFilled", checkDeleteFilled},
+		{"ListFilled", checkListFilled},
 	}
 	checks = append(checks, under(h.Faults, "Fill", checkFillUnder)...)
 	checks = append(checks, under(h.Faults, "Delete", checkDeleteUnder)...)
@@ -109,6 +110,7 @@ func (h Harness) logletChecks() []check {
 		{"CheckOpen", checkCheckOpen},
 		{"FillSealed", checkFillSealed},
 		{"DeleteOpen", checkDeleteOpen},
+		{"ListOpen", checkListOpen},
 		{"DeleteBeforePrepare", checkDeleteBeforePrepare},
 	}...)
 	checks = append(checks, under(h.Faults, "Seal", checkSealUnder)...)

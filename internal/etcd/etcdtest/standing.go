@@ -23,8 +23,11 @@ func Dial(t testing.TB, endpoints []string) Standing {
 // Generation is always the first.
 func (Standing) Generation() (uint64, error) { return 1, nil }
 
+// Known is always the first too.
+func (Standing) Known() uint64 { return 1 }
+
 // Client returns the one client.
 func (s Standing) Client(uint64) (*etcd.Client, error) { return s.client, nil }
 
 // Holders names no nodes.
-func (Standing) Holders(uint64) loglet.Holders { return loglet.Holders{} }
+func (Standing) Holders(uint64) loglet.Holders { return loglet.Holders{Majority: true} }

@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+var _ loglet.Lister = (*Store)(nil)
+
+// listsAtOnce is how many of an archive's 256 prefixes are listed together.
+const listsAtOnce = 16
+
+// Locations implements [loglet.Lister]. There are none but those in placements.
+func (s *Store) Locations() []string { return nil }
+
+// List implements [loglet.Lister]. It lists the placements that have their index, and so are whole.
+func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) {
+	blobs, err := s.open(t, loglet.Placement{Location: location})
+	if err != nil {
+		return nil, err
+	}
+	var all []loglet.Placement
+	for first := 0; first < 256; first += listsAtOnce {
+		found := make([][]blob.Object, listsAtOnce)
+		err := loop.Each(t, found, func(t *loop.Task, i int, _ []blob.Object) (err error) {
+			found[i], err = loop.Block(t, writeTimeout, func(ctx context.Context) ([]blob.Object, error) {
+				return blobs.List(ctx, fmt.Sprintf("%02x/", first+i))
+			})
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range slices.Concat(found...) {
+			p := loglet.Placement{Location: location}
+			if _, err := fmt.Sscanf(object.Name[len("00/"):], "%16x", &p.ID); err == nil && object.Name == indexName(p) {
+				all = append(all, p)
+			}
+		}
+	}
+	return all, nil
+}
+
+// Inspect implements [loglet.Lister]. Only a fill writes an archive, so all of it is committed.
+func (s *Store) Inspect(t *loop.Task, p loglet.Placement) (loglet.Extent, error) {
+	blobs, err := s.open(t, p)
+	if err != nil {
+		return loglet.Extent{}, err
+	}
+	x, err := fetchIndex(t, blobs, p)
+	if err != nil || len(x) == 0 {
+		return loglet.Extent{}, err
+	}
+	return loglet.Extent{Tail: x[len(x)-1].To, Commit: x[len(x)-1].To}, nil
+}
