@@ -39,7 +39,9 @@ type AccessToken struct {
 	Expires *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires,proto3" json:"expires,omitempty"`
 	Revoked bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The SHA-256 of the secret that ends the token's text, in hexadecimal.
-	Digest        string `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest string `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	// It comes from a backup, and may have been revoked after that. It is refused until it is confirmed.
+	Disabled      bool `protobuf:"varint,9,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *AccessToken) GetDigest() string {
 		return x.Digest
 	}
 	return ""
+}
+
+func (x *AccessToken) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
 }
 
 type CreateAccessTokenRequest struct {
@@ -432,6 +441,104 @@ func (x *RevokeAccessTokenResponse) GetUnconfirmed() []string {
 	return nil
 }
 
+type ConfirmAccessTokensRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Every token that is disabled and has not been revoked.
+	All           bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmAccessTokensRequest) Reset() {
+	*x = ConfirmAccessTokensRequest{}
+	mi := &file_switchyard_v1_access_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmAccessTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmAccessTokensRequest) ProtoMessage() {}
+
+func (x *ConfirmAccessTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_access_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmAccessTokensRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmAccessTokensRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConfirmAccessTokensRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ConfirmAccessTokensRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+type ConfirmAccessTokensResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of those that were asked for are now enabled.
+	Enabled       uint64 `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmAccessTokensResponse) Reset() {
+	*x = ConfirmAccessTokensResponse{}
+	mi := &file_switchyard_v1_access_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmAccessTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmAccessTokensResponse) ProtoMessage() {}
+
+func (x *ConfirmAccessTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_access_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmAccessTokensResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmAccessTokensResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ConfirmAccessTokensResponse) GetEnabled() uint64 {
+	if x != nil {
+		return x.Enabled
+	}
+	return 0
+}
+
 type MirrorAccessTokensRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -443,7 +550,7 @@ type MirrorAccessTokensRequest struct {
 
 func (x *MirrorAccessTokensRequest) Reset() {
 	*x = MirrorAccessTokensRequest{}
-	mi := &file_switchyard_v1_access_proto_msgTypes[7]
+	mi := &file_switchyard_v1_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +562,7 @@ func (x *MirrorAccessTokensRequest) String() string {
 func (*MirrorAccessTokensRequest) ProtoMessage() {}
 
 func (x *MirrorAccessTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_access_proto_msgTypes[7]
+	mi := &file_switchyard_v1_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +575,7 @@ func (x *MirrorAccessTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorAccessTokensRequest.ProtoReflect.Descriptor instead.
 func (*MirrorAccessTokensRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{7}
+	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MirrorAccessTokensRequest) GetLog() string {
@@ -504,7 +611,7 @@ type MirrorAccessTokensResponse struct {
 
 func (x *MirrorAccessTokensResponse) Reset() {
 	*x = MirrorAccessTokensResponse{}
-	mi := &file_switchyard_v1_access_proto_msgTypes[8]
+	mi := &file_switchyard_v1_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +623,7 @@ func (x *MirrorAccessTokensResponse) String() string {
 func (*MirrorAccessTokensResponse) ProtoMessage() {}
 
 func (x *MirrorAccessTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_access_proto_msgTypes[8]
+	mi := &file_switchyard_v1_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +636,7 @@ func (x *MirrorAccessTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorAccessTokensResponse.ProtoReflect.Descriptor instead.
 func (*MirrorAccessTokensResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{8}
+	return file_switchyard_v1_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MirrorAccessTokensResponse) GetAccessTokens() []*AccessToken {
@@ -578,7 +685,7 @@ var File_switchyard_v1_access_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswitchyard/v1/access.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x02\n" +
+	"\x1aswitchyard/v1/access.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xac\x02\n" +
 	"\vAccessToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
@@ -588,7 +695,8 @@ const file_switchyard_v1_access_proto_rawDesc = "" +
 	"created_by\x18\x05 \x01(\tR\tcreatedBy\x124\n" +
 	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x16\n" +
-	"\x06digest\x18\b \x01(\tR\x06digest\"}\n" +
+	"\x06digest\x18\b \x01(\tR\x06digest\x12\x1a\n" +
+	"\bdisabled\x18\t \x01(\bR\bdisabled\"}\n" +
 	"\x18CreateAccessTokenRequest\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\tR\x06grants\x12+\n" +
@@ -604,7 +712,12 @@ const file_switchyard_v1_access_proto_rawDesc = "" +
 	"\x18RevokeAccessTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"=\n" +
 	"\x19RevokeAccessTokenResponse\x12 \n" +
-	"\vunconfirmed\x18\x01 \x03(\tR\vunconfirmed\"C\n" +
+	"\vunconfirmed\x18\x01 \x03(\tR\vunconfirmed\"@\n" +
+	"\x1aConfirmAccessTokensRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"7\n" +
+	"\x1bConfirmAccessTokensResponse\x12\x18\n" +
+	"\aenabled\x18\x01 \x01(\x04R\aenabled\"C\n" +
 	"\x19MirrorAccessTokensRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\"\xed\x01\n" +
@@ -614,11 +727,12 @@ const file_switchyard_v1_access_proto_rawDesc = "" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x16\n" +
 	"\x06purged\x18\x05 \x01(\x03R\x06purged\x12,\n" +
-	"\x03now\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x03now2\xa8\x03\n" +
+	"\x03now\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x03now2\x96\x04\n" +
 	"\x06Access\x12f\n" +
 	"\x11CreateAccessToken\x12'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12c\n" +
 	"\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a'.switchyard.v1.ListAccessTokensResponse\x12f\n" +
-	"\x11RevokeAccessToken\x12'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12i\n" +
+	"\x11RevokeAccessToken\x12'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12l\n" +
+	"\x13ConfirmAccessTokens\x12).switchyard.v1.ConfirmAccessTokensRequest\x1a*.switchyard.v1.ConfirmAccessTokensResponse\x12i\n" +
 	"\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
 var (
@@ -633,38 +747,42 @@ func file_switchyard_v1_access_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_access_proto_rawDescData
 }
 
-var file_switchyard_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_switchyard_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_switchyard_v1_access_proto_goTypes = []any{
-	(*AccessToken)(nil),                // 0: switchyard.v1.AccessToken
-	(*CreateAccessTokenRequest)(nil),   // 1: switchyard.v1.CreateAccessTokenRequest
-	(*CreateAccessTokenResponse)(nil),  // 2: switchyard.v1.CreateAccessTokenResponse
-	(*ListAccessTokensRequest)(nil),    // 3: switchyard.v1.ListAccessTokensRequest
-	(*ListAccessTokensResponse)(nil),   // 4: switchyard.v1.ListAccessTokensResponse
-	(*RevokeAccessTokenRequest)(nil),   // 5: switchyard.v1.RevokeAccessTokenRequest
-	(*RevokeAccessTokenResponse)(nil),  // 6: switchyard.v1.RevokeAccessTokenResponse
-	(*MirrorAccessTokensRequest)(nil),  // 7: switchyard.v1.MirrorAccessTokensRequest
-	(*MirrorAccessTokensResponse)(nil), // 8: switchyard.v1.MirrorAccessTokensResponse
-	(*timestamppb.Timestamp)(nil),      // 9: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 10: google.protobuf.Duration
+	(*AccessToken)(nil),                 // 0: switchyard.v1.AccessToken
+	(*CreateAccessTokenRequest)(nil),    // 1: switchyard.v1.CreateAccessTokenRequest
+	(*CreateAccessTokenResponse)(nil),   // 2: switchyard.v1.CreateAccessTokenResponse
+	(*ListAccessTokensRequest)(nil),     // 3: switchyard.v1.ListAccessTokensRequest
+	(*ListAccessTokensResponse)(nil),    // 4: switchyard.v1.ListAccessTokensResponse
+	(*RevokeAccessTokenRequest)(nil),    // 5: switchyard.v1.RevokeAccessTokenRequest
+	(*RevokeAccessTokenResponse)(nil),   // 6: switchyard.v1.RevokeAccessTokenResponse
+	(*ConfirmAccessTokensRequest)(nil),  // 7: switchyard.v1.ConfirmAccessTokensRequest
+	(*ConfirmAccessTokensResponse)(nil), // 8: switchyard.v1.ConfirmAccessTokensResponse
+	(*MirrorAccessTokensRequest)(nil),   // 9: switchyard.v1.MirrorAccessTokensRequest
+	(*MirrorAccessTokensResponse)(nil),  // 10: switchyard.v1.MirrorAccessTokensResponse
+	(*timestamppb.Timestamp)(nil),       // 11: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 12: google.protobuf.Duration
 }
 var file_switchyard_v1_access_proto_depIdxs = []int32{
-	9,  // 0: switchyard.v1.AccessToken.created:type_name -> google.protobuf.Timestamp
-	9,  // 1: switchyard.v1.AccessToken.expires:type_name -> google.protobuf.Timestamp
-	10, // 2: switchyard.v1.CreateAccessTokenRequest.ttl:type_name -> google.protobuf.Duration
+	11, // 0: switchyard.v1.AccessToken.created:type_name -> google.protobuf.Timestamp
+	11, // 1: switchyard.v1.AccessToken.expires:type_name -> google.protobuf.Timestamp
+	12, // 2: switchyard.v1.CreateAccessTokenRequest.ttl:type_name -> google.protobuf.Duration
 	0,  // 3: switchyard.v1.CreateAccessTokenResponse.access_token:type_name -> switchyard.v1.AccessToken
 	0,  // 4: switchyard.v1.ListAccessTokensResponse.access_tokens:type_name -> switchyard.v1.AccessToken
 	0,  // 5: switchyard.v1.MirrorAccessTokensResponse.access_tokens:type_name -> switchyard.v1.AccessToken
-	9,  // 6: switchyard.v1.MirrorAccessTokensResponse.now:type_name -> google.protobuf.Timestamp
+	11, // 6: switchyard.v1.MirrorAccessTokensResponse.now:type_name -> google.protobuf.Timestamp
 	1,  // 7: switchyard.v1.Access.CreateAccessToken:input_type -> switchyard.v1.CreateAccessTokenRequest
 	3,  // 8: switchyard.v1.Access.ListAccessTokens:input_type -> switchyard.v1.ListAccessTokensRequest
 	5,  // 9: switchyard.v1.Access.RevokeAccessToken:input_type -> switchyard.v1.RevokeAccessTokenRequest
-	7,  // 10: switchyard.v1.Access.MirrorAccessTokens:input_type -> switchyard.v1.MirrorAccessTokensRequest
-	2,  // 11: switchyard.v1.Access.CreateAccessToken:output_type -> switchyard.v1.CreateAccessTokenResponse
-	4,  // 12: switchyard.v1.Access.ListAccessTokens:output_type -> switchyard.v1.ListAccessTokensResponse
-	6,  // 13: switchyard.v1.Access.RevokeAccessToken:output_type -> switchyard.v1.RevokeAccessTokenResponse
-	8,  // 14: switchyard.v1.Access.MirrorAccessTokens:output_type -> switchyard.v1.MirrorAccessTokensResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
+	7,  // 10: switchyard.v1.Access.ConfirmAccessTokens:input_type -> switchyard.v1.ConfirmAccessTokensRequest
+	9,  // 11: switchyard.v1.Access.MirrorAccessTokens:input_type -> switchyard.v1.MirrorAccessTokensRequest
+	2,  // 12: switchyard.v1.Access.CreateAccessToken:output_type -> switchyard.v1.CreateAccessTokenResponse
+	4,  // 13: switchyard.v1.Access.ListAccessTokens:output_type -> switchyard.v1.ListAccessTokensResponse
+	6,  // 14: switchyard.v1.Access.RevokeAccessToken:output_type -> switchyard.v1.RevokeAccessTokenResponse
+	8,  // 15: switchyard.v1.Access.ConfirmAccessTokens:output_type -> switchyard.v1.ConfirmAccessTokensResponse
+	10, // 16: switchyard.v1.Access.MirrorAccessTokens:output_type -> switchyard.v1.MirrorAccessTokensResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -681,7 +799,7 @@ func file_switchyard_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_access_proto_rawDesc), len(file_switchyard_v1_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

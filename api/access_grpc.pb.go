@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Access_CreateAccessToken_FullMethodName  = "/switchyard.v1.Access/CreateAccessToken"
-	Access_ListAccessTokens_FullMethodName   = "/switchyard.v1.Access/ListAccessTokens"
-	Access_RevokeAccessToken_FullMethodName  = "/switchyard.v1.Access/RevokeAccessToken"
-	Access_MirrorAccessTokens_FullMethodName = "/switchyard.v1.Access/MirrorAccessTokens"
+	Access_CreateAccessToken_FullMethodName   = "/switchyard.v1.Access/CreateAccessToken"
+	Access_ListAccessTokens_FullMethodName    = "/switchyard.v1.Access/ListAccessTokens"
+	Access_RevokeAccessToken_FullMethodName   = "/switchyard.v1.Access/RevokeAccessToken"
+	Access_ConfirmAccessTokens_FullMethodName = "/switchyard.v1.Access/ConfirmAccessTokens"
+	Access_MirrorAccessTokens_FullMethodName  = "/switchyard.v1.Access/MirrorAccessTokens"
 )
 
 // AccessClient is the client API for Access service.
@@ -37,6 +38,8 @@ type AccessClient interface {
 	ListAccessTokens(ctx context.Context, in *ListAccessTokensRequest, opts ...grpc.CallOption) (*ListAccessTokensResponse, error)
 	// RevokeAccessToken refuses the token from now on, and ends the streams that use it.
 	RevokeAccessToken(ctx context.Context, in *RevokeAccessTokenRequest, opts ...grpc.CallOption) (*RevokeAccessTokenResponse, error)
+	// ConfirmAccessTokens enables tokens that a restore of the metadata has disabled.
+	ConfirmAccessTokens(ctx context.Context, in *ConfirmAccessTokensRequest, opts ...grpc.CallOption) (*ConfirmAccessTokensResponse, error)
 	// MirrorAccessTokens lets a service that is built on a log check its own
 	// callers. It needs admin on that log.
 	MirrorAccessTokens(ctx context.Context, in *MirrorAccessTokensRequest, opts ...grpc.CallOption) (*MirrorAccessTokensResponse, error)
@@ -80,6 +83,16 @@ func (c *accessClient) RevokeAccessToken(ctx context.Context, in *RevokeAccessTo
 	return out, nil
 }
 
+func (c *accessClient) ConfirmAccessTokens(ctx context.Context, in *ConfirmAccessTokensRequest, opts ...grpc.CallOption) (*ConfirmAccessTokensResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmAccessTokensResponse)
+	err := c.cc.Invoke(ctx, Access_ConfirmAccessTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *accessClient) MirrorAccessTokens(ctx context.Context, in *MirrorAccessTokensRequest, opts ...grpc.CallOption) (*MirrorAccessTokensResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MirrorAccessTokensResponse)
@@ -102,6 +115,8 @@ type AccessServer interface {
 	ListAccessTokens(context.Context, *ListAccessTokensRequest) (*ListAccessTokensResponse, error)
 	// RevokeAccessToken refuses the token from now on, and ends the streams that use it.
 	RevokeAccessToken(context.Context, *RevokeAccessTokenRequest) (*RevokeAccessTokenResponse, error)
+	// ConfirmAccessTokens enables tokens that a restore of the metadata has disabled.
+	ConfirmAccessTokens(context.Context, *ConfirmAccessTokensRequest) (*ConfirmAccessTokensResponse, error)
 	// MirrorAccessTokens lets a service that is built on a log check its own
 	// callers. It needs admin on that log.
 	MirrorAccessTokens(context.Context, *MirrorAccessTokensRequest) (*MirrorAccessTokensResponse, error)
@@ -123,6 +138,9 @@ func (UnimplementedAccessServer) ListAccessTokens(context.Context, *ListAccessTo
 }
 func (UnimplementedAccessServer) RevokeAccessToken(context.Context, *RevokeAccessTokenRequest) (*RevokeAccessTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeAccessToken not implemented")
+}
+func (UnimplementedAccessServer) ConfirmAccessTokens(context.Context, *ConfirmAccessTokensRequest) (*ConfirmAccessTokensResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmAccessTokens not implemented")
 }
 func (UnimplementedAccessServer) MirrorAccessTokens(context.Context, *MirrorAccessTokensRequest) (*MirrorAccessTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MirrorAccessTokens not implemented")
@@ -202,6 +220,24 @@ func _Access_RevokeAccessToken_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Access_ConfirmAccessTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmAccessTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AccessServer).ConfirmAccessTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Access_ConfirmAccessTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AccessServer).ConfirmAccessTokens(ctx, req.(*ConfirmAccessTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Access_MirrorAccessTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MirrorAccessTokensRequest)
 	if err := dec(in); err != nil {
@@ -238,6 +274,10 @@ var Access_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeAccessToken",
 			Handler:    _Access_RevokeAccessToken_Handler,
+		},
+		{
+			MethodName: "ConfirmAccessTokens",
+			Handler:    _Access_ConfirmAccessTokens_Handler,
 		},
 		{
 			MethodName: "MirrorAccessTokens",

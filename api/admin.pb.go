@@ -2091,6 +2091,95 @@ func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
+type ConfirmLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// See Log.Identify.
+	LogId         uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmLogRequest) Reset() {
+	*x = ConfirmLogRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmLogRequest) ProtoMessage() {}
+
+func (x *ConfirmLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmLogRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmLogRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ConfirmLogRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *ConfirmLogRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+type ConfirmLogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmLogResponse) Reset() {
+	*x = ConfirmLogResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmLogResponse) ProtoMessage() {}
+
+func (x *ConfirmLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmLogResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmLogResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
+}
+
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -2107,7 +2196,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2208,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[31]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2221,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -2174,7 +2263,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2275,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[32]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2288,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -2393,7 +2482,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06policy\x18\x02 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1c\n" +
 	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"\x13\n" +
-	"\x11SetPolicyResponse\"\x94\x01\n" +
+	"\x11SetPolicyResponse\"<\n" +
+	"\x11ConfirmLogRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x14\n" +
+	"\x12ConfirmLogResponse\"\x94\x01\n" +
 	"\x11AcceptLossRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12%\n" +
@@ -2403,7 +2496,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\r_give_up_fromJ\x04\b\x03\x10\x04\"8\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to2\xe3\b\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to2\xb6\t\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
@@ -2420,7 +2513,9 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\rGetRedundancy\x12#.switchyard.v1.GetRedundancyRequest\x1a\x17.switchyard.v1.Progress\x12N\n" +
 	"\tSetPolicy\x12\x1f.switchyard.v1.SetPolicyRequest\x1a .switchyard.v1.SetPolicyResponse\x12Q\n" +
 	"\n" +
-	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
+	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponse\x12Q\n" +
+	"\n" +
+	"ConfirmLog\x12 .switchyard.v1.ConfirmLogRequest\x1a!.switchyard.v1.ConfirmLogResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
 var (
 	file_switchyard_v1_admin_proto_rawDescOnce sync.Once
@@ -2434,7 +2529,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -2467,32 +2562,34 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Policy)(nil),                 // 28: switchyard.v1.Policy
 	(*SetPolicyRequest)(nil),       // 29: switchyard.v1.SetPolicyRequest
 	(*SetPolicyResponse)(nil),      // 30: switchyard.v1.SetPolicyResponse
-	(*AcceptLossRequest)(nil),      // 31: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 32: switchyard.v1.AcceptLossResponse
-	nil,                            // 33: switchyard.v1.GetChainResponse.CursorsEntry
-	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 35: google.protobuf.Timestamp
+	(*ConfirmLogRequest)(nil),      // 31: switchyard.v1.ConfirmLogRequest
+	(*ConfirmLogResponse)(nil),     // 32: switchyard.v1.ConfirmLogResponse
+	(*AcceptLossRequest)(nil),      // 33: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 34: switchyard.v1.AcceptLossResponse
+	nil,                            // 35: switchyard.v1.GetChainResponse.CursorsEntry
+	(*durationpb.Duration)(nil),    // 36: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
 	7,  // 1: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 2: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	34, // 3: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	34, // 4: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	36, // 3: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	36, // 4: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 5: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
 	13, // 6: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	13, // 7: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	33, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	35, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
 	28, // 9: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	35, // 10: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	34, // 11: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	37, // 10: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	36, // 11: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	16, // 12: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 13: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	34, // 14: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	34, // 15: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	34, // 16: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	34, // 17: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	34, // 18: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	36, // 14: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	36, // 15: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	36, // 16: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	36, // 17: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	36, // 18: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
 	28, // 19: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
 	1,  // 20: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
 	3,  // 21: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
@@ -2507,23 +2604,25 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	25, // 30: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
 	27, // 31: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
 	29, // 32: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	31, // 33: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	2,  // 34: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 35: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 36: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 37: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 38: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 39: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 40: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 41: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 42: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 43: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	26, // 44: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	26, // 45: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	30, // 46: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	32, // 47: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	34, // [34:48] is the sub-list for method output_type
-	20, // [20:34] is the sub-list for method input_type
+	33, // 33: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	31, // 34: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	2,  // 35: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 36: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 37: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 38: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 39: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 40: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 41: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 42: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 43: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 44: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	26, // 45: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	26, // 46: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	30, // 47: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	34, // 48: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	32, // 49: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	35, // [35:50] is the sub-list for method output_type
+	20, // [20:35] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -2541,14 +2640,14 @@ func file_switchyard_v1_admin_proto_init() {
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

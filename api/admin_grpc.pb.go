@@ -33,6 +33,7 @@ const (
 	Admin_GetRedundancy_FullMethodName  = "/switchyard.v1.Admin/GetRedundancy"
 	Admin_SetPolicy_FullMethodName      = "/switchyard.v1.Admin/SetPolicy"
 	Admin_AcceptLoss_FullMethodName     = "/switchyard.v1.Admin/AcceptLoss"
+	Admin_ConfirmLog_FullMethodName     = "/switchyard.v1.Admin/ConfirmLog"
 )
 
 // AdminClient is the client API for Admin service.
@@ -77,6 +78,9 @@ type AdminClient interface {
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
 	// ever does. Those positions then give LOST, and are never used again.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
+	// ConfirmLog gives the caller's word that a restored log was not deleted, and that
+	// its policy and its cursors are right. That enables it, and lets it be trimmed again.
+	ConfirmLog(ctx context.Context, in *ConfirmLogRequest, opts ...grpc.CallOption) (*ConfirmLogResponse, error)
 }
 
 type adminClient struct {
@@ -236,6 +240,16 @@ func (c *adminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) ConfirmLog(ctx context.Context, in *ConfirmLogRequest, opts ...grpc.CallOption) (*ConfirmLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmLogResponse)
+	err := c.cc.Invoke(ctx, Admin_ConfirmLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -278,6 +292,9 @@ type AdminServer interface {
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
 	// ever does. Those positions then give LOST, and are never used again.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
+	// ConfirmLog gives the caller's word that a restored log was not deleted, and that
+	// its policy and its cursors are right. That enables it, and lets it be trimmed again.
+	ConfirmLog(context.Context, *ConfirmLogRequest) (*ConfirmLogResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -329,6 +346,9 @@ func (UnimplementedAdminServer) SetPolicy(context.Context, *SetPolicyRequest) (*
 }
 func (UnimplementedAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedAdminServer) ConfirmLog(context.Context, *ConfirmLogRequest) (*ConfirmLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmLog not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -596,6 +616,24 @@ func _Admin_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ConfirmLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmLog(ctx, req.(*ConfirmLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -654,6 +692,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptLoss",
 			Handler:    _Admin_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "ConfirmLog",
+			Handler:    _Admin_ConfirmLog_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -103,6 +103,15 @@ func (l *Log) AcceptLoss(ctx context.Context, segment, giveUpFrom uint64) (from,
 	return l.acceptLoss(ctx, segment, &giveUpFrom)
 }
 
+// Confirm gives the caller's word that a restored log was not deleted, and that its policy
+// and its cursors are right. That enables it, if the restore disabled it, and lets it be trimmed again.
+func (l *Log) Confirm(ctx context.Context) error {
+	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.ConfirmLogResponse, error) {
+		return api.NewAdminClient(to).ConfirmLog(ctx, &api.ConfirmLogRequest{Log: l.name, LogId: id})
+	})
+	return err
+}
+
 func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64) (from, to uint64, err error) {
 	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.AcceptLossResponse, error) {
 		return api.NewAdminClient(to).AcceptLoss(ctx, &api.AcceptLossRequest{Log: l.name, LogId: id, Segment: segment, GiveUpFrom: giveUpFrom})

@@ -23,6 +23,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/certs"
+	"github.com/switchyard-log/switchyard/internal/local"
 	"github.com/switchyard-log/switchyard/internal/local/localtest"
 	"github.com/switchyard-log/switchyard/internal/tcp"
 	"github.com/switchyard-log/switchyard/replica"
@@ -100,7 +101,7 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 
 func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	t.Parallel()
-	c := start(t, small)
+	c := start(t, local.Config{Nodes: 4})
 	cmd, file, snapshots := c.command(t), filepath.Join(t.TempDir(), "backup"), blob.Folder(t.TempDir())
 	c.createLog(t, "config", nil)
 	start := func() *configdb.DB {
@@ -114,11 +115,13 @@ func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	must(log.Append(bounded(t), []byte("an entry")))(t)
 
 	cmd.ok("metadata", "backup", file)
-	c.restore(t, c.Nodes(), file)
-	_, advice, _ := strings.Cut(cmd.ok("log", "accept-loss", "config", "--from", "0"), "  switchyard ")
-	cmd.ok(strings.Fields(advice)...)
+	c.restore(t, c.Nodes()[:3], file) // Without n4 the log cannot go on by itself.
+	cmd.acceptLoss("config")
+	cmd.ok("log", "confirm", "config")
+	cmd.finishes("node", "retire", "n4", "--wait")
 	c.awaitHealthy(t)
 	resumed := must(log.Tail(bounded(t)))(t)
+	require.Greater(t, resumed, uint64(1<<32), "the log has a gap")
 	db := start()
 
 	await(t, "the log can be trimmed past the gap", func() bool { return must(log.Trim(bounded(t), resumed))(t) == resumed })

@@ -79,8 +79,9 @@ func TestADatabaseFollowsTheAccessTokensThroughARestore(t *testing.T) {
 	run, authority, backup := c.command(t), filepath.Dir(c.Manifest().CA), filepath.Join(t.TempDir(), "backup")
 	run.ok("certs", "--dir", authority, "--server-only", "db1=127.0.0.1")
 	own, endpoint := c.issue(t, "db", "admin:config"), fmt.Sprint("127.0.0.1:", localtest.Ports(t))
-	early := c.issue(t, "app", "read:config")
+	early, withdrawn := c.issue(t, "app", "read:config"), c.issue(t, "app", "read:config")
 	run.ok("metadata", "backup", backup, "--as-node", c.Node("n1").Certs)
+	c.revoke(t, withdrawn)
 	var late accessToken
 	for range 30 { // The restored store's revisions will be below these.
 		late = c.issue(t, "app", "read:config")
@@ -97,8 +98,18 @@ func TestADatabaseFollowsTheAccessTokensThroughARestore(t *testing.T) {
 	awaitAnswer("the database listens", late, codes.OK)
 
 	c.restore(t, c.Nodes(), backup)
+	asNode := func(args ...string) string { return run.ok(append(args, "--as-node", c.Node("n1").Certs)...) }
+	for _, token := range []accessToken{early, withdrawn} {
+		_, body := c.fetch(t, c.Node("n1"), token, "GET /v1/logs/config/tail", "")
+		require.Contains(t, body, "is disabled")
+	}
+	asNode("access", "confirm", own.id)
 	awaitAnswer("a token that the backup lacks, and nobody can revoke, is refused", late, codes.Unauthenticated)
-	awaitAnswer("one that it has is still good", early, codes.OK)
+	awaitAnswer("one that it has is disabled", early, codes.ResourceExhausted)
+	asNode("access", "revoke", withdrawn.id)
+	asNode("access", "confirm", "--all")
+	awaitAnswer("one that is confirmed is good again", early, codes.OK)
+	awaitAnswer("one that is revoked again is not", withdrawn, codes.Unauthenticated)
 	c.revoke(t, early)
 	awaitAnswer("its revocation is heard", early, codes.Unauthenticated)
 	awaitAnswer("a new one is good", c.issue(t, "app", "read:config"), codes.OK)

@@ -2,87 +2,110 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob/blobtest"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/local"
 )
 
-// restore stops every node, and starts those given from a backup, with the first three as founders.
+// restore stops every node, and starts those given with a new metadata store, with the first three as founders.
 func (c *cluster) restore(t *testing.T, nodes []*local.Process, args ...string) {
 	t.Helper()
 	c.Kill()
+	c.prepareRestore(t, nodes, args...)
+	c.restart(t, nodes...)
+}
+
+func (c *cluster) prepareRestore(t *testing.T, nodes []*local.Process, args ...string) {
+	t.Helper()
 	var founders []string
 	for _, p := range nodes[:3] {
 		founders = append(founders, p.Name+"="+p.Endpoint)
 	}
 	for _, p := range nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(p.Dir, "metadata")))
 		c.command(t).ok(append([]string{"metadata", "restore", "--name", p.Name, "--dir", p.Dir}, args...)...)
 		p.Command[slices.Index(p.Command, "--founders")+1] = strings.Join(founders, ",")
 	}
-	c.restart(t, nodes...)
 }
 
-func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
+// acceptLoss follows the advice of a dry run, which must find one range.
+func (c command) acceptLoss(log string) {
+	c.t.Helper()
+	_, advice, _ := strings.Cut(c.ok("log", "accept-loss", log, "--from", "0"), "  switchyard ")
+	c.ok(strings.Fields(advice)...)
+}
+
+// readUntilGap returns the entries from a position to the first gap, and the position after that.
+func readUntilGap(t *testing.T, log *client.Log, from uint64) (entries []string, resumed uint64) {
+	t.Helper()
+	for entry, err := range log.Read(bounded(t), client.From(from)) {
+		if err != nil {
+			return entries, requireError(t, api.Error_LOST, err)
+		}
+		entries = append(entries, string(entry.Data))
+	}
+	return entries, 0
+}
+
+func requireNoAppend(t *testing.T, log *client.Log) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), undecided)
+	defer cancel()
+	_, err := log.Append(ctx, []byte("too soon"))
+	requireError(t, api.Error_UNKNOWN, err)
+}
+
+func TestARestoreFindsWhatHasMovedOrBeenAppendedSinceTheBackup(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
-	cmd, file := c.command(t), filepath.Join(t.TempDir(), "backup")
-	c.createLog(t, "scratch", nil, "unwanted")
-	log := c.createLog(t, "orders", nil, "sealed")
-	swap(t, log, "quorum")
-	requireAppend(t, log, "open", 1)
+	cmd, file, archive := c.command(t), filepath.Join(t.TempDir(), "backup"), blobtest.Folder(t)
+	archived, migrated := c.createLog(t, "archived", nil), c.createLog(t, "migrated", nil)
+	var want []string
+	for i := range 100 {
+		want = append(want, fmt.Sprint("order ", i))
+		for _, log := range []*client.Log{archived, migrated} {
+			if requireAppend(t, log, want[i], i); i%25 == 24 {
+				swap(t, log, "quorum")
+			}
+		}
+	}
 	cmd.ok("metadata", "backup", file)
 	require.Contains(t, cmd.fails("metadata", "backup", file, "--store-lost"), "is not lost")
-	requireAppend(t, log, "after the backup", 2)
-	swap(t, log, "quorum")
-	requireAppend(t, log, "in a segment that the backup lacks", 3)
 	require.Contains(t, cmd.fails("metadata", "restore", file, "--name", "n1", "--dir", c.Node("n1").Dir), "in use")
 
-	highest := uint64(3)
-	for range 2 {
-		c.restore(t, c.Nodes(), file, "--store-lost") // which a backup of a live store does not earn
-		c.awaitProblem(t, "accept-loss orders --from 1")
-		ctx, cancel := context.WithTimeout(t.Context(), undecided)
-		_, err := dial(t, c.Endpoints()).Log("orders").Append(ctx, []byte("too soon"))
-		cancel()
-		requireError(t, api.Error_UNKNOWN, err)
-		require.NoError(t, c.client.DeleteLog(bounded(t), "scratch"))
+	// Every copy that the backup names is deleted.
+	named := slices.Concat(copies(t, c.Node("n1")), copies(t, c.Node("n2")), copies(t, c.Node("n3")))
+	want = append(want, "after the backup")
+	requireAppend(t, archived, want[100], 100)
+	requireAppend(t, migrated, want[100], 100)
+	require.NoError(t, archived.SetPolicy(bounded(t), &api.Policy{ArchiveTo: archive, ArchiveAfter: durationpb.New(time.Millisecond)}))
+	require.NoError(t, migrated.Migrate(bounded(t), "striped"))
+	await(t, "the old copies are gone", func() bool {
+		return !slices.ContainsFunc(named, func(file string) bool { _, err := os.Stat(file); return err == nil })
+	})
+	c.createLog(t, "new", onEtcd, want...)
 
-		_, advice, _ := strings.Cut(cmd.ok("log", "accept-loss", "orders", "--from", "0"), "  switchyard ")
-		cmd.ok(strings.Fields(advice)...)
-		log = dial(t, c.Endpoints()).Log("orders")
-		position, err := log.Append(bounded(t), []byte("after the restore"))
-		require.NoError(t, err)
-
-		var read []string
-		var resumed uint64
-		for entry, err := range log.Read(bounded(t), client.From(0)) {
-			if err != nil {
-				resumed = requireError(t, api.Error_LOST, err)
-				break
-			}
-			read = append(read, string(entry.Data))
+	for i, args := range [][]string{{file}, nil} {
+		c.restore(t, c.Nodes(), args...)
+		for _, name := range []string{"archived", "migrated", "new"} {
+			require.Contains(t, cmd.ok("log", "accept-loss", name, "--from", "0", "--timeout", patience.String()), "nothing is lost", "of %s", name)
+			c.requireAgreement(t, name, want)
+			requireAppend(t, c.client.Log(name), fmt.Sprint("after restore ", i), len(want))
 		}
-		require.Equal(t, []string{"sealed", "open"}, read)
-		require.Greater(t, resumed, highest)
-
-		// The append that timed out may have landed since, once, and nothing else has.
-		read = nil
-		for entry, err := range log.Read(bounded(t), client.From(resumed)) {
-			require.NoError(t, err)
-			read = append(read, string(entry.Data))
-		}
-		require.Contains(t, [][]string{{"after the restore"}, {"too soon", "after the restore"}, {"after the restore", "too soon"}}, read)
-		require.Equal(t, resumed+uint64(slices.Index(read, "after the restore")), position)
-		highest = position
+		want = append(want, fmt.Sprint("after restore ", i))
 		c.awaitAllHealthy(t)
 	}
 
@@ -90,6 +113,177 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(file, whole[:len(whole)-1], 0o600))
 	require.Contains(t, cmd.fails("metadata", "restore", file, "--name", "n9", "--dir", t.TempDir()), "not a whole backup")
+}
+
+func TestWritersOutlastARebuildThatWaitsForALateNode(t *testing.T) {
+	t.Parallel()
+	c := start(t, five())
+	log := c.createLog(t, "orders", on("n4", "n5", "n3"))
+	load := startLoad(t, c.Endpoints(), "orders")
+	require.NoError(t, log.SetPolicy(bounded(t), &api.Policy{RetainAge: durationpb.New(time.Hour)}, client.Confirmed))
+	for _, protocol := range []string{"striped", "quorum"} {
+		swap(t, log, protocol)
+		load.advance()
+	}
+	c.awaitNotes(t, `"retain"`)
+
+	c.Kill()
+	c.prepareRestore(t, c.Nodes())
+	c.restart(t, c.Nodes()[:4]...)
+	c.awaitProblem(t, "because n5 may hold a later part of it")
+	running := command{t: t, endpoints: c.Endpoints()[:4]}
+	require.Contains(t, running.fails("trim", "orders", "--before", "1", "--timeout", undecided.String()), "read-only")
+	require.Contains(t, running.fails("log", "create", "other", "--timeout", undecided.String()), "a node that has not answered")
+	c.restart(t, c.Node("n5"))
+	load.advance()
+	c.requireAgreement(t, "orders", load.finish())
+
+	// A cursor may have been lost, so nothing is trimmed until the operator has seen to that.
+	c.awaitProblem(t, "switchyard log confirm orders")
+	require.Zero(t, must(log.Trim(bounded(t), 10))(t))
+	require.NoError(t, log.SetCursor(bounded(t), "slow", 7))
+	c.command(t).ok("log", "confirm", "orders")
+	await(t, "the log is trimmed to the cursor", func() bool { return must(log.Bounds(bounded(t)))(t).TrimPoint == 7 })
+	c.awaitAllHealthy(t)
+}
+
+// awaitNotes waits until every node has written some things down for a restore.
+func (c *cluster) awaitNotes(t *testing.T, texts ...string) {
+	t.Helper()
+	for _, p := range c.Nodes() {
+		await(t, p.Name+" has saved its notes", func() bool {
+			notes, _ := os.ReadFile(filepath.Join(p.Dir, "notes.json"))
+			return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(string(notes), text) })
+		})
+	}
+}
+
+// The log's last segment is on two machines that are gone, and on one that had not yet been sent it.
+func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
+	t.Parallel()
+	c := start(t, five())
+	cmd, file := command{t: t, endpoints: c.Endpoints()[:3]}, filepath.Join(t.TempDir(), "backup")
+	c.createLog(t, "scratch", nil, "unwanted")
+	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}, "sealed")
+	must(log.Swap(bounded(t), &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))(t)
+	requireAppend(t, log, "open", 1)
+	cmd.ok("metadata", "backup", file)
+	must(log.Swap(bounded(t), &api.Layout{Replicas: 1, Nodes: []string{"n5"}}, client.Confirmed))(t)
+	requireAppend(t, log, "in a segment that only n5 has", 2)
+	c.awaitNotes(t, `"n4"`, `"n5"`)
+
+	highest, kept := uint64(2), c.Nodes()[:4]
+	var want []string
+	for range 2 {
+		c.restore(t, kept, file, "--store-lost") // which a backup of a live store does not earn
+		c.awaitProblem(t, "accept-loss orders --from")
+		log = dial(t, cmd.endpoints).Log("orders")
+		requireNoAppend(t, log)
+		require.Equal(t, "sealed\nopen\n", cmd.ok("read", "orders", "--to", "2"))
+		require.NoError(t, c.client.DeleteLog(bounded(t), "scratch"))
+
+		open := must(log.Chain(bounded(t)))(t).Segments
+		_, advice, _ := strings.Cut(cmd.ok("log", "accept-loss", "orders", "--from", fmt.Sprint(open[len(open)-1].Start)), "  switchyard ")
+		cmd.ok(strings.Fields(advice)...)
+		position, err := log.Append(bounded(t), []byte("after the restore"))
+		require.NoError(t, err)
+
+		read, resumed := readUntilGap(t, log, 0)
+		require.Equal(t, []string{"sealed", "open"}, read)
+		if want != nil { // The first restore's own gap and entries come first.
+			read, resumed = readUntilGap(t, log, resumed)
+			require.Equal(t, want[:len(read)], read)
+		}
+		require.Greater(t, resumed, highest)
+
+		// The append that timed out may have landed since, once, and nothing else has.
+		want, _ = readUntilGap(t, log, resumed)
+		require.Contains(t, [][]string{{"after the restore"}, {"too soon", "after the restore"}, {"after the restore", "too soon"}}, want)
+		require.Equal(t, resumed+uint64(slices.Index(want, "after the restore")), position)
+		highest = position
+		must(log.Swap(bounded(t), &api.Layout{Replicas: 3}))(t)
+	}
+	cmd.finishes("node", "retire", "n5", "--wait")
+	c.awaitHealthy(t)
+}
+
+func TestALogThatMayHaveBeenDeletedStaysDisabled(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	cmd, file := c.command(t), filepath.Join(t.TempDir(), "backup")
+	c.createLog(t, "again", nil, "of the first log")
+	c.createLog(t, "deleted", nil, "secret")
+	cmd.ok("metadata", "backup", file)
+	kept := t.TempDir()
+	for _, p := range c.Nodes() { // The copies are put back, as if their deletion had not got round to them.
+		require.NoError(t, os.CopyFS(filepath.Join(kept, p.Name), os.DirFS(filepath.Join(p.Dir, "segments"))))
+	}
+	for _, name := range []string{"again", "deleted"} {
+		require.NoError(t, c.client.DeleteLog(bounded(t), name))
+	}
+	c.createLog(t, "again", nil, "of the second log")
+	c.Kill()
+	for _, p := range c.Nodes() {
+		for _, file := range must(filepath.Glob(filepath.Join(kept, p.Name, "*.copy")))(t) {
+			require.NoError(t, os.Rename(file, filepath.Join(p.Dir, "segments", filepath.Base(file))))
+		}
+	}
+
+	c.restore(t, c.Nodes(), file)
+	c.requireAgreement(t, "again", []string{"of the second log"})
+	c.awaitProblem(t, "switchyard log confirm deleted")
+	for _, args := range [][]string{{"read", "deleted", "--to", "1"}, {"log", "accept-loss", "deleted", "--from", "0"}} {
+		require.Contains(t, cmd.fails(append(args, "--timeout", undecided.String())...), "is disabled")
+	}
+	cmd.ok("log", "confirm", "deleted")
+	require.Equal(t, "secret\n", cmd.ok("read", "deleted", "--to", "1"))
+	cmd.acceptLoss("deleted")
+	c.awaitHealthy(t)
+}
+
+func TestNewMachinesTakeInTheLogsOfAnArchive(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	cmd, archive := c.command(t), blobtest.Folder(t)
+	log := c.createLog(t, "orders", on())
+	want := grow(t, log, grow(t, log, nil, on()), on())
+	cmd.finishes("archive", "orders", "--to", archive)
+	c.Kill()
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Wipe())
+	}
+
+	c.restore(t, c.Nodes())
+	c.awaitProblem(t, "no node that has answered remembers the old cluster")
+	c.restore(t, c.Nodes(), "--archive", archive)
+	c.awaitProblem(t, "only an archive has it")
+	cmd.ok("log", "confirm", "orders")
+	cmd.acceptLoss("orders")
+	c.awaitHealthy(t)
+	read, resumed := readUntilGap(t, c.client.Log("orders"), 0)
+	require.Equal(t, want, read)
+	require.GreaterOrEqual(t, must(c.client.Log("orders").Append(bounded(t), []byte("next")))(t), resumed)
+}
+
+func TestARestoreReadsTheLastMemberOfTheEtcdProtocol(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	log := c.createLog(t, "orders", onEtcd, "first", "second")
+	swap(t, log, "etcd")
+	c.awaitEtcdWhole(t)
+	for i := range 5 { // The member's disk says that a batch is committed only once a later one is synced.
+		requireAppend(t, log, "later", 2+i)
+	}
+	c.awaitNotes(t, `"orders"`)
+
+	c.Kill()
+	for _, p := range c.Nodes()[1:] {
+		require.NoError(t, p.Wipe())
+	}
+	c.restore(t, c.Nodes())
+	cmd := c.command(t)
+	cmd.ok("node", "vouch", "n1")
+	require.Equal(t, "first\nsecond\n", cmd.ok("read", "orders", "--to", "2", "--timeout", patience.String()))
 }
 
 func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {

@@ -20,6 +20,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Zones](zones.md) | Zones rank above penalties, and an old suspicion needs other nodes' agreement |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
+| [Rebuilding](rebuild.md) | Segments describe themselves, so the chains can be made again without a backup |
 
 | Storage | |
 |---|---|

@@ -7,7 +7,7 @@ continue the log at positions that were acknowledged, and might show ghosts that
 
 - **Rebuild the chain from the replicas.** Batches carry their segment's ID and positions, but not their log. Replicas could
   keep the chain's record, yet the newest segment may be on the machines that are gone, or in the etcd loglet, and nobody could
-  prove that it is not. Not built.
+  prove that it is not. Not built at first: [it has been since](rebuild.md), and the halt is now only for a tail that cannot be decided.
 - **Halt the log until its loss is accepted.** Chosen. The backup holds a committed mark of each open segment. The restored
   segment is never sealed: `log accept-loss` ends it at that mark at most, and the log goes on at least 10^12 further.
   What was appended after the backup is lost, even if its copies are intact.

@@ -15,7 +15,6 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
-	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/members"
@@ -73,8 +72,6 @@ type memory struct {
 	Members members.State `json:"members,omitzero"`
 	// Etcd is about the etcd protocol's cluster. It outlives a restore, as the segments do.
 	Etcd etcdcluster.State `json:"etcd,omitzero"`
-	// LostTo is the furthest that any log has gone on after a gap. It outlives a restore.
-	LostTo batch.Position `json:"lost_to,omitempty"`
 }
 
 // A charter is what a node needs to know of its cluster to take part in it.

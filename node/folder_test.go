@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/vouch"
 )
 
@@ -60,11 +59,11 @@ func TestAFolderThatHasLostItsSegmentsGetsANewIdentity(t *testing.T) {
 // The file has the members that the node may have voted with, so an older one would have it ask the wrong witnesses.
 func TestAFolderWithAnOlderMemoryGetsANewIdentity(t *testing.T) {
 	dir := t.TempDir()
-	open := func(lostTo batch.Position) uint64 {
+	open := func(ticket uint64) uint64 {
 		f, err := openFolder(dir, "a", "")
 		require.NoError(t, err)
 		defer f.close()
-		require.NoError(t, f.update(func(m *memory) { m.LostTo = lostTo }))
+		require.NoError(t, f.update(func(m *memory) { m.Ticket = ticket }))
 		_, save := f.counter()
 		require.NoError(t, save(vouch.Record{Parts: map[string]vouch.Extents{memoryFile: f.extents()}}.Encode()))
 		return f.get().Disk

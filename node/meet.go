@@ -134,7 +134,7 @@ func (r *run) findCluster() error {
 			if errs[i] != nil {
 				silent = append(silent, seeds[i])
 			} else if card.Backup != backup {
-				errs[i] = fmt.Errorf("%s and this node were not restored from the same backup", card.Node)
+				errs[i] = fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", card.Node)
 			} else {
 				tickets[card.Node] = card.Ticket
 			}

@@ -8,66 +8,85 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
-	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/controller"
+	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/rebuild"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 const (
 	backupFile = "restore.json.gz"
+	// notesFile is what the node remembers of the metadata store, for a restore. It outlives one.
+	notesFile = "notes.json"
 	// formerMetadataDir keeps the data of the member that a restore has set aside.
 	formerMetadataDir = "metadata.before-restore"
 )
 
-// Restore takes the folder of a stopped node, or a new one, out of its cluster. At
-// its next start the node founds or joins another, whose metadata store begins as
-// the backup. Its segments stay. Nodes that were not restored cannot speak to it.
-//
-// It returns the logs that will take no appends until their loss is accepted. That
-// is all of them, unless storeLost gives the caller's word that the store has not
-// had a majority since the backup found it without one.
-func Restore(name, dir string, r io.Reader, storeLost bool) (halted []string, err error) {
+// RestoreOptions say what a restore starts from. Every node must be given the same.
+type RestoreOptions struct {
+	// Backup is nil if there is none. The logs are rebuilt from their copies either way.
+	Backup io.Reader
+	// StoreLost gives the caller's word that the store has not had a majority since the backup found it without one.
+	StoreLost bool
+	// Archives are URLs at which to look for segments, besides those that the nodes remember.
+	Archives []string
+}
+
+// Restore takes the folder of a stopped node, or a new one, out of its cluster. At its
+// next start the node founds or joins another, which rebuilds the logs from the copies
+// that its nodes have. Nodes that were not restored cannot speak to it.
+func Restore(name, dir string, o RestoreOptions) (err error) {
 	if err := controller.CheckName("node", name); err != nil {
-		return nil, err
+		return err
 	}
-	backup, err := metastore.ReadBackup(r)
-	if err != nil {
-		return nil, err
+	backup := metastore.NoBackup()
+	if o.Backup != nil {
+		if backup, err = metastore.ReadBackup(o.Backup); err != nil {
+			return err
+		}
 	}
+	backup.Archives = slices.Compact(slices.Sorted(slices.Values(o.Archives)))
+	for _, url := range backup.Archives {
+		if err := blob.Check(url); err != nil {
+			return err
+		}
+	}
+	trusted := false
 	for i := range backup.Logs {
 		log := &backup.Logs[i]
-		if log.Last = log.Last && storeLost; !log.Last {
-			halted = append(halted, log.Chain.Name)
-		}
+		log.Last = log.Last && o.StoreLost
+		trusted = trusted || log.Last
 	}
 	var staged bytes.Buffer
 	if err := backup.Write(&staged); err != nil {
-		return nil, err
+		return err
 	}
 	f, err := openFolder(dir, name, "")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer f.close()
-	if len(halted) < len(backup.Logs) && f.servedBeyond(backup) {
-		return nil, fmt.Errorf("the folder %s has served another cluster than the backup's, where its logs may have gone on: "+
+	if trusted && f.servedBeyond(backup) {
+		return fmt.Errorf("the folder %s has served another cluster than the backup's, where its logs may have gone on: "+
 			"take a new backup, or leave out --store-lost", dir)
 	}
 	if err := renameio.WriteFile(f.path(backupFile), staged.Bytes(), 0o600); err != nil {
-		return nil, err
+		return err
 	}
 	if _, err := os.Stat(f.path(metadataDir)); err == nil {
 		if err := errors.Join(os.RemoveAll(f.path(formerMetadataDir)), os.Rename(f.path(metadataDir), f.path(formerMetadataDir))); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return halted, f.update(func(m *memory) {
+	return f.update(func(m *memory) {
 		m.Ticket, m.Members = newID(), members.State{}
 		m.charter = charter{Backup: backupID(backup)}
 	})
@@ -84,7 +103,7 @@ func (f *folder) servedBeyond(b *metastore.Backup) bool {
 // backupID covers the operator's choice too, so that all nodes have to make the same.
 func backupID(b *metastore.Backup) string {
 	sum := sha256.New()
-	fmt.Fprintln(sum, b.Taken.UnixNano())
+	fmt.Fprintln(sum, b.Taken.UTC(), b.Archives)
 	for _, log := range b.Logs {
 		fmt.Fprintln(sum, log.Chain.ID, log.Chain.Version, log.Last)
 	}
@@ -132,35 +151,13 @@ func (r *run) finishRestore() error {
 	return os.RemoveAll(r.folder.path(backupFile))
 }
 
-// rememberGaps keeps the logs from going on twice at the same position, as they
-// would if one backup were restored twice. The folder remembers the furthest that
-// any log has jumped, and tells the logs that are yet to.
-func (r *run) rememberGaps() error {
-	store := r.engine.Store
-	return r.loop.Do(r.ctx, func(t *loop.Task) error {
-		var changed loop.Signal
-		reached := r.folder.get().LostTo
-		note := func(name string) {
-			if c := store.Chain(name); c != nil && c.Open().Restored == nil && c.LostTo > reached {
-				reached = c.LostTo
-				changed.Broadcast()
-			}
-		}
-		store.OnChain(note)
-		for _, c := range store.Chains() {
-			note(c.Name)
-			// It fails only if the log is gone.
-			_, _ = store.Update(t, c.Name, c.ID, func(c *chain.Chain) (*chain.Change, error) { return c.Reached(r.folder.get().LostTo), nil })
-		}
-		t.Go(func(t *loop.Task) {
-			for {
-				for reached == r.folder.get().LostTo {
-					changed.Wait(t)
-				}
-				latest := reached
-				r.remember(t, func(m *memory) { m.LostTo = latest })
-			}
-		})
-		return nil
-	})
+// notes returns what a run's notebook starts from, and how it saves. Runs do not overlap.
+func (f *folder) notes() (rebuild.File, error) {
+	found, err := os.ReadFile(f.path(notesFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return rebuild.File{Found: found, Save: func(notes []byte) error {
+		return errors.Join(renameio.WriteFile(f.path(notesFile), notes, 0o600), disk.SyncDir(f.dir))
+	}}, err
 }

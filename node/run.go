@@ -88,7 +88,7 @@ func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
 func (r *run) join() error {
 	for _, step := range []func() error{
 		r.meet, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
-		r.finishRestore, r.register, r.rememberGaps, r.rememberSecurity, r.attachHTTP,
+		r.finishRestore, r.register, r.rememberSecurity, r.attachHTTP,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -164,6 +164,11 @@ func (r *run) startEngine() error {
 		return err
 	}
 
+	notes, err := r.folder.notes()
+	if err != nil {
+		return err
+	}
+
 	transport := mesh.New(mesh.Config{
 		Cluster: self.Cluster, Name: c.Name, Address: shift(c.Advertise, meshPort), Logger: c.Logger,
 		Listener: r.identity.ForNodes(listener), Dial: r.identity.DialNode,
@@ -178,7 +183,7 @@ func (r *run) startEngine() error {
 				Name: c.Name, Address: c.Advertise, Zone: c.Zone, Version: c.Version, Disk: self.Disk, Metadata: self.Members.Founding,
 			},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
-			KV:       &r.kv, Disk: store, Limits: writers.DefaultLimits, Logger: c.Logger,
+			KV:       &r.kv, Disk: store, Notes: notes, Limits: writers.DefaultLimits, Logger: c.Logger,
 			Offload: func(work, done func()) { r.loop.Offload(func(context.Context) { work() }, done) },
 			Upkeep:  keeper.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {

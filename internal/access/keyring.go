@@ -63,6 +63,8 @@ type key struct {
 	lapse   context.CancelCauseFunc
 	expiry  *time.Timer
 	revoked bool
+	// disabled is set if it has lapsed only until an operator confirms it.
+	disabled bool
 }
 
 // Update takes in what became of the cluster's tokens up to a revision of its metadata store.
@@ -100,7 +102,7 @@ func (k *Keyring) update(cluster string, revision int64, tokens []*api.AccessTok
 	}
 	for _, token := range tokens {
 		found, known := k.keys[token.Digest]
-		if !known && token.Expires != nil {
+		if known = known && !found.disabled; !known && token.Expires != nil {
 			found = k.newKey(token.Principal, token.Grants, token.Expires.AsTime())
 		} else if !known {
 			found = k.newKey(token.Principal, token.Grants, time.Time{})
@@ -108,6 +110,10 @@ func (k *Keyring) update(cluster string, revision int64, tokens []*api.AccessTok
 		if token.Revoked {
 			found.revoked = true
 			found.end(api.Errorf(api.Error_UNAUTHENTICATED, "access token %s has been revoked", token.Id))
+		} else if token.Disabled && !found.revoked {
+			found.disabled = true
+			// The refusal is worth a retry, so that services which are running outlast the restore.
+			found.end(api.Errorf(api.Error_REFUSED, "access token %s comes from a backup, and is disabled until an operator runs 'switchyard access confirm'", token.Id))
 		}
 		k.keys[token.Digest] = found
 	}
@@ -165,7 +171,7 @@ func (k *Keyring) SetTime(now time.Time) {
 	defer k.mu.Unlock()
 	k.clockError.Store(int64(time.Since(now)))
 	for digest, old := range k.keys {
-		if old.expiry == nil || old.revoked {
+		if old.expiry == nil || old.revoked || old.disabled {
 			continue
 		}
 		if old.expiry.Stop() {

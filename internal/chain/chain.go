@@ -49,6 +49,14 @@ type Head struct {
 	Goal Goal `json:"goal,omitzero"`
 	// LostTo is the end of the last gap. See loss.go.
 	LostTo batch.Position `json:"lost_to,omitempty"`
+
+	// Rebuild is drawn anew whenever a rebuild replaces all the segments at once.
+	Rebuild uint64 `json:"rebuild,omitempty"`
+	// Hold is set from a restore until the log goes on. See restore.go.
+	Hold *Hold `json:"hold,omitempty"`
+	// TrimPaused is set from a restore until an operator confirms the log, since the restore may have lost a
+	// cursor or brought back an older policy. It holds back every trim, as a cursor at the trim point would.
+	TrimPaused bool `json:"trim_paused,omitempty"`
 }
 
 // DefaultSegmentBytes is the size at which a segment rolls, unless its layout says otherwise.
@@ -101,7 +109,8 @@ type Segment struct {
 
 	// Forfeit is where an operator lets the open segment end, if no seal can say.
 	Forfeit *batch.Edge `json:"forfeit,omitempty"`
-	// Restored is how far the segment is known to go, if it was open in a backup. See restore.go.
+	// Restored is how far the segment is known to go, if a rebuild has not found its successor. For the
+	// open segment of a log that is no longer held, that is its end. See restore.go.
 	Restored *batch.Edge `json:"restored,omitempty"`
 
 	// Sequencer is the only process that may append, and only in this Run.

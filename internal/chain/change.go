@@ -27,7 +27,7 @@ const maxDrop = 32
 // The chain may be nil, or that of an earlier log with the name.
 func (c *Chain) Apply(name string, version int64, change *Change) (*Chain, error) {
 	next := &Chain{Name: name, Version: version, Head: change.Head}
-	if c != nil && c.ID == next.ID && c.Segment(next.First) != nil {
+	if c != nil && c.ID == next.ID && c.Rebuild == next.Rebuild && c.Segment(next.First) != nil {
 		next.Segments = c.Segments.from(next.First)
 	}
 	for _, s := range change.Segments {
@@ -68,10 +68,10 @@ func (c *Chain) Extend(open uint64, end batch.Edge, layout Layout, next Segment)
 	if end.Position < sealed.Start || end.Position < c.Trim && !forfeited {
 		panic(fmt.Sprintf("chain: log %q would end at %d, below what it has shown", c.Name, end.Position))
 	}
-	sealed.End, sealed.Sealed = &end, next.Origin.Time
+	sealed.End, sealed.Sealed, sealed.Restored = &end, next.Origin.Time, nil
 	next.Number, next.Start = sealed.Number+1, end.Position
 	change := &Change{Head: c.Head, Segments: []*Segment{&sealed, &next}}
-	change.Head.Layout = layout
+	change.Head.Layout, change.Head.Hold = layout, nil
 	if forfeited {
 		next.Start = c.Resumption(end)
 		change.Head.LostTo = next.Start
@@ -80,7 +80,7 @@ func (c *Chain) Extend(open uint64, end batch.Edge, layout Layout, next Segment)
 		change.Head.Wish = nil
 	}
 	if sealed.Empty() {
-		change.Garbage = []loglet.Placement{sealed.Placement}
+		change.Garbage = c.Open().Placements()
 	}
 	return change
 }
@@ -174,7 +174,7 @@ func (c *Chain) Drop(checkpoint uint64) *Change {
 // Placements lists all that becomes garbage when the segment goes.
 func (s *Segment) Placements() []loglet.Placement {
 	switch {
-	case s.Empty():
+	case s.Empty() || s.Unplaced():
 		return nil
 	case s.Moving != nil:
 		return []loglet.Placement{s.Placement, *s.Moving}

@@ -15,7 +15,7 @@ const forfeitGap = 1_000_000_000_000
 
 // Cut ends a sealed segment early.
 func (c *Chain) Cut(s *Segment, end batch.Edge) *Change {
-	change := c.Revise([]*Segment{s.Revised(func(s *Segment) { s.End, s.Moving, s.Whole = &end, nil, false })})
+	change := c.Revise([]*Segment{s.Revised(func(s *Segment) { s.End, s.Moving, s.Whole, s.Restored = &end, nil, false, nil })})
 	if change != nil {
 		change.Head.LostTo = max(c.LostTo, s.End.Position)
 	}
@@ -33,8 +33,16 @@ func (c *Chain) Forfeit(open uint64, end batch.Edge) *Change {
 
 // Resumption is where the log goes on after its open segment is forfeited at end.
 func (c *Chain) Resumption(end batch.Edge) batch.Position {
-	return (max(end.Position, c.Trim, c.LostTo)/forfeitGap + 2) * forfeitGap
+	reached := max(end.Position, c.Trim, c.LostTo)
+	if c.Hold != nil {
+		reached = max(reached, c.Hold.Beyond)
+	}
+	return (reached/forfeitGap + 2) * forfeitGap
 }
+
+// Era rises whenever a log goes on after a forfeit. Of two segments, the one
+// in the later era is the later, whatever their numbers.
+func (s *Segment) Era() uint64 { return uint64(s.Start / forfeitGap) }
 
 // Gap is the error for a position in a gap that ends at next.
 func (c *Chain) Gap(p, next batch.Position) *api.Error {

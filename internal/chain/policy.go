@@ -84,6 +84,9 @@ func (c *Chain) SetDate(below uint64, date time.Time) *Change {
 // Retain wishes away what the policy does not keep, given a time that has certainly come,
 // and the mark of the open segment.
 func (c *Chain) Retain(now time.Time, mark batch.Edge) *Change {
+	if c.TrimPaused {
+		return nil
+	}
 	head := c.Head
 	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, mark))
 	head.Overrule = max(c.Overrule, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, mark)))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -17,7 +18,8 @@ import (
 )
 
 func newAccessCommand() *cobra.Command {
-	return newGroup("access", "Create, list and revoke access tokens", newAccessCreateCommand(), newAccessListCommand(), newAccessRevokeCommand())
+	return newGroup("access", "Create, list and revoke access tokens",
+		newAccessCreateCommand(), newAccessListCommand(), newAccessRevokeCommand(), newAccessConfirmCommand())
 }
 
 func (f *clientFlags) callAccess(cmd *cobra.Command, do func(context.Context, api.AccessClient) error) error {
@@ -105,7 +107,9 @@ func newAccessListCommand() *cobra.Command {
 			}
 			after, more = page.Next, page.Next != 0
 		}
-		response.AccessTokens = slices.DeleteFunc(response.AccessTokens, func(t *api.AccessToken) bool { return !*all && validity(t) != "valid" })
+		response.AccessTokens = slices.DeleteFunc(response.AccessTokens, func(t *api.AccessToken) bool {
+			return !*all && validity(t) != "valid" && validity(t) != "disabled"
+		})
 		return flags.print(cmd, response, func(w io.Writer) {
 			row(w, "ID", "PRINCIPAL", "GRANTS", "CREATED BY", "EXPIRES", "STATE")
 			for _, t := range response.AccessTokens {
@@ -129,6 +133,8 @@ func validity(t *api.AccessToken) string {
 		return "revoked"
 	case t.Expires != nil && time.Now().After(t.Expires.AsTime()):
 		return "expired"
+	case t.Disabled:
+		return "disabled"
 	}
 	return "valid"
 }
@@ -159,6 +165,36 @@ confirm: one that is cut off from the metadata store accepts the token until it 
 				fmt.Fprintln(w, "not confirmed by", strings.Join(response.Unconfirmed, ", "))
 			}
 		})
+	}
+	return cmd
+}
+
+func newAccessConfirmCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm {ID... | --all}",
+		Short: "Enable access tokens that a restore has disabled",
+		Long: `Enable access tokens that a restore of the metadata has disabled. The backup cannot know
+which were revoked after it, so first revoke those again. Until one of your own is
+enabled, use --as-node.`,
+		Example: `  switchyard access list --as-node certs/a
+  switchyard access confirm --all --as-node certs/a`,
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	all := cmd.Flags().Bool("all", false, "enable every token that has not been revoked")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
+		if *all == (len(ids) > 0) {
+			return errors.New("give the IDs of some access tokens, or else --all")
+		}
+		var response *api.ConfirmAccessTokensResponse
+		err := flags.callAccess(cmd, func(ctx context.Context, c api.AccessClient) (err error) {
+			response, err = c.ConfirmAccessTokens(ctx, &api.ConfirmAccessTokensRequest{Ids: ids, All: *all})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return flags.print(cmd, response, func(w io.Writer) { fmt.Fprintln(w, response.Enabled, "access tokens are enabled") })
 	}
 	return cmd
 }

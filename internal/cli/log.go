@@ -15,7 +15,8 @@ import (
 
 func newLogCommand() *cobra.Command {
 	return newGroup("log", "Create, list, configure and delete logs",
-		newLogCreateCommand(), newLogListCommand(), newLogPolicyCommand(), newLogResetFenceCommand(), newLogDeleteCommand(), newAcceptLossCommand())
+		newLogCreateCommand(), newLogListCommand(), newLogPolicyCommand(), newLogResetFenceCommand(), newLogDeleteCommand(), newAcceptLossCommand(),
+		newConfirmLogCommand())
 }
 
 func newLogCreateCommand() *cobra.Command {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -66,46 +65,77 @@ work. Those can be restored with nothing lost.`,
 
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore FILE --name NAME --dir FOLDER",
-		Short: "Have a stopped node start again from a backup",
-		Long: `Have a stopped node start again in a new cluster, whose metadata store begins as the
-backup. The node keeps its segments.
+		Use:   "restore [FILE] --name NAME --dir FOLDER",
+		Short: "Have a stopped node start again with a new metadata store",
+		Long: `Have a stopped node start again in a new cluster, which rebuilds the logs from the
+segments on its nodes and in their archives. That recovers what was appended after the
+backup, and logs that were made after it. With no FILE it does without a backup, which
+costs only the access tokens and the cursors.
 
   1. Stop every node.
-  2. Run this on each, and on each new machine that is to be a founder.
+  2. Run this, with the same FILE and flags, on each node and on each new machine that
+     is to be a founder.
   3. Start them all with the same --founders, which need not be the old ones.
-  4. Retire the nodes that are gone.
+  4. Do what 'switchyard status' says, and then retire the nodes that are gone.
 
-A log may have gone on after the backup, so it takes no appends until you delete it,
-or give up what followed with 'switchyard log accept-loss'. It then goes on far beyond
-any position that it can have given out. Logs made after the backup are gone, and
-access tokens revoked after it work again.
+A log goes on by itself once every node of the old cluster has answered from the disk that
+it had. Until then it is read-only. If a node is gone for good, nobody can tell how far the
+log got, so it waits for 'switchyard log accept-loss'. A log that may have been deleted waits
+for 'switchyard log confirm', and so does trimming. The backup's access tokens wait for
+'switchyard access confirm'.
 
-With --store-lost, the logs that 'backup --store-lost' found working go on with nothing
-lost. You thereby give your word that the old store has not had a majority since.`,
-		Example: `  switchyard metadata restore today.json.gz --name a --dir /var/lib/switchyard`,
-		Args:    takes("FILE"),
+With --store-lost, the logs that 'backup --store-lost' found working go on without the nodes
+that are gone. You thereby give your word that the old store has not had a majority since.`,
+		Example: `  switchyard metadata restore today.json.gz --name a --dir /var/lib/switchyard
+  switchyard metadata restore --name a --dir /var/lib/switchyard`,
+		Args: cobra.MaximumNArgs(1),
 	}
+	var options node.RestoreOptions
 	name := cmd.Flags().String("name", "", "the node's name")
 	dir := cmd.Flags().String("dir", "", "the node's data `folder`")
-	storeLost := cmd.Flags().Bool("store-lost", false, "the old store has not had a majority since the backup")
+	cmd.Flags().BoolVar(&options.StoreLost, "store-lost", false, "the old store has not had a majority since the backup")
+	cmd.Flags().StringArrayVar(&options.Archives, "archive", nil, "take in every log that has segments at this `URL`, if no node remembers it; may be repeated")
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := os.Open(args[0])
-		if err != nil {
+		from := "the segments alone"
+		if len(args) > 0 {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			options.Backup, from = file, args[0]+" and the segments"
+		}
+		if err := node.Restore(*name, *dir, options); err != nil {
 			return err
 		}
-		defer file.Close()
-		halted, err := node.Restore(*name, *dir, file, *storeLost)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%s will start from %s\n", *name, args[0])
-		if len(halted) > 0 {
-			fmt.Fprintln(cmd.OutOrStdout(), "these logs will wait for 'switchyard log accept-loss':", strings.Join(halted, ", "))
-		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s will rebuild the logs from %s\n", *name, from)
 		return nil
+	}
+	return cmd
+}
+
+func newConfirmLogCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm LOG",
+		Short: "Say that a restored log is wanted, and that its policy is right",
+		Long: `Say that a restored log is wanted, and that its policy and its cursors are right.
+
+A restore disables a log that may have been deleted. It also pauses all trimming of every
+log, since cursors and the last change to a policy may have been lost with the store. This
+ends both. First have the readers set their cursors again, because trimming resumes at once.`,
+		Example: `  switchyard log confirm orders`,
+		Args:    takes("LOG"),
+	}
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			if err := c.Log(args[0]).Confirm(ctx); err != nil {
+				return err
+			}
+			return flags.print(cmd, map[string]any{"confirmed": args[0]}, func(w io.Writer) { fmt.Fprintln(w, "confirmed", args[0]) })
+		})
 	}
 	return cmd
 }

@@ -39,8 +39,8 @@ type cause struct {
 
 // assess says whether this node should replace the open segment now.
 func (s *steward) assess() *cause {
-	if open := s.log.Chain.Open(); open.Restored != nil && open.Forfeit == nil {
-		return nil // Only an operator can end it.
+	if s.log.Chain.Held() {
+		return nil // Only a rebuild or an operator can end it.
 	}
 	if own := s.sequencers.Sequencer(s.log); own != nil {
 		return s.assessOwn(own)

@@ -43,6 +43,8 @@ type Controller struct {
 
 	// OnHandover, if set, is told of each handover that this node wins.
 	OnHandover func(kind chain.Kind, pause time.Duration)
+	// BeforeDelete is called before each attempt to delete the log with an ID, whose open segment has that number.
+	BeforeDelete func(t *loop.Task, log, open uint64)
 }
 
 // A steward is the controller's state for one log.

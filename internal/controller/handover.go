@@ -118,10 +118,13 @@ func (s *steward) busy() bool {
 // otherwise the first of that and the sequencer's own mark. An operator's
 // forfeit counts only when there is neither.
 func (c *Controller) seal(t *loop.Task, log *virtuallog.Log, old *chain.Segment) (batch.Edge, error) {
-	if old.Restored != nil && old.Forfeit != nil {
+	switch {
+	case old.Restored != nil && old.Forfeit != nil:
 		return *old.Forfeit, nil
-	} else if old.Restored != nil {
-		return batch.Edge{}, errors.New("the log has been restored, and its loss has not been accepted")
+	case log.Chain.Held():
+		return batch.Edge{}, log.Chain.Refusal()
+	case old.Restored != nil:
+		return *old.Restored, nil // The rebuild has decided, and no run that could append to it is left.
 	}
 	sealing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return log.Seal(t, old) })
 	if sealing.DoneWithin(t, sealPatience) {

@@ -221,6 +221,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		if _, err := c.seal(t, log, open); err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
 		}
+		c.BeforeDelete(t, log.Chain.ID, open.Number)
 		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, request); err != nil {
 			return err
 		}

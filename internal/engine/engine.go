@@ -18,6 +18,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/rebuild"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
@@ -37,6 +38,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Offload, if set, takes the work on cursors and access tokens off the loop.
 	Offload func(work, done func())
+	// Notes is where the node keeps what it must know if the metadata store is lost.
+	Notes rebuild.File
 	// Protocols makes the loglets. It may use the engine's Run and Peers.
 	Protocols func(*Engine) virtuallog.Protocols
 }
@@ -54,6 +57,7 @@ type Engine struct {
 	Gateway    *gateway.Gateway
 	Controller *controller.Controller
 	Keeper     *keeper.Keeper
+	Notebook   *rebuild.Notebook
 
 	// OnFsync, if set, is told how long each fsync for the node's count took.
 	OnFsync func(took time.Duration)
@@ -83,6 +87,9 @@ func New(config Config) *Engine {
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
 	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
+	e.Notebook = rebuild.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
+	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush
+	e.AddProblems(rebuild.Start(e.Notebook, config.Disk).Problems)
 
 	e.Store.OnNodes(func() {
 		var names []string
@@ -135,6 +142,8 @@ func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
 	for began := t.Now(); t.Since(began) < patience && (e.needed() || e.sharesWith(absent)); {
 		t.Sleep(10 * time.Millisecond)
 	}
+	// If the metadata store is lost, the logs could not move, and their commit points are worth keeping.
+	_ = t.Within(patience/4, func(t *loop.Task) error { e.Notebook.Flush(t); return nil })
 }
 
 // sharesWith reports whether this node and one that is absent may have acknowledged appends to an

@@ -75,10 +75,10 @@ func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Posit
 		err = e.reached(t, log, before)
 	}
 	if err == nil {
-		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.WishTrim(before), nil })
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.WishTrim(before), c.Refusal() })
 	}
 	var floor batch.Position
-	if err == nil && log.Chain.Trim < before {
+	if err == nil && log.Chain.Trim < before && !log.Chain.TrimPaused {
 		floor, err = e.Keeper.Release(t, log)
 	}
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/peers"
@@ -63,6 +64,12 @@ func (e *Engine) Survey(t *loop.Task) *Survey {
 		s.say("the metadata store does not answer: open segments keep working, but no log can be handed over until a majority of its members is back; start those, or see \"A lost majority\" in the runbooks")
 	} else if _, ok := e.Store.Node(e.Name); !ok {
 		s.say("node %s is starting, and has not yet joined the cluster: wait for it", e.Name)
+	}
+	if err := e.Store.Surveyed(); err != nil {
+		s.say("%v: wait for that", err)
+	}
+	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
+		s.say("%d access tokens come from a backup, and are disabled: revoke those that were revoked after it, and run 'switchyard access confirm'", disabled)
 	}
 	nodes := slices.Clone(e.Peers.All())
 	heard := make([]*testimony, len(nodes))
@@ -156,9 +163,8 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 	for _, c := range e.Store.Chains() {
 		l, open, log := s.Logs[c.Name], c.Open(), e.Logs.Get(c.Name)
 		before := len(s.Problems)
-		if open.Restored != nil && open.Forfeit == nil {
-			s.say("log %q was restored from a backup, and may have gone on after position %d: to give up what followed, see 'switchyard log accept-loss %[1]s --from %[3]d'",
-				c.Name, open.Restored.Position, open.Start)
+		if c.Held() {
+			s.say("%v", c.Refusal())
 		} else if e.Peers.Lost(open.Sequencer, open.Run, log.Opened) {
 			s.say("log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
 		} else if err := e.Gateway.NoRoom(log); err != nil {
@@ -169,6 +175,9 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 		if l.Stopped = len(s.Problems) > before; !l.Stopped && l.Standing > standingLimit {
 			s.say("log %q cannot keep up, and %s entries wait: send it less, or swap it from %s to a faster protocol or faster nodes",
 				c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
+		}
+		if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimWish > c.Trim) {
+			s.say("log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
 		}
 		if c.Wish != nil {
 			s.say("log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Wish.Layout.Protocol, open.Placement.Protocol)

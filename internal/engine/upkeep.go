@@ -74,6 +74,20 @@ func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
 	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetPolicy(policy), nil })
 }
 
+// decided reports whether a rebuild has found where a restored log's last segment ends.
+func decided(c *chain.Chain) bool {
+	return c.Hold != nil && c.Readable() == nil && c.Hold.Doubt == ""
+}
+
+// ConfirmLog takes an operator's word for a restored log. See [chain.Chain.Confirm].
+func (e *Engine) ConfirmLog(t *loop.Task, ref Ref) error {
+	log, err := e.latest(t, ref)
+	if err != nil {
+		return err
+	}
+	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Confirm(), nil })
+}
+
 // AcceptLoss is [keeper.Keeper.AcceptLoss] for the segment with a number. Nothing
 // is lost of one that has been trimmed away, or is open and works.
 func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (from, to batch.Position, err error) {
@@ -81,7 +95,7 @@ func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.
 	if err != nil {
 		return 0, 0, err
 	}
-	if number == log.Chain.Open().Number && e.works(t, log) {
+	if number == log.Chain.Open().Number && (!log.Chain.Held() && e.works(t, log) || decided(log.Chain)) {
 		return 0, 0, nil
 	}
 	s := log.Chain.Segment(number)

@@ -69,6 +69,9 @@ func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 		return fmt.Errorf("log %q has segments on an earlier cluster of the etcd protocol: start that cluster's members, "+
 			"or see 'switchyard log accept-loss'", log)
 	}
+	if err := p.store.Surveyed(); err != nil {
+		return err
+	}
 	chosen := p.chooseFounders()
 	if fit := len(slices.DeleteFunc(slices.Clone(chosen), p.unfit)); len(chosen) < founders || fit <= founders/2 {
 		return fmt.Errorf("the etcd protocol needs %d nodes for its members, a majority of them fit, and has %d, of which %d are", founders, len(chosen), fit)
@@ -119,7 +122,7 @@ func (p *Part) unfit(n metastore.Node) bool {
 // retireIfIdle begins the retirement of a cluster that has no user now, nor after a
 // wait. It returns early if the record changes.
 func (p *Part) retireIfIdle(t *loop.Task, record metastore.EtcdCluster) error {
-	idle := p.user(t) == ""
+	idle := p.user(t) == "" && !p.store.Holding() // A restore's chains may still lack segments.
 	for end := t.Now().Add(max(minIdle, p.config.Members.ReplaceAfter)); t.Now().Before(end); {
 		if now := p.store.EtcdCluster(); now.Token != record.Token || now.State != record.State {
 			return nil
@@ -141,20 +144,16 @@ func (p *Part) finishRetirement(t *loop.Task, record metastore.EtcdCluster) erro
 		return err
 	}
 	next := record
-	if next.State = metastore.Retired; p.user(t) != "" {
+	if next.State = metastore.Retired; p.user(t) != "" || p.store.Holding() {
 		next.State = metastore.Serving
 	}
 	return p.store.ReplaceEtcdCluster(t, record, next)
 }
 
-// user names a log that has entries on the protocol, or is about to, if there is one. A log
-// that has been restored counts until its loss is accepted, since its chain may lack segments.
+// user names a log that has entries on the protocol, or is about to, if there is one.
 func (p *Part) user(t *loop.Task) string {
 	seen := 0
 	for _, c := range p.store.Chains() {
-		if c.Open().Restored != nil && p.store.EtcdCluster().Exists() {
-			return c.Name
-		}
 		for s := range c.Segments.All() {
 			seen++
 			t.Breathe(seen)

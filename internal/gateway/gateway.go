@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 
@@ -107,6 +108,7 @@ func (g *Gateway) Tail(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, erro
 }
 
 func gaveUp(log *virtuallog.Log, cause error) error {
+	cause = cmp.Or(log.Chain.Refusal(), cause)
 	return api.Errorf(api.Error_UNKNOWN, "log %q has made no progress here for %v: %v", log.Name(), patience, cause)
 }
 

@@ -72,8 +72,12 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 		return nil
 	}
 	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Evict: r.Evict}); ; {
+		err := stream(t, log, &from, reading, yield)
+		if err == errRebuilt {
+			continue
+		}
 		// A reader at the trim point may have its place at the end of a segment that is dropped.
-		if err := stream(t, log, &from, reading, yield); !errors.Is(err, log.Chain.Trimmed(from)) || from < log.Chain.Trim {
+		if !errors.Is(err, log.Chain.Trimmed(from)) || from < log.Chain.Trim {
 			return err
 		}
 	}
@@ -91,11 +95,16 @@ func admit(log *virtuallog.Log, r Range) error {
 	return log.Admit(from, virtuallog.Reading{To: to, Follow: r.Follow})
 }
 
+// errRebuilt means that a reader must find its place again. While a restored log is held, a segment that it
+// has passed may turn out to be longer, once the node with the successor's description has answered.
+var errRebuilt = errors.New("the chain has been rebuilt")
+
 // stream yields the entries up to the reading's end, and moves from past them.
 func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallog.Reading, yield func(Chunk) bool) error {
 	var (
 		ended   bool
 		trimmed error
+		rebuild = log.Chain.Rebuild
 	)
 	send := func(c Chunk) bool {
 		if c.Position < log.Chain.Trim {
@@ -114,7 +123,9 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 	}
 	chunk := Chunk{Position: *from}
 	for page, err := range log.Read(t, bookmark, *from, r) {
-		if err != nil {
+		if log.Chain.Rebuild != rebuild {
+			return errRebuilt
+		} else if err != nil {
 			return err
 		}
 		for i, b := range page.Batches {
@@ -136,6 +147,9 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 }
 
 func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to batch.Position, err error) {
+	if err := log.Chain.Readable(); err != nil {
+		return 0, 0, err
+	}
 	to = math.MaxUint64
 	if r.To != nil {
 		to = *r.To

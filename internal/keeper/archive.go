@@ -37,7 +37,7 @@ func (k *Keeper) scrubArchived(t *loop.Task, w *ward, s *chain.Segment) {
 
 // damagedInArchive reports whether the last scrub of an archived segment failed, and no repair has succeeded since.
 func (k *Keeper) damagedInArchive(s *chain.Segment) bool {
-	return !s.Whole && !s.Empty() && k.isArchive(s.Placement.Protocol)
+	return !s.Whole && s.End != nil && !s.Empty() && k.isArchive(s.Placement.Protocol)
 }
 
 // describeDamage is the problem for the first of some segments that are damaged in an archive.

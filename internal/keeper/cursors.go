@@ -148,7 +148,7 @@ func (k *Keeper) Release(t *loop.Task, log *virtuallog.Log) (batch.Position, err
 // first, so that a trim which a cursor holds back for days costs the store nothing.
 func (k *Keeper) followCursors(t *loop.Task, w *ward) error {
 	c := w.Chain
-	if c.TrimWish <= c.Trim {
+	if c.TrimWish <= c.Trim || c.TrimPaused {
 		return nil
 	}
 	var reach batch.Position

@@ -43,6 +43,8 @@ type Keeper struct {
 	*rpc.Endpoint
 	// Copied is how many bytes of segments this node has set out to copy.
 	Copied uint64
+	// BeforeDelete is called before this node deletes garbage, once its mirror shows why that is garbage.
+	BeforeDelete func(*loop.Task)
 
 	logs       *virtuallog.Logs
 	peers      *peers.Table
@@ -153,7 +155,7 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 		if now.Goal.Destination != was.Goal.Destination || now.Policy.Archive != was.Policy.Archive {
 			w.setbacks = nil
 		}
-		if now.Goal != was.Goal || now.Policy != was.Policy {
+		if now.Goal != was.Goal || now.Policy != was.Policy || now.Hold == nil && was.Hold != nil {
 			k.reviewAll(w)
 		}
 		w.forget(now.First)

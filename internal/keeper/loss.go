@@ -27,6 +27,10 @@ const (
 // that so. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
 func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (from, to batch.Position, err error) {
+	rebuild := log.Chain.Rebuild
+	if err := k.surveyed(log.Chain); err != nil {
+		return 0, 0, err
+	}
 	end := k.salvage(t, s)
 	if s.End == nil && s.Forfeit != nil {
 		end = *s.Forfeit
@@ -47,9 +51,9 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 	}
 	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
 		switch now := c.Segment(s.Number); {
-		case now == nil || now.End != nil && *now.End == end || now.End == nil && now.Forfeit != nil && *now.Forfeit == end:
+		case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end, now != nil && now.End == nil && now.Forfeit != nil && *now.Forfeit == end:
 			return nil, nil
-		case now.Edition != s.Edition || (now.End == nil) != (s.End == nil) || now.End == nil && now.Forfeit != nil:
+		case c.Rebuild != rebuild || now.Edition != s.Edition || (now.End == nil) != (s.End == nil) || now.End == nil && now.Forfeit != nil:
 			return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
 		case s.End == nil:
 			return c.Forfeit(s.ID, end), nil
@@ -60,6 +64,17 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "from", end.Position, "to", to)
 	}
 	return end.Position, to, err
+}
+
+// surveyed fails if a restored log is disabled, or may be about to gain what a node has not yet listed.
+func (k *Keeper) surveyed(c *chain.Chain) error {
+	if err := c.Readable(); err != nil || !c.Held() {
+		return err
+	}
+	if i := slices.IndexFunc(c.Hold.Unanswered, func(name string) bool { return k.peers.Get(name).Up }); i >= 0 {
+		return api.Errorf(api.Error_REFUSED, "%s is up, and has not yet listed its copies: wait for it, or stop it", c.Hold.Unanswered[i])
+	}
+	return nil
 }
 
 // sureOfLoss fails if what this node could not read may only be out of its own reach.

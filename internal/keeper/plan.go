@@ -25,7 +25,7 @@ const (
 
 func (k *Keeper) nextStep(w *ward, s *chain.Segment) step {
 	switch {
-	case s.End == nil || s.Empty() || k.outOfReach(s.Placement):
+	case s.End == nil || s.Empty() || s.Unplaced() || w.Chain.Hold != nil || k.outOfReach(s.Placement):
 		return rest
 	case replacing(s) || anyGroup(s.Placement, k.improvable):
 		return replace

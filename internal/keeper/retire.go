@@ -72,7 +72,7 @@ func (k *Keeper) finishRetirements(t *loop.Task) error {
 }
 
 func (k *Keeper) mayRetire(t *loop.Task, name string) bool {
-	if n, _ := k.logs.Store.Node(name); n.State != metastore.Retiring || n.Metadata || n.EtcdMember {
+	if n, _ := k.logs.Store.Node(name); n.State != metastore.Retiring || n.Metadata || n.EtcdMember || k.logs.Store.Holding() {
 		return false
 	}
 	about, last := topic{Node: name}, k.obstacles[name]
@@ -126,6 +126,9 @@ func (k *Keeper) Retirement(t *loop.Task, name string) (Progress, error) {
 	}
 	if n.EtcdMember {
 		p.Stuck = append(p.Stuck, name+" is still a member of the etcd protocol, until another node has taken its place and its entries")
+	}
+	if k.logs.Store.Holding() {
+		p.Stuck = append(p.Stuck, "no node retires while a restored log is held, since the node may have copies that the log needs: see 'switchyard status'")
 	}
 	p.Stuck = append(p.Stuck, k.gather(t, topic{Node: name})...)
 	p.Done = n.State == metastore.Retired && p.Segments == 0

@@ -80,7 +80,9 @@ func (k *Keeper) takeStock(t *loop.Task) {
 	for _, id := range copies {
 		unnamed[id] = true
 	}
-	k.logs.Store.AwaitLoaded(t)
+	for k.logs.Store.AwaitLoaded(t); k.logs.Store.Restoring(); {
+		t.Sleep(auditDelay) // The chains do not yet name all the copies that they need.
+	}
 	held := k.holdings(t, func(uint64) bool { return true })
 	for _, h := range held {
 		k.suspect(h.copy) // Its files may be gone, or have been put back from a backup.

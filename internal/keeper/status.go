@@ -65,7 +65,7 @@ func (k *Keeper) UnderReplicated(s *chain.Segment) bool {
 	if h, ok := k.holders(s.Placement); ok {
 		return !s.Empty() && !h.Whole
 	}
-	return k.damagedInArchive(s) || !s.Empty() && anyMember(s.Placement, func(m loglet.Member) bool {
+	return s.Unplaced() || k.damagedInArchive(s) || !s.Empty() && anyMember(s.Placement, func(m loglet.Member) bool {
 		switch {
 		case !k.present(m):
 			return true
@@ -127,7 +127,7 @@ func (k *Keeper) missing(s *chain.Segment) bool {
 		return k.holdersMissing(s, h)
 	}
 	if s.End != nil {
-		return k.outOfReach(s.Placement)
+		return s.Unplaced() || k.outOfReach(s.Placement)
 	}
 	sequencer := k.peers.Get(s.Sequencer)
 	return (!sequencer.Up || sequencer.Run != s.Run) && anyGroup(s.Placement, func(group []loglet.Member) bool {
@@ -137,6 +137,10 @@ func (k *Keeper) missing(s *chain.Segment) bool {
 
 func (k *Keeper) describeMissing(c *chain.Chain, first, last *chain.Segment) string {
 	nodes := strings.Join(k.Nodes(first), ", ")
+	if first.Unplaced() && last.End != nil {
+		return fmt.Sprintf("log %q is missing positions %d to %d, because its restore found no copy of them: restore again with the node or archive that has one, %s",
+			c.Name, first.Start, last.End.Position, remedy(c, first, last))
+	}
 	if last.End == nil {
 		return fmt.Sprintf("log %q may be missing positions from %d on, because too few of their copies answer (%s): bring those nodes back, %s",
 			c.Name, first.Start, nodes, remedy(c, first, last))

@@ -33,6 +33,9 @@ func (k *Keeper) reviewTrim(w *ward) {
 // trims reports whether it falls to this node to trim a log. That is its sequencer,
 // but a log that has none must still be able to free the disks that keep it so.
 func (k *Keeper) trims(w *ward) bool {
+	if w.Chain.Hold != nil {
+		return false
+	}
 	open := w.Chain.Open()
 	return k.sequencers.Sequencer(w.Log) != nil ||
 		k.peers.Lost(open.Sequencer, open.Run, w.Opened) && k.caretaker(open) == k.Name

@@ -42,6 +42,37 @@ func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (revision Revisi
 	return revision, s.tokenFeed.await(t, revision)
 }
 
+// DisabledAccessTokens returns those that wait to be confirmed or revoked.
+func (s *Store) DisabledAccessTokens(t *loop.Task) (disabled []AccessToken) {
+	if s.restoration.ID != 0 {
+		s.Aside(t, func() { disabled = s.Tokens.Where(func(token *AccessToken) bool { return token.Disabled && token.Revoked.IsZero() }) })
+	}
+	return disabled
+}
+
+// ConfirmAccessTokens enables the disabled tokens that chosen accepts. Like [Store.Update], it goes on until the store answers.
+func (s *Store) ConfirmAccessTokens(t *loop.Task, chosen func(*AccessToken) bool) error {
+	for {
+		if err := Persist(t, func() error { return s.SyncAccessTokens(t) }); err != nil {
+			return err
+		}
+		left := slices.DeleteFunc(s.DisabledAccessTokens(t), func(token AccessToken) bool { return !chosen(&token) })
+		if len(left) == 0 {
+			return nil
+		}
+		for some := range slices.Chunk(left, maxWrites) {
+			var txn Txn
+			for _, token := range some {
+				token.Disabled = false
+				txn.If = append(txn.If, Pair{Key: tokenPrefix + token.Digest, Revision: token.Revision}) // A revocation must not be undone.
+				txn.Then = append(txn.Then, Pair{Key: tokenPrefix + token.Digest, Value: encode(token)})
+			}
+			txn.Then = append(txn.Then, versionPair(accessPrefix))
+			_, _ = s.kv.Commit(t, txn) // The next round finds out what became of it.
+		}
+	}
+}
+
 // DeleteLapsedTokens deletes the tokens that had expired or been revoked by a time.
 // It returns when the first of the others lapses, which is zero if none ever does.
 func (s *Store) DeleteLapsedTokens(t *loop.Task, by time.Time) (next time.Time, _ error) {

@@ -19,7 +19,7 @@ import (
 // restoreKey says which backup a store is being filled from, and whether that is done.
 const restoreKey = "restore"
 
-// A Backup is all that a mirror holds. Garbage is left out, and so is never deleted after a restore.
+// A Backup is all that a mirror holds. To a restore it is one source of evidence, beside the copies themselves.
 type Backup struct {
 	Format  int           `json:"format"`
 	Cluster string        `json:"cluster"`
@@ -27,7 +27,12 @@ type Backup struct {
 	Nodes   []Node        `json:"nodes"`
 	Tokens  []AccessToken `json:"tokens,omitempty"`
 	Logs    []BackedUpLog `json:"logs"`
+	// Archives are added by whoever restores it. See [Restoration].
+	Archives []string `json:"archives,omitempty"`
 }
+
+// NoBackup returns what a restore starts from when there is none.
+func NoBackup() *Backup { return &Backup{Format: format} }
 
 // A BackedUpLog is a chain, and what was known of its open segment.
 type BackedUpLog struct {
@@ -99,29 +104,26 @@ func ReadBackup(r io.Reader) (*Backup, error) {
 	return &b, nil
 }
 
-// pairs are the keys of a restored store. Every log but those that are known to be
-// whole is marked, so that it cannot go on by itself: see [chain.Chain.Restored].
-func (b *Backup) pairs(now time.Time) []Pair {
-	var pairs []Pair
+// pairs are the keys of a restored store. Every log is held, so that it cannot go on
+// by itself: see [chain.Chain.Restored].
+func (b *Backup) pairs(id uint64) []Pair {
+	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Archives: b.Archives})}}
 	for _, n := range b.Nodes {
 		n.Swept = 0
 		pairs = append(pairs, Pair{Key: nodePrefix + n.Name, Value: encode(n)})
 	}
 	pairs = append(pairs, b.feedPairs()...)
 	for _, log := range b.Logs {
-		c := log.Chain
-		if !log.Last {
-			c = c.Restored(log.Mark, now.Sub(b.Taken))
-		}
+		c := log.Chain.Restored(log.Mark, log.Last)
 		pairs = append(pairs, Pair{Key: headKey(c.Name), Value: encode(c.Head)})
 		for segment := range c.Segments.All() {
-			pairs = append(pairs, Pair{Key: segmentKey(c.Name, c.ID, segment.Number), Value: encode(segment)})
+			pairs = append(pairs, Pair{Key: segmentKey(c.Name, c.Head, segment.Number), Value: encode(segment)})
 		}
 	}
 	return pairs
 }
 
-type restoration struct {
+type filling struct {
 	Backup string `json:"backup"`
 	Done   bool   `json:"done"`
 }
@@ -139,7 +141,7 @@ func Restore(t *loop.Task, kv KV, id string, b *Backup) error {
 		if err != nil {
 			continue
 		}
-		var state restoration
+		var state filling
 		at := slices.IndexFunc(found, func(p Pair) bool { return p.Key == restoreKey })
 		if at >= 0 {
 			if err := decode(found[at], &state); err != nil {
@@ -154,23 +156,26 @@ func Restore(t *loop.Task, kv KV, id string, b *Backup) error {
 		case b == nil:
 		case at < 0:
 			// The next round finds out what became of it, here and in fill.
-			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: restoreKey}}, Then: []Pair{{Key: restoreKey, Value: encode(restoration{Backup: id})}}})
+			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: restoreKey}}, Then: []Pair{{Key: restoreKey, Value: encode(filling{Backup: id})}}})
 		default:
-			fill(t, kv, found[at], append(b.pairs(t.Now()), Pair{Key: restoreKey, Value: encode(restoration{id, true})}))
+			_ = fill(t, kv, found[at], append(b.pairs(t.NewID()), Pair{Key: restoreKey, Value: encode(filling{id, true})}))
 		}
 	}
 }
 
 // fill writes pairs in order, for as long as a key stays as it was.
-func fill(t *loop.Task, kv KV, guard Pair, pairs []Pair) {
+func fill(t *loop.Task, kv KV, guard Pair, pairs []Pair) error {
 	for len(pairs) > 0 {
 		n, size := 0, 0
 		for ; n < min(len(pairs), maxWrites) && size < 512<<10; n++ {
 			size += len(pairs[n].Value)
 		}
-		if revision, _ := kv.Commit(t, Txn{If: []Pair{guard}, Then: pairs[:n]}); revision == 0 {
-			return
+		if revision, err := kv.Commit(t, Txn{If: []Pair{guard}, Then: pairs[:n]}); err != nil {
+			return unreachable(err)
+		} else if revision == 0 {
+			return ErrChanged
 		}
 		pairs = pairs[n:]
 	}
+	return nil
 }

@@ -41,6 +41,7 @@ func (s *Store) AddFeeds(t *loop.Task, b *Backup, storeLost bool) (err error) {
 // left out: no cursor is set below a chain's trim point, and the next trim raises them again.
 func (b *Backup) feedPairs() (pairs []Pair) {
 	for _, token := range b.Tokens {
+		token.Disabled = true
 		pairs = append(pairs, Pair{Key: tokenPrefix + token.Digest, Value: encode(token)})
 	}
 	if len(pairs) > 0 {

@@ -15,12 +15,15 @@ import (
 
 func headKey(name string) string { return logPrefix + name + "/head" }
 
-func segmentPrefix(name string, id uint64) string {
-	return fmt.Sprintf("%s%s/%016x/", logPrefix, name, id)
+func segmentPrefix(name string, head chain.Head) string {
+	if head.Rebuild != 0 {
+		return fmt.Sprintf("%s%s/%016x-%016x/", logPrefix, name, head.ID, head.Rebuild)
+	}
+	return fmt.Sprintf("%s%s/%016x/", logPrefix, name, head.ID)
 }
 
-func segmentKey(name string, id, number uint64) string {
-	return fmt.Sprintf("%s%016x", segmentPrefix(name, id), number)
+func segmentKey(name string, head chain.Head, number uint64) string {
+	return fmt.Sprintf("%s%016x", segmentPrefix(name, head), number)
 }
 
 // NoSuchLog is the error for a log that does not exist.
@@ -71,7 +74,7 @@ func (s *Store) Delete(t *loop.Task, name string, open, request uint64) (*chain.
 		}
 		return &Txn{Then: []Pair{
 			{Key: headKey(name), Value: encode(c.Tombstone(request))},
-			{Key: fmt.Sprintf("%s%016x", deadLogPrefix, c.ID), Value: encode(segmentPrefix(name, c.ID))},
+			{Key: fmt.Sprintf("%s%016x", deadLogPrefix, c.ID), Value: encode(segmentPrefix(name, c.Head))},
 		}}, nil
 	})
 }
@@ -122,13 +125,13 @@ func (s *Store) encodeChange(name string, c *chain.Chain, change *chain.Change) 
 	txn.If = append(txn.If, conditions...)
 	pairs := append(txn.Then, Pair{Key: headKey(name), Value: encode(change.Head)})
 	for _, segment := range change.Segments {
-		pairs = append(pairs, Pair{Key: segmentKey(name, change.Head.ID, segment.Number), Value: encode(segment)})
+		pairs = append(pairs, Pair{Key: segmentKey(name, change.Head, segment.Number), Value: encode(segment)})
 	}
 	for _, p := range change.Garbage {
 		pairs = append(pairs, s.condemn(p))
 	}
 	for number := c.First; number < change.Head.First; number++ {
-		pairs = append(pairs, Pair{Key: segmentKey(name, c.ID, number)})
+		pairs = append(pairs, Pair{Key: segmentKey(name, c.Head, number)})
 	}
 	return &Txn{If: txn.If, Then: pairs}, nil
 }
@@ -162,6 +165,7 @@ func (s *Store) guard(c *chain.Chain, change *chain.Change) (txn Txn, _ error) {
 
 func (s *Store) absorbChain(name string, pairs []Pair) error {
 	i := slices.IndexFunc(pairs, func(p Pair) bool { return p.Key == headKey(name) })
+	defer s.keepStaged(name, pairs)
 	if i < 0 || pairs[i].Revision <= s.versions[name] {
 		return nil
 	}
@@ -169,8 +173,8 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 	if err := decode(pairs[i], &change.Head); err != nil {
 		return err
 	}
-	prefix := segmentPrefix(name, change.Head.ID)
-	for _, pair := range pairs {
+	prefix := segmentPrefix(name, change.Head)
+	for _, pair := range slices.Concat(s.staged[name], pairs) { // Of two with one key, the later counts.
 		if strings.HasPrefix(pair.Key, prefix) {
 			segment := new(chain.Segment)
 			if err := decode(pair, segment); err != nil {
@@ -179,7 +183,7 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 			change.Segments = append(change.Segments, segment)
 		}
 	}
-	slices.SortFunc(change.Segments, func(a, b *chain.Segment) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortStableFunc(change.Segments, func(a, b *chain.Segment) int { return cmp.Compare(a.Number, b.Number) })
 
 	had := segmentsOf(s.chains[name])
 	if change.Head.ID == 0 {
@@ -199,6 +203,16 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 	}
 	s.advanced.Broadcast()
 	return nil
+}
+
+// keepStaged keeps the segments that were written after a log's head, for the head that is to follow them. See [Store.Replace].
+func (s *Store) keepStaged(name string, pairs []Pair) {
+	staged := slices.DeleteFunc(append(s.staged[name], pairs...), func(p Pair) bool {
+		return p.Revision <= s.versions[name] || p.Key == headKey(name)
+	})
+	if s.staged[name] = staged; len(staged) == 0 {
+		delete(s.staged, name)
+	}
 }
 
 // A hint tells a node of a change that has won, sooner than its watch would, and

@@ -66,11 +66,16 @@ func (s *Store) condemn(p loglet.Placement) Pair {
 // CondemnAgain is for a placement that is dead already, and may have been written to since.
 func (s *Store) CondemnAgain(t *loop.Task, p loglet.Placement) error { return s.write(t, s.condemn(p)) }
 
-// Garbage lists what is in a bin.
+// Garbage lists what is in a bin. The mirror then has the changes that put it there.
 func (s *Store) Garbage(t *loop.Task, bin Bin) ([]Garbage, error) {
 	pairs, _, err := s.kv.Range(t, string(bin), 0)
 	if err != nil {
 		return nil, unreachable(err)
+	}
+	if slices.ContainsFunc(pairs, func(p Pair) bool { return p.Revision > s.seen }) {
+		if err := s.Sync(t); err != nil {
+			return nil, err
+		}
 	}
 	garbage := make([]Garbage, len(pairs))
 	for i, pair := range pairs {

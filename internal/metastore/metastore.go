@@ -7,6 +7,7 @@
 //	cluster                    the identity of a cluster whose store is an operator's own
 //	restore                    the backup that the store began as, if any
 //	probe                      rewritten to learn whether the store takes writes
+//	live/restore               how far the logs have been rebuilt since
 //	live/nodes/NAME            a node
 //	live/etcd                  the founding of the etcd protocol's cluster
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
@@ -70,6 +71,7 @@ type Store struct {
 	chains    map[string]*chain.Chain
 	versions  map[string]Revision // of chains, and of tombstones
 	deletions map[string][]uint64 // of tombstones
+	staged    map[string][]Pair   // segments that no head names yet
 	nodes     map[string]Node
 	// seen is a revision up to which the mirror has everything.
 	seen      Revision
@@ -88,6 +90,7 @@ type Store struct {
 
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
+	restoration   Restoration
 }
 
 // New starts to mirror kv.
@@ -95,7 +98,7 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
 		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
-		Cursors: new(cursors.Table), Tokens: new(Tokens), deletions: map[string][]uint64{},
+		Cursors: new(cursors.Table), Tokens: new(Tokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)
@@ -222,6 +225,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			errs = append(errs, s.absorbNode(pair))
 		} else if pair.Key == etcdClusterKey && pair.Value != nil {
 			errs = append(errs, s.absorbEtcdCluster(pair))
+		} else if pair.Key == restorationKey && pair.Value != nil {
+			errs = append(errs, s.absorbRestoration(pair))
 		} else if strings.HasPrefix(pair.Key, deadPrefix) && pair.Value != nil {
 			s.announceGarbage(binOf(pair.Key))
 		}

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// An AccessToken is all that is kept of one. It changes only by being revoked.
+// An AccessToken is all that is kept of one. It changes only by being revoked, and by a restore.
 type AccessToken struct {
 	Digest    string    `json:"digest"`
 	Principal string    `json:"principal"`
@@ -18,6 +18,8 @@ type AccessToken struct {
 	CreatedBy string    `json:"created_by"`
 	Expires   time.Time `json:"expires,omitzero"`
 	Revoked   time.Time `json:"revoked,omitzero"`
+	// Disabled is set on a token from a backup until an operator confirms it, since it may have been revoked after the backup.
+	Disabled bool `json:"disabled,omitempty"`
 
 	Revision Revision `json:"-"`
 	size     int

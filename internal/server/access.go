@@ -93,22 +93,50 @@ func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTok
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 	defer cancel()
 	store := s.Engine.Store
-	if err := s.Loop.Do(ctx, store.SyncAccessTokens); err != nil {
+	// The store refuses the revocation of a token that has been confirmed meanwhile, so it looks again.
+	for {
+		if err := s.Loop.Do(ctx, store.SyncAccessTokens); err != nil {
+			return nil, public(err)
+		}
+		found := store.Tokens.Where(func(token *metastore.AccessToken) bool { return token.Digest[:access.IDLength] == req.Id })
+		if len(found) == 0 {
+			return nil, api.Errorf(api.Error_INVALID, "no access token has that ID; one that expires or is revoked is deleted a minute later")
+		}
+		response, err := call(ctx, s, func(t *loop.Task) (*api.RevokeAccessTokenResponse, error) {
+			if token := found[0]; token.Revoked.IsZero() {
+				token.Revoked = s.Engine.Peers.Now().UTC()
+				if _, err := store.PutAccessToken(t, token); err != nil || token.Disabled {
+					return nil, err
+				}
+			}
+			return &api.RevokeAccessTokenResponse{Unconfirmed: store.Spread(t)}, nil
+		})
+		if response != nil || err != nil {
+			return response, err
+		}
+	}
+}
+
+// ConfirmAccessTokens implements [api.AccessServer].
+func (s *Server) ConfirmAccessTokens(ctx context.Context, req *api.ConfirmAccessTokensRequest) (*api.ConfirmAccessTokensResponse, error) {
+	store, named := s.Engine.Store, map[string]bool{}
+	for _, id := range req.Ids {
+		named[id] = true
+	}
+	chosen := func(token *metastore.AccessToken) bool { return req.All || named[token.Digest[:access.IDLength]] }
+	err := s.Loop.Do(ctx, func(t *loop.Task) error {
+		err := store.ConfirmAccessTokens(t, chosen)
+		store.Spread(t) // A node that does not answer enables them when it next hears from the store.
+		return err
+	})
+	if err != nil {
 		return nil, public(err)
 	}
-	found := store.Tokens.Where(func(token *metastore.AccessToken) bool { return token.Digest[:access.IDLength] == req.Id })
-	if len(found) == 0 {
-		return nil, api.Errorf(api.Error_INVALID, "no access token has that ID; one that expires or is revoked is deleted a minute later")
+	enabled := len(store.Tokens.Where(func(token *metastore.AccessToken) bool { return chosen(token) && token.Revoked.IsZero() }))
+	if !req.All && enabled < len(named) {
+		return nil, api.Errorf(api.Error_INVALID, "%d of those IDs belong to no access token, or to one that has been revoked", len(named)-enabled)
 	}
-	return call(ctx, s, func(t *loop.Task) (*api.RevokeAccessTokenResponse, error) {
-		if token := found[0]; token.Revoked.IsZero() {
-			token.Revoked = s.Engine.Peers.Now().UTC()
-			if _, err := store.PutAccessToken(t, token); err != nil {
-				return nil, err
-			}
-		}
-		return &api.RevokeAccessTokenResponse{Unconfirmed: store.Spread(t)}, nil
-	})
+	return &api.ConfirmAccessTokensResponse{Enabled: uint64(enabled)}, nil
 }
 
 // MirrorAccessTokens implements [api.AccessServer].
@@ -135,7 +163,7 @@ func describeAccessTokens(tokens ...metastore.AccessToken) (all []*api.AccessTok
 	for _, token := range tokens {
 		described := &api.AccessToken{
 			Id: token.Digest[:access.IDLength], Digest: token.Digest, Principal: token.Principal, Grants: token.Grants,
-			Created: timestamppb.New(token.Created), CreatedBy: token.CreatedBy, Revoked: !token.Revoked.IsZero(),
+			Created: timestamppb.New(token.Created), CreatedBy: token.CreatedBy, Revoked: !token.Revoked.IsZero(), Disabled: token.Disabled,
 		}
 		if !token.Expires.IsZero() {
 			described.Expires = timestamppb.New(token.Expires)

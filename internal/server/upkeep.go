@@ -111,6 +111,13 @@ func describePolicy(p chain.Policy) *api.Policy {
 	}
 }
 
+// ConfirmLog implements [api.AdminServer].
+func (s *Server) ConfirmLog(ctx context.Context, req *api.ConfirmLogRequest) (*api.ConfirmLogResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.ConfirmLogResponse, error) {
+		return &api.ConfirmLogResponse{}, s.Engine.ConfirmLog(t, ref(req))
+	})
+}
+
 // AcceptLoss implements [api.AdminServer].
 func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.AcceptLossResponse, error) {

@@ -7,6 +7,7 @@
 package virtuallog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -76,7 +77,7 @@ func (ls *Logs) Get(name string) *Log { return ls.logs[name] }
 
 // Find returns a log, asking the store before it says that there is none.
 func (ls *Logs) Find(t *loop.Task, name string) (*Log, error) {
-	if log := ls.logs[name]; log != nil {
+	if log := ls.logs[name]; log != nil && ls.Store.Surveyed() == nil {
 		return log, nil
 	}
 	return ls.Latest(t, name)
@@ -85,14 +86,15 @@ func (ls *Logs) Find(t *loop.Task, name string) (*Log, error) {
 // Latest returns a log whose chain is as the store had it during the call.
 func (ls *Logs) Latest(t *loop.Task, name string) (*Log, error) {
 	log, err := loop.Within(t, storePatience, func(t *loop.Task) (*Log, error) {
+		ls.Store.AwaitSurveyed(t)
 		err := metastore.Persist(t, func() error { _, err := ls.Store.Refresh(t, name); return err })
 		return ls.logs[name], err
 	})
 	switch {
 	case err == loop.ErrTimeout:
-		return nil, metastore.ErrUnreachable
+		return nil, cmp.Or(ls.Store.Surveyed(), metastore.ErrUnreachable)
 	case err == nil && log == nil:
-		return nil, metastore.NoSuchLog(name)
+		return nil, ls.Store.Absent(name)
 	}
 	return log, err
 }
@@ -122,6 +124,9 @@ func (ls *Logs) changed(name string) {
 		log.Progress()
 	}
 	log.Chain = c
+	if open := c.Open(); open.Restored != nil {
+		log.Publish(open.ID, *open.Restored)
+	}
 	ls.announce(log)
 }
 

@@ -26,7 +26,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aswitchyard/v1/access.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcb\x01\n\x0b\x41\x63\x63\x65ssToken\x12\n\n\x02id\x18\x01 \x01(\t\x12\x11\n\tprincipal\x18\x02 \x01(\t\x12\x0e\n\x06grants\x18\x03 \x03(\t\x12+\n\x07\x63reated\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\ncreated_by\x18\x05 \x01(\t\x12+\n\x07\x65xpires\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07revoked\x18\x07 \x01(\x08\x12\x0e\n\x06\x64igest\x18\x08 \x01(\t\"e\n\x18\x43reateAccessTokenRequest\x12\x11\n\tprincipal\x18\x01 \x01(\t\x12\x0e\n\x06grants\x18\x02 \x03(\t\x12&\n\x03ttl\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\"[\n\x19\x43reateAccessTokenResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\x12\x30\n\x0c\x61\x63\x63\x65ss_token\x18\x02 \x01(\x0b\x32\x1a.switchyard.v1.AccessToken\"(\n\x17ListAccessTokensRequest\x12\r\n\x05\x61\x66ter\x18\x01 \x01(\x03\"[\n\x18ListAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x0c\n\x04next\x18\x02 \x01(\x03\"&\n\x18RevokeAccessTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t\"0\n\x19RevokeAccessTokenResponse\x12\x13\n\x0bunconfirmed\x18\x01 \x03(\t\"7\n\x19MirrorAccessTokensRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x03\"\xb9\x01\n\x1aMirrorAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x0f\n\x07\x63luster\x18\x03 \x01(\t\x12\x0c\n\x04more\x18\x04 \x01(\x08\x12\x0e\n\x06purged\x18\x05 \x01(\x03\x12\'\n\x03now\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp2\xa8\x03\n\x06\x41\x63\x63\x65ss\x12\x66\n\x11\x43reateAccessToken\x12\'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12\x63\n\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a\'.switchyard.v1.ListAccessTokensResponse\x12\x66\n\x11RevokeAccessToken\x12\'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12i\n\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aswitchyard/v1/access.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x01\n\x0b\x41\x63\x63\x65ssToken\x12\n\n\x02id\x18\x01 \x01(\t\x12\x11\n\tprincipal\x18\x02 \x01(\t\x12\x0e\n\x06grants\x18\x03 \x03(\t\x12+\n\x07\x63reated\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\ncreated_by\x18\x05 \x01(\t\x12+\n\x07\x65xpires\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07revoked\x18\x07 \x01(\x08\x12\x0e\n\x06\x64igest\x18\x08 \x01(\t\x12\x10\n\x08\x64isabled\x18\t \x01(\x08\"e\n\x18\x43reateAccessTokenRequest\x12\x11\n\tprincipal\x18\x01 \x01(\t\x12\x0e\n\x06grants\x18\x02 \x03(\t\x12&\n\x03ttl\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\"[\n\x19\x43reateAccessTokenResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\x12\x30\n\x0c\x61\x63\x63\x65ss_token\x18\x02 \x01(\x0b\x32\x1a.switchyard.v1.AccessToken\"(\n\x17ListAccessTokensRequest\x12\r\n\x05\x61\x66ter\x18\x01 \x01(\x03\"[\n\x18ListAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x0c\n\x04next\x18\x02 \x01(\x03\"&\n\x18RevokeAccessTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t\"0\n\x19RevokeAccessTokenResponse\x12\x13\n\x0bunconfirmed\x18\x01 \x03(\t\"6\n\x1a\x43onfirmAccessTokensRequest\x12\x0b\n\x03ids\x18\x01 \x03(\t\x12\x0b\n\x03\x61ll\x18\x02 \x01(\x08\".\n\x1b\x43onfirmAccessTokensResponse\x12\x0f\n\x07\x65nabled\x18\x01 \x01(\x04\"7\n\x19MirrorAccessTokensRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x03\"\xb9\x01\n\x1aMirrorAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x0f\n\x07\x63luster\x18\x03 \x01(\t\x12\x0c\n\x04more\x18\x04 \x01(\x08\x12\x0e\n\x06purged\x18\x05 \x01(\x03\x12\'\n\x03now\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp2\x96\x04\n\x06\x41\x63\x63\x65ss\x12\x66\n\x11\x43reateAccessToken\x12\'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12\x63\n\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a\'.switchyard.v1.ListAccessTokensResponse\x12\x66\n\x11RevokeAccessToken\x12\'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12l\n\x13\x43onfirmAccessTokens\x12).switchyard.v1.ConfirmAccessTokensRequest\x1a*.switchyard.v1.ConfirmAccessTokensResponse\x12i\n\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,23 +35,27 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z(github.com/switchyard-log/switchyard/api'
   _globals['_ACCESSTOKEN']._serialized_start=111
-  _globals['_ACCESSTOKEN']._serialized_end=314
-  _globals['_CREATEACCESSTOKENREQUEST']._serialized_start=316
-  _globals['_CREATEACCESSTOKENREQUEST']._serialized_end=417
-  _globals['_CREATEACCESSTOKENRESPONSE']._serialized_start=419
-  _globals['_CREATEACCESSTOKENRESPONSE']._serialized_end=510
-  _globals['_LISTACCESSTOKENSREQUEST']._serialized_start=512
-  _globals['_LISTACCESSTOKENSREQUEST']._serialized_end=552
-  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_start=554
-  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_end=645
-  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_start=647
-  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_end=685
-  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_start=687
-  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_end=735
-  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_start=737
-  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_end=792
-  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_start=795
-  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_end=980
-  _globals['_ACCESS']._serialized_start=983
-  _globals['_ACCESS']._serialized_end=1407
+  _globals['_ACCESSTOKEN']._serialized_end=332
+  _globals['_CREATEACCESSTOKENREQUEST']._serialized_start=334
+  _globals['_CREATEACCESSTOKENREQUEST']._serialized_end=435
+  _globals['_CREATEACCESSTOKENRESPONSE']._serialized_start=437
+  _globals['_CREATEACCESSTOKENRESPONSE']._serialized_end=528
+  _globals['_LISTACCESSTOKENSREQUEST']._serialized_start=530
+  _globals['_LISTACCESSTOKENSREQUEST']._serialized_end=570
+  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_start=572
+  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_end=663
+  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_start=665
+  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_end=703
+  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_start=705
+  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_end=753
+  _globals['_CONFIRMACCESSTOKENSREQUEST']._serialized_start=755
+  _globals['_CONFIRMACCESSTOKENSREQUEST']._serialized_end=809
+  _globals['_CONFIRMACCESSTOKENSRESPONSE']._serialized_start=811
+  _globals['_CONFIRMACCESSTOKENSRESPONSE']._serialized_end=857
+  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_start=859
+  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_end=914
+  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_start=917
+  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_end=1102
+  _globals['_ACCESS']._serialized_start=1105
+  _globals['_ACCESS']._serialized_end=1639
 # @@protoc_insertion_point(module_scope)

@@ -34,6 +34,7 @@ class AccessToken(_message.Message):
     EXPIRES_FIELD_NUMBER: _builtins.int
     REVOKED_FIELD_NUMBER: _builtins.int
     DIGEST_FIELD_NUMBER: _builtins.int
+    DISABLED_FIELD_NUMBER: _builtins.int
     id: _builtins.str
     """The start of the digest. It is no secret."""
     principal: _builtins.str
@@ -42,6 +43,8 @@ class AccessToken(_message.Message):
     revoked: _builtins.bool
     digest: _builtins.str
     """The SHA-256 of the secret that ends the token's text, in hexadecimal."""
+    disabled: _builtins.bool
+    """It comes from a backup, and may have been revoked after that. It is refused until it is confirmed."""
     @_builtins.property
     def grants(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Each is read:LOGS, append:LOGS, fence:LOGS, admin:LOGS, db-read:LOGS, db-write:LOGS,
@@ -65,10 +68,11 @@ class AccessToken(_message.Message):
         expires: _timestamp_pb2.Timestamp | None = ...,
         revoked: _builtins.bool = ...,
         digest: _builtins.str = ...,
+        disabled: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["created", b"created", "expires", b"expires"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["created", b"created", "created_by", b"created_by", "digest", b"digest", "expires", b"expires", "grants", b"grants", "id", b"id", "principal", b"principal", "revoked", b"revoked"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["created", b"created", "created_by", b"created_by", "digest", b"digest", "disabled", b"disabled", "expires", b"expires", "grants", b"grants", "id", b"id", "principal", b"principal", "revoked", b"revoked"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -213,6 +217,50 @@ class RevokeAccessTokenResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___RevokeAccessTokenResponse: _TypeAlias = RevokeAccessTokenResponse  # noqa: Y015
+
+@_typing.final
+class ConfirmAccessTokensRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    IDS_FIELD_NUMBER: _builtins.int
+    ALL_FIELD_NUMBER: _builtins.int
+    all: _builtins.bool
+    """Every token that is disabled and has not been revoked."""
+    @_builtins.property
+    def ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    def __init__(
+        self,
+        *,
+        ids: _abc.Iterable[_builtins.str] | None = ...,
+        all: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["all", b"all", "ids", b"ids"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ConfirmAccessTokensRequest: _TypeAlias = ConfirmAccessTokensRequest  # noqa: Y015
+
+@_typing.final
+class ConfirmAccessTokensResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ENABLED_FIELD_NUMBER: _builtins.int
+    enabled: _builtins.int
+    """How many of those that were asked for are now enabled."""
+    def __init__(
+        self,
+        *,
+        enabled: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["enabled", b"enabled"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ConfirmAccessTokensResponse: _TypeAlias = ConfirmAccessTokensResponse  # noqa: Y015
 
 @_typing.final
 class MirrorAccessTokensRequest(_message.Message):

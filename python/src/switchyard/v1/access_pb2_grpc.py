@@ -51,6 +51,11 @@ class AccessStub:
                 request_serializer=switchyard_dot_v1_dot_access__pb2.RevokeAccessTokenRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_access__pb2.RevokeAccessTokenResponse.FromString,
                 _registered_method=True)
+        self.ConfirmAccessTokens = channel.unary_unary(
+                '/switchyard.v1.Access/ConfirmAccessTokens',
+                request_serializer=switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensResponse.FromString,
+                _registered_method=True)
         self.MirrorAccessTokens = channel.unary_unary(
                 '/switchyard.v1.Access/MirrorAccessTokens',
                 request_serializer=switchyard_dot_v1_dot_access__pb2.MirrorAccessTokensRequest.SerializeToString,
@@ -83,6 +88,13 @@ class AccessServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ConfirmAccessTokens(self, request, context):
+        """ConfirmAccessTokens enables tokens that a restore of the metadata has disabled.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def MirrorAccessTokens(self, request, context):
         """MirrorAccessTokens lets a service that is built on a log check its own
         callers. It needs admin on that log.
@@ -108,6 +120,11 @@ def add_AccessServicer_to_server(servicer, server):
                     servicer.RevokeAccessToken,
                     request_deserializer=switchyard_dot_v1_dot_access__pb2.RevokeAccessTokenRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_access__pb2.RevokeAccessTokenResponse.SerializeToString,
+            ),
+            'ConfirmAccessTokens': grpc.unary_unary_rpc_method_handler(
+                    servicer.ConfirmAccessTokens,
+                    request_deserializer=switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensResponse.SerializeToString,
             ),
             'MirrorAccessTokens': grpc.unary_unary_rpc_method_handler(
                     servicer.MirrorAccessTokens,
@@ -198,6 +215,33 @@ class Access:
             '/switchyard.v1.Access/RevokeAccessToken',
             switchyard_dot_v1_dot_access__pb2.RevokeAccessTokenRequest.SerializeToString,
             switchyard_dot_v1_dot_access__pb2.RevokeAccessTokenResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ConfirmAccessTokens(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Access/ConfirmAccessTokens',
+            switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensRequest.SerializeToString,
+            switchyard_dot_v1_dot_access__pb2.ConfirmAccessTokensResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -40,6 +40,8 @@ class AccessStub:
     ListAccessTokens: _grpc.UnaryUnaryMultiCallable[_access_pb2.ListAccessTokensRequest, _access_pb2.ListAccessTokensResponse]
     RevokeAccessToken: _grpc.UnaryUnaryMultiCallable[_access_pb2.RevokeAccessTokenRequest, _access_pb2.RevokeAccessTokenResponse]
     """RevokeAccessToken refuses the token from now on, and ends the streams that use it."""
+    ConfirmAccessTokens: _grpc.UnaryUnaryMultiCallable[_access_pb2.ConfirmAccessTokensRequest, _access_pb2.ConfirmAccessTokensResponse]
+    """ConfirmAccessTokens enables tokens that a restore of the metadata has disabled."""
     MirrorAccessTokens: _grpc.UnaryUnaryMultiCallable[_access_pb2.MirrorAccessTokensRequest, _access_pb2.MirrorAccessTokensResponse]
     """MirrorAccessTokens lets a service that is built on a log check its own
     callers. It needs admin on that log.
@@ -57,6 +59,8 @@ class AccessAsyncStub(AccessStub):
     ListAccessTokens: _aio.UnaryUnaryMultiCallable[_access_pb2.ListAccessTokensRequest, _access_pb2.ListAccessTokensResponse]  # type: ignore[assignment]
     RevokeAccessToken: _aio.UnaryUnaryMultiCallable[_access_pb2.RevokeAccessTokenRequest, _access_pb2.RevokeAccessTokenResponse]  # type: ignore[assignment]
     """RevokeAccessToken refuses the token from now on, and ends the streams that use it."""
+    ConfirmAccessTokens: _aio.UnaryUnaryMultiCallable[_access_pb2.ConfirmAccessTokensRequest, _access_pb2.ConfirmAccessTokensResponse]  # type: ignore[assignment]
+    """ConfirmAccessTokens enables tokens that a restore of the metadata has disabled."""
     MirrorAccessTokens: _aio.UnaryUnaryMultiCallable[_access_pb2.MirrorAccessTokensRequest, _access_pb2.MirrorAccessTokensResponse]  # type: ignore[assignment]
     """MirrorAccessTokens lets a service that is built on a log check its own
     callers. It needs admin on that log.
@@ -89,6 +93,14 @@ class AccessServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_access_pb2.RevokeAccessTokenResponse, _abc.Awaitable[_access_pb2.RevokeAccessTokenResponse]]:
         """RevokeAccessToken refuses the token from now on, and ends the streams that use it."""
+
+    @_abc_1.abstractmethod
+    def ConfirmAccessTokens(
+        self,
+        request: _access_pb2.ConfirmAccessTokensRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_access_pb2.ConfirmAccessTokensResponse, _abc.Awaitable[_access_pb2.ConfirmAccessTokensResponse]]:
+        """ConfirmAccessTokens enables tokens that a restore of the metadata has disabled."""
 
     @_abc_1.abstractmethod
     def MirrorAccessTokens(

@@ -105,6 +105,11 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossResponse.FromString,
                 _registered_method=True)
+        self.ConfirmLog = channel.unary_unary(
+                '/switchyard.v1.Admin/ConfirmLog',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogResponse.FromString,
+                _registered_method=True)
 
 
 class AdminServicer:
@@ -217,6 +222,14 @@ class AdminServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ConfirmLog(self, request, context):
+        """ConfirmLog gives the caller's word that a restored log was not deleted, and that
+        its policy and its cursors are right. That enables it, and lets it be trimmed again.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_AdminServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -289,6 +302,11 @@ def add_AdminServicer_to_server(servicer, server):
                     servicer.AcceptLoss,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.AcceptLossResponse.SerializeToString,
+            ),
+            'ConfirmLog': grpc.unary_unary_rpc_method_handler(
+                    servicer.ConfirmLog,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -670,6 +688,33 @@ class Admin:
             '/switchyard.v1.Admin/AcceptLoss',
             switchyard_dot_v1_dot_admin__pb2.AcceptLossRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.AcceptLossResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ConfirmLog(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/ConfirmLog',
+            switchyard_dot_v1_dot_admin__pb2.ConfirmLogRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.ConfirmLogResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -74,6 +74,10 @@ class AdminStub:
     """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
     ever does. Those positions then give LOST, and are never used again.
     """
+    ConfirmLog: _grpc.UnaryUnaryMultiCallable[_admin_pb2.ConfirmLogRequest, _admin_pb2.ConfirmLogResponse]
+    """ConfirmLog gives the caller's word that a restored log was not deleted, and that
+    its policy and its cursors are right. That enables it, and lets it be trimmed again.
+    """
 
 @_typing.type_check_only
 class AdminAsyncStub(AdminStub):
@@ -120,6 +124,10 @@ class AdminAsyncStub(AdminStub):
     AcceptLoss: _aio.UnaryUnaryMultiCallable[_admin_pb2.AcceptLossRequest, _admin_pb2.AcceptLossResponse]  # type: ignore[assignment]
     """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
     ever does. Those positions then give LOST, and are never used again.
+    """
+    ConfirmLog: _aio.UnaryUnaryMultiCallable[_admin_pb2.ConfirmLogRequest, _admin_pb2.ConfirmLogResponse]  # type: ignore[assignment]
+    """ConfirmLog gives the caller's word that a restored log was not deleted, and that
+    its policy and its cursors are right. That enables it, and lets it be trimmed again.
     """
 
 class AdminServicer(metaclass=_abc_1.ABCMeta):
@@ -248,6 +256,16 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
     ) -> _typing.Union[_admin_pb2.AcceptLossResponse, _abc.Awaitable[_admin_pb2.AcceptLossResponse]]:
         """AcceptLoss gives up the part of one segment that cannot be read. Nothing else
         ever does. Those positions then give LOST, and are never used again.
+        """
+
+    @_abc_1.abstractmethod
+    def ConfirmLog(
+        self,
+        request: _admin_pb2.ConfirmLogRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.ConfirmLogResponse, _abc.Awaitable[_admin_pb2.ConfirmLogResponse]]:
+        """ConfirmLog gives the caller's word that a restored log was not deleted, and that
+        its policy and its cursors are right. That enables it, and lets it be trimmed again.
         """
 
 def add_AdminServicer_to_server(servicer: AdminServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

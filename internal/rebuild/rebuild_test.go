@@ -1,0 +1,335 @@
+package rebuild_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/metastore/metastoretest"
+	"github.com/switchyard-log/switchyard/internal/rebuild"
+	"github.com/switchyard-log/switchyard/internal/rpc/rpctest"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+	"github.com/switchyard-log/switchyard/loop/looptest"
+)
+
+// The simulator judges whole restores. These scenarios make up their segments, so as to reach what it
+// cannot make or seldom does. One node rebuilds the log with the ID 1 from the shelves of an archive.
+
+const (
+	here, there = "file:///here", "file:///there"
+	gap         = 2_000_000_000_000
+)
+
+// A shelf is one placement.
+type shelf struct {
+	location string
+	batches  []batch.Batch
+	commit   loglet.Offset
+}
+
+// An archive is a [loglet.Lister] in memory. It takes no appends, so a log that is rebuilt stays as it was rebuilt.
+type archive struct {
+	loglet.Store
+	shelves map[uint64][]*shelf
+	down    string
+}
+
+func (a *archive) find(p loglet.Placement) *shelf {
+	for _, s := range a.shelves[p.ID] {
+		if s.location == p.Location || s.location == p.Mirror {
+			return s
+		}
+	}
+	return new(shelf)
+}
+
+func (a *archive) Locations() []string { return nil }
+
+func (a *archive) List(_ *loop.Task, location string) (all []loglet.Placement, _ error) {
+	if location == a.down {
+		return nil, errors.New("it is down")
+	}
+	for _, id := range slices.Sorted(maps.Keys(a.shelves)) {
+		if p := (loglet.Placement{ID: id, Location: location}); len(a.find(p).batches) > 0 {
+			all = append(all, p)
+		}
+	}
+	return all, nil
+}
+
+func (a *archive) Inspect(_ *loop.Task, p loglet.Placement) (loglet.Extent, error) {
+	return loglet.Extent{Tail: loglet.Offset(len(a.find(p).batches)), Commit: a.find(p).commit}, nil
+}
+
+func (a *archive) Read(_ *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	if batches := a.find(p).batches; int(r.From) < len(batches) {
+		return [][]byte{batches[r.From]}, nil
+	}
+	return nil, errors.New("no such batch")
+}
+
+func (a *archive) Fill(*loop.Task, loglet.Placement, loglet.Offset, loglet.Source) error {
+	return errors.New("it takes no writes")
+}
+
+func (a *archive) Delete(_ *loop.Task, p loglet.Placement) error {
+	delete(a.shelves, p.ID)
+	return nil
+}
+
+type scenario struct {
+	*loop.Task
+	t       *testing.T
+	archive archive
+	notes   rebuild.Notes
+	engine  *engine.Engine
+}
+
+// A segment is one that has been made up.
+type segment struct {
+	*shelf
+	description chain.Description
+}
+
+func tell(t *testing.T, script func(*scenario)) {
+	t.Parallel()
+	looptest.Run(t, func(task *loop.Task) {
+		script(&scenario{Task: task, t: t, archive: archive{shelves: map[uint64][]*shelf{}}, notes: rebuild.Notes{
+			Format: 1, Disk: 1, Nodes: []rebuild.NodeNote{{Name: "a"}},
+			Logs: []rebuild.LogNote{{ID: 1, Name: "log", Archives: []chain.Destination{{Protocol: api.ArchiveProtocol, Location: here}}}},
+		}})
+	})
+}
+
+// write makes a segment of one batch for each entry, after its checkpoint. The last batch is not known to be committed.
+func (s *scenario) write(d chain.Description, entries int) segment {
+	d.Log, d.Name, d.Layout = max(d.Log, 1), "log", chain.Layout{Protocol: "none", Replicas: 1}
+	d.Segment.ID, d.Segment.Sequencer, d.Segment.Origin.Time = s.NewID(), "a", s.Now()
+	d.Segment.Placement = loglet.Placement{Protocol: api.ArchiveProtocol, ID: d.Segment.ID, Location: here}
+	batches := batch.Checkpoint(d.Segment.ID, d.Segment.Start, s.Now(), d.Encode(), nil)
+	for range entries {
+		record := batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{[]byte("entry")})}
+		batches = append(batches, batch.Encode(d.Segment.ID, batches[len(batches)-1].End(), s.Now(), []batch.Record{record}))
+	}
+	written := segment{&shelf{here, batches, loglet.Offset(entries)}, d}
+	s.archive.shelves[d.Segment.ID] = []*shelf{written.shelf}
+	return written
+}
+
+// next describes a successor of the segment that keeps so many of its entries.
+func (s segment) next(entries int) chain.Description {
+	own, end := s.description.Segment, s.batches[entries].End()
+	return chain.Description{
+		Segment:  chain.Segment{Number: own.Number + 1, Start: end.Position},
+		Previous: &chain.Link{Number: own.Number, ID: own.ID, End: end}, LostTo: s.description.LostTo, Log: s.description.Log,
+	}
+}
+
+func (s *scenario) restore() {
+	kv := &metastoretest.Client{Store: new(metastoretest.Store)}
+	require.NoError(s.t, metastore.Restore(s.Task, kv, "none", metastore.NoBackup()))
+	copies, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
+	require.NoError(s.t, err)
+	notes, err := json.Marshal(s.notes)
+	require.NoError(s.t, err)
+	s.engine = engine.New(engine.Config{
+		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
+		Limits: writers.DefaultLimits, Notes: rebuild.File{Found: notes}, Logger: slog.New(slog.DiscardHandler),
+		Protocols: func(*engine.Engine) virtuallog.Protocols {
+			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
+		},
+	})
+	require.NoError(s.t, s.engine.Join(s.Task))
+}
+
+// expect waits for the chain to settle, and compares its ranges, of which a missing one has a question mark, and its hold.
+func (s *scenario) expect(ranges, hold string) *chain.Chain {
+	s.t.Helper()
+	s.Sleep(12 * time.Second)
+	c := s.engine.Store.Chain("log")
+	require.NotNil(s.t, c)
+	var got []string
+	for segment := range c.Segments.All() {
+		switch {
+		case segment.End == nil:
+			got = append(got, fmt.Sprint(segment.Start, "-", segment.Restored.Position))
+		case segment.Unplaced():
+			got = append(got, fmt.Sprint(segment.Start, "?", segment.End.Position))
+		case !segment.Empty():
+			got = append(got, fmt.Sprint(segment.Start, "-", segment.End.Position))
+		}
+	}
+	require.Equal(s.t, ranges, strings.Join(got, " "))
+	if hold == "" {
+		require.NoError(s.t, c.Refusal())
+	} else {
+		require.ErrorContains(s.t, c.Refusal(), hold)
+		require.Contains(s.t, s.engine.Problems(s.Task), c.Refusal().Error())
+	}
+	return c
+}
+
+func TestASegmentEndsWhereItsSuccessorSaysAndTheLastWhereItsBytesDo(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 9)
+		s.write(first.next(5), 4) // It was sealed as empty, so all of it is ghosts.
+		third := first.next(5)
+		third.Segment.Number++
+		s.write(third, 3)
+		s.restore()
+		s.expect("0-5 5-8", "")
+		require.Len(t, s.archive.shelves, 2, "the empty segment has been collected")
+	})
+}
+
+func TestASuccessorThatWasDroppedIsIgnored(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 9)
+		before := s.write(first.next(9), 3)
+		winner := first.next(6)
+		winner.Dropped = []uint64{before.description.Segment.ID, s.write(first.next(8), 3).description.Segment.ID}
+		s.write(winner, 1)
+		s.restore()
+		s.expect("0-6 6-7", "")
+	})
+}
+
+func TestTwoSuccessorsOfWhichNeitherDropsTheOtherDecideNothing(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 9)
+		s.write(first.next(6), 0)
+		s.write(first.next(6), 0)
+		s.restore()
+		s.expect("0-6 6-6", "two segments claim")
+	})
+}
+
+func TestWhileANodeIsSilentTheLogEndsAtItsCommitPointAndNothingIsCollected(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Nodes = append(s.notes.Nodes, rebuild.NodeNote{Name: "b"})
+		s.notes.Logs[0].Trim = 4
+		s.write(s.write(chain.Description{}, 4).next(4), 5)
+		s.restore()
+		s.expect("4-8", "b may hold a later part")
+		require.Len(t, s.archive.shelves, 2)
+
+		require.NoError(t, s.engine.Keeper.Retire(s.Task, "b"))
+		s.expect("4-8", "b may hold a later part") // Retiring a node is not its answer.
+	})
+}
+
+func TestADiskThatWasReplacedIsNoAnswer(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Disk = 2
+		s.write(chain.Description{}, 5)
+		s.restore()
+		s.expect("0-4", "on a disk that was lost")
+	})
+}
+
+func TestALogDoesNotGoOnBelowWhatANodeSawCommitted(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.write(chain.Description{}, 5)
+		s.notes.Logs[0].Open = chain.Link{Number: 1, ID: 77, End: batch.Edge{Offset: 3, Position: 7}}
+		s.restore()
+		s.expect("0-4", "it had reached position 7")
+	})
+}
+
+func TestMissingSegmentsAreNotTakenForTrimmedOnesAndAreFoundLater(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 9)
+		first.commit = 4
+		second := s.write(first.next(6), 4)
+		s.write(second.next(4), 2)
+		second.location = "not mounted"
+		s.restore()
+		s.expect("0-3 3?10 10-12", "from position 3")
+
+		second.location = here
+		s.expect("0-6 6-10 10-12", "")
+	})
+}
+
+func TestAcceptingTheLossOfMissingSegmentsLeavesNoGapAtTheTail(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 6)
+		s.write(first.next(6), 2)
+		first.location = "gone"
+		s.restore()
+		s.expect("0?6 6-8", "from position 0")
+
+		for number, want := range map[uint64]batch.Position{0: 6, 1: 0} {
+			_, to, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, number, new(batch.Position))
+			require.NoError(t, err)
+			require.Equal(t, want, to)
+		}
+		require.EqualValues(t, 6, s.expect("6-8", "").LostTo)
+	})
+}
+
+func TestSegmentsThatWereGivenUpDoNotComeBackAsTheTail(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 6)
+		s.write(s.write(first.next(6), 2).next(2), 2) // Their machines were away when the loss was accepted.
+		resumed := first.next(5)
+		resumed.Segment.Start, resumed.LostTo = gap, gap
+		s.write(resumed, 1)
+		s.restore()
+		s.expect(fmt.Sprint("0-5 ", gap, "-", gap+1), "")
+	})
+}
+
+func TestAMirrorAnswersForAnArchiveThatIsDown(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Logs[0].Archives[0].Mirror, s.archive.down = there, here
+		first := s.write(chain.Description{}, 6)
+		second := s.write(first.next(6), 1)
+		first.location, second.location = there, there
+		s.restore()
+		sealed := s.expect("0-6 6-7", "").Segment(0)
+		require.Equal(t, []any{here, there, false}, []any{sealed.Placement.Location, sealed.Placement.Mirror, sealed.Whole})
+	})
+}
+
+func TestAnotherClustersLogInTheSameArchiveIsLeftAlone(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.write(chain.Description{}, 3)
+		s.Sleep(time.Second)
+		s.write(s.write(chain.Description{Log: 2}, 8).next(8), 1)
+		s.restore()
+		s.expect("0-3", "")
+		require.Len(t, s.archive.shelves, 3)
+	})
+}
+
+func TestADeletionCountsUnlessTheLogWentOn(t *testing.T) {
+	for number, hold := range map[uint64]string{0: "", 1: "is disabled"} {
+		t.Run(fmt.Sprint("at segment ", number), func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				s.write(s.write(chain.Description{}, 3).next(3), 0)
+				s.notes.Deletions = []rebuild.Deletion{{Log: 1, Number: number}}
+				s.restore()
+				s.expect("0-3 3-3", hold)
+			})
+		})
+	}
+}

@@ -1,0 +1,69 @@
+# Rebuilding the chains from the segments
+
+**Question.** How can the logs go on after the metadata store is lost, with an old backup or with none, without losing an entry or showing a ghost?
+**Answer.** Each segment describes itself, each node keeps notes of what no segment shows, and a log goes on only when everything that could hold a later segment has answered.
+**Commits.** `batch, chain, sequencer: a segment's first batch describes the segment`; `loglet: a protocol without members can list what it holds`; `rebuild: make the chains again from the disks and the archives`; `sim, verify: lose and restore the metadata store`
+
+## The problem
+
+[The first restore](restore.md) trusted the backup's chains. It gave up all that followed the backup, and also all that had moved since: with an archive policy or a
+migration, 0 of 100 entries from *before* the backup could be read, although every byte was intact. Copies have random names, which only the store knew.
+
+## Where the description goes
+
+A batch of its own at offset 0 was tried first. A disk writes whatever has arrived as one group, so the checkpoint then waited for a second fsync, in every handover.
+The test in which trimming frees full disks failed too, because opening a segment now took two writes. So the description is a field of the first batch, whatever that batch is.
+
+Only stripe 0 of a striped segment has that batch. The other files are known by the segment's ID in each batch, and their stripe by comparing two batches' offsets in the
+file with their offsets in the segment. A header for each file was the alternative. It would have changed the disk's format, and done nothing for `etcd` or the archive.
+
+A description links to the last predecessor that is not empty, since an empty segment is deleted at once.
+
+## What no segment can say
+
+Descriptions alone left four questions open, and each wrong answer loses data or gives a position twice.
+
+| Question | Answer, in each node's `notes.json` |
+|---|---|
+| Who else might have a later segment? | The nodes, and whether this disk still has all that was placed on it |
+| Were the oldest segments trimmed, or are they lost? | The trim point. A node saves its notes before it deletes a copy |
+| Where is the archive, if the move was asked for after the last segment opened? | The archives that each log uses |
+| Was the log deleted? | Deletions, which the nodes note before the store's compare-and-swap |
+
+Without the last of these every log "may have been deleted", and each would need a confirmation. The notes also have each log's last commit point, at most 10 s old.
+A log whose copies end below it is held, which catches an `etcd` cluster that comes back empty. The notes replace the folder's record of the furthest gap.
+
+The notes had the cursors too at first. A log can have 131,072 of those, so a restore pauses all trimming until `log confirm` instead.
+
+## Who must answer
+
+A committed batch is on a majority, so with three replicas one silent node could be tolerated. But the log may have been swapped to one replica, on that very node, and
+no other disk would say so. Announcing that swap in the segment before would close the hole, at the price of another step in the handover. It was not built: the
+rule is every node, and a log with a silent node gives up only what lies beyond its last recorded commit point. `backup --store-lost` avoids even that.
+
+When all have answered, the last segment ends where its bytes stop. The lost chain may have ended it lower, but a successor that left no description had acknowledged nothing.
+An ordinary seal cannot find that end: the segment may have moved, and a seal takes the first majority's word, which may come from copies that a rebuild has only just named.
+So the rebuild takes the highest tail in the inventories, and copies it to a majority itself.
+
+## Once, or in rounds
+
+Rebuilding once, before the store opens, needs no change to the mirrors. But every log then waits for the slowest node, and a node that comes after the operator has stopped
+waiting needs a second restore. So it runs in rounds, and each round's chain is evidence for the next. A backup is just the first such chain.
+
+A chain of thousands of segments does not fit one transaction. Writing it as a series of shorter valid chains would have shown readers a log that shrinks. Its segments go
+under a new prefix instead, which mirrors keep aside until the head that names the prefix arrives.
+
+## What the simulator found
+
+A fifth of the seeds lose the store once or twice under load, with the nemesis still at work and up to all of the nodes late. These were mistakes of the first version:
+
+- A segment whose successor was on a silent node ended at its commit point, and a later round took that end for exact. If the missing stretch had no entries, nothing corrected it.
+- A reader kept its place while such a segment grew, and would have skipped entries.
+- A name that no answering node knew got `NO_SUCH_LOG`, although a silent node had the log. It is now refused until every node has answered or is retiring.
+- A node that had heard from fewer than another never stored its chain, even if it had heard from someone new. That one stayed "unanswered", and the loss could not be accepted.
+- A loss that was accepted below the trim point could never be handed over. That one was older than the rebuild.
+
+## Left out
+
+Once a loss is accepted, the log is not rebuilt again. A node that returns then with missing history needs another restore. Copies of segments that no description names
+are never deleted. A node that joined in the store's last moments, and is in nobody's notes, is not waited for.
