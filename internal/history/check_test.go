@@ -215,6 +215,12 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 			s.read(0, s.entries(s.acked(one, 0)))
 			s.chain(&api.Segment{Number: 1, End: new(uint64(1))})
 		}},
+		{"a restore moves a boundary that the next segment had gone on from", NoGhost, func(s *story) {
+			s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2})
+			s.read(0, s.entries(s.acked(one, 0)))
+			s.Restored(s.now(), s.now())
+			s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 1})
+		}},
 		{"a reader sees what the seal then cuts off", NoGhost, func(s *story) {
 			s.read(0, s.entries(s.lost(one)))
 			s.chain(&api.Segment{Number: 1})
@@ -377,5 +383,17 @@ func TestASearchThatRanOutOfTimeIsNotOK(t *testing.T) {
 		if got := report.Verdict(Linearizable); got == "ok" {
 			t.Errorf("%+v is %s", report, got)
 		}
+	}
+}
+
+func TestARestoreMayLengthenASegmentWhoseSuccessorWasNeverWrittenTo(t *testing.T) {
+	s := newStory()
+	inFlight := s.lost(one)
+	s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2})
+	s.Restored(s.now(), s.now())
+	s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 1})
+	s.read(0, s.entries(inFlight))
+	if report := s.history.Check(); report.Violations > 0 {
+		t.Error(report.Examples)
 	}
 }

@@ -35,6 +35,7 @@ type sparse struct {
 	Strays      []sighting
 	Trims       []trim
 	Segments    []segment
+	Restores    []restore
 }
 
 // The numbers by which the end of a call names its beginning.

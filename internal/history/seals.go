@@ -17,13 +17,14 @@ func (c *checker) checkSeals() {
 			c.fail(NoGhost, s.Ended, "a boundary of segment %d was shown at both position %d and %d", number, was, position)
 		}
 	}
-	for _, s := range c.Segments {
+	segments := c.bindingSegments()
+	for _, s := range segments {
 		fix(starts, s, s.Number, s.Start)
 		if s.Sealed {
 			fix(ends, s, s.Number, s.End)
 		}
 	}
-	for _, s := range c.Segments {
+	for _, s := range segments {
 		if end, found := ends[s.Number-1]; found && end != s.Start {
 			c.fail(NoGaps, s.Ended, "segment %d starts at position %d, and the one before it ends at %d", s.Number, s.Start, end)
 		}

@@ -45,7 +45,9 @@ func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (revision Revisi
 // DisabledAccessTokens returns those that wait to be confirmed or revoked.
 func (s *Store) DisabledAccessTokens(t *loop.Task) (disabled []AccessToken) {
 	if s.restoration.ID != 0 {
-		s.Aside(t, func() { disabled = s.Tokens.Where(func(token *AccessToken) bool { return token.Disabled && token.Revoked.IsZero() }) })
+		s.Aside(t, func() {
+			disabled = s.Tokens.Where(func(token *AccessToken) bool { return token.Disabled && token.Revoked.IsZero() })
+		})
 	}
 	return disabled
 }

@@ -23,7 +23,7 @@ type auditor struct {
 	w *world
 	// truth is the metadata store as it is now.
 	truth    *metastore.Store
-	versions map[int64]*chain.Chain
+	versions map[version]*chain.Chain
 	logs     map[uint64]*auditedLog // by the ID of the chain
 
 	// cursors are those that a client has been told are set, and has not begun to change.
@@ -32,23 +32,35 @@ type auditor struct {
 	sealTimes map[uint64]time.Duration
 
 	dossiers map[uint64]*dossier // by the ID of the placement
+	// bySegment has those that a chain has had, by the ID of the segment.
+	bySegment map[uint64]*dossier
+	// lost has the chains of the last store that was lost, by name.
+	lost map[string]*chain.Chain
 	// proposals are the placements that have been prepared, oldest first.
 	proposals []*dossier
 	// handingOver is broadcast when a handover begins, for those who want to be in its way.
 	handingOver loop.Signal
 }
 
+// A version is one of a log's chains. A restore writes those of several logs at one revision.
+type version struct {
+	log      string
+	revision int64
+}
+
 type auditedLog struct {
 	chain *chain.Chain
 	// table has had every batch of every sealed segment, and never a checkpoint.
 	table *writers.Table
+	// forfeited is set once a loss has been accepted, after which the table is not followed.
+	forfeited bool
 }
 
 func newAuditor(w *world) *auditor {
-	a := &auditor{w: w, versions: map[int64]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
+	a := &auditor{w: w, versions: map[version]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
 	a.sealTimes = map[uint64]time.Duration{}
-	a.truth = metastore.New(rpc.NewEndpoint(w.outside.loop, "auditor", nil), omniscient{w.store}, slog.New(slog.DiscardHandler))
-	a.truth.OnChain(a.chainChanged)
+	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
+	a.watchStore()
 	w.net.addRule(func(m *message) bool {
 		w.reachIf(Repaired, m.method == "quorum.repair")
 		return false
@@ -56,13 +68,25 @@ func newAuditor(w *world) *auditor {
 	return a
 }
 
+func (a *auditor) watchStore() {
+	a.truth = metastore.New(rpc.NewEndpoint(a.w.outside.loop, "auditor", nil), omniscient{a.w.store}, slog.New(slog.DiscardHandler))
+	a.truth.OnChain(a.chainChanged)
+	clear(a.versions)
+	for _, c := range a.truth.Chains() { // A restored store begins with those of a backup.
+		a.chainChanged(c.Name)
+	}
+}
+
 func (a *auditor) chainChanged(name string) {
 	w, c := a.w, a.truth.Chain(name)
 	if c == nil {
 		return
 	}
-	a.versions[c.Version] = c
+	a.versions[version{name, c.Version}] = c
 	log := a.logs[c.ID]
+	if a.restoring(log, c) {
+		return
+	}
 	if log == nil {
 		log = &auditedLog{chain: c, table: writers.NewTable(w.plan.Limits)}
 		a.logs[c.ID] = log
@@ -121,6 +145,8 @@ func sameSpan(a, b *chain.Segment) bool {
 func (a *auditor) opened(log *auditedLog) {
 	open := log.chain.Open()
 	d := a.dossiers[open.Placement.ID]
+	d.segment, a.bySegment[open.ID] = open, d
+	d.logID = log.chain.ID
 	d.log, d.checkpoint = log.chain.Name, log.table.Checkpoint()
 	a.w.reachIf(BornSealed, slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool { return m.Run == 0 }))
 	a.w.tracef(Story, d.log, "opens segment %d at position %d: %s on %v, sequencer %s, standby %s (%s)",
@@ -139,7 +165,8 @@ func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
 	for _, b := range d.batches[:end] {
 		log.table.Apply(b)
 	}
-	for i, b := range d.batches { // Only a checkpoint that is still being written will be looked at again.
+	d.segment = s
+	for i, b := range d.batches[:end] { // Only a checkpoint that is still being written will be looked at again.
 		if b.Kind() != batch.CheckpointPart {
 			d.batches[i] = nil
 		}
@@ -166,7 +193,7 @@ func (a *auditor) watchMirror(n *node) {
 		if c == nil {
 			return
 		}
-		want := a.versions[c.Version]
+		want := a.versions[version{name, c.Version}]
 		if want == nil || c.Version <= latest[name] || c.Trim != want.Trim || !slices.EqualFunc(slices.Collect(c.Segments.All()), slices.Collect(want.Segments.All()), sameSpan) {
 			a.w.violate("%s went from version %d of log %s to a version %d that is older, or not the store's", n.name, latest[name], name, c.Version)
 		}

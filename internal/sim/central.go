@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/loglet"
@@ -26,9 +28,13 @@ type central struct {
 type centralSegment struct {
 	batches []func([]byte) []byte // packed
 	sealed  bool
+	// placement is set once it has a batch, and commit is the highest commit point that came with one.
+	placement loglet.Placement
+	commit    loglet.Offset
 }
 
-func (s *centralSegment) add(batches [][]byte) {
+func (s *centralSegment) add(p loglet.Placement, batches [][]byte) {
+	s.placement, s.commit = p, loglet.Offset(len(s.batches))
 	for _, b := range batches {
 		s.batches = append(s.batches, pack(b))
 	}
@@ -117,7 +123,7 @@ func (c centralLoglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offs
 	}
 	return c.do(t, "central.fill", p, func(s *centralSegment) error {
 		s.batches, s.sealed = nil, true
-		s.add(all)
+		s.add(p, all)
 		return nil
 	})
 }
@@ -158,7 +164,7 @@ func (a *centralAppender) write(t *loop.Task) {
 		if a.err == nil {
 			a.err = a.do(t, "central.append", a.placement, func(s *centralSegment) error {
 				if !s.sealed {
-					s.add(batches)
+					s.add(a.placement, batches)
 				}
 				return s.checkOpen()
 			})
@@ -172,3 +178,41 @@ func (a *centralAppender) write(t *loop.Task) {
 func (a *centralAppender) Failing() []string { return nil }
 
 func (a *centralAppender) Close() { a.writer.Cancel() }
+
+// A centralLister is the [loglet.Lister] of the segments that the service holds for one protocol.
+type centralLister struct {
+	service  centralLoglet
+	protocol string
+}
+
+// An archive is the service as a protocol that takes no appends.
+type archive struct {
+	loglet.Store
+	loglet.Lister
+}
+
+// A listedSpy is a spy on a loglet that is a [loglet.Lister].
+type listedSpy struct {
+	spy
+	loglet.Lister
+}
+
+func (c centralLister) Locations() []string { return []string{""} }
+
+func (c centralLister) List(t *loop.Task, _ string) ([]loglet.Placement, error) {
+	return call(t, c.service.p, centralName, "central.list", centralTimeout, func() (all []loglet.Placement, _ error) {
+		for _, id := range slices.Sorted(maps.Keys(c.service.segments)) {
+			if s := c.service.segments[id]; len(s.batches) > 0 && s.placement.Protocol == c.protocol {
+				all = append(all, loglet.Placement{ID: id})
+			}
+		}
+		return all, nil
+	})
+}
+
+func (c centralLister) Inspect(t *loop.Task, p loglet.Placement) (loglet.Extent, error) {
+	return call(t, c.service.p, centralName, "central.inspect", centralTimeout, func() (loglet.Extent, error) {
+		s := c.service.segment(p)
+		return loglet.Extent{Tail: loglet.Offset(len(s.batches)), Commit: s.commit}, nil
+	})
+}

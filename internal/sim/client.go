@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -184,4 +185,7 @@ func (c *client) showChain() {
 	c.record.SawChain(c.now, c.now, segments)
 }
 
-func (c *client) chain() *chain.Chain { return c.audit.truth.Chain(c.name) }
+// chain is the store's or, until a restore has found the log, the lost store's.
+func (c *client) chain() *chain.Chain {
+	return cmp.Or(c.audit.truth.Chain(c.name), c.audit.lost[c.name])
+}

@@ -54,7 +54,7 @@ func (l *workload) changeCursor(t *loop.Task, held *heldCursor) {
 
 func (a *auditor) checkCursors(c *chain.Chain) {
 	for _, held := range a.cursors {
-		if held.log != c.Name || held.position == nil {
+		if held.log != c.Name || held.position == nil || c.TrimPaused || c.Hold != nil {
 			continue
 		}
 		a.w.reachIf(CursorHeld, c.Trim == *held.position && c.TrimWish > c.Trim)

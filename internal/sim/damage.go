@@ -52,7 +52,9 @@ func (m *machine) wipe() {
 }
 
 // backUp returns the folder as a power cut would leave it now.
-func (m *machine) backUp() folder { return folder{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd} }
+func (m *machine) backUp() folder {
+	return folder{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd, m.notes}
+}
 
 // restore gives a machine that is down its disk as it once was.
 func (m *machine) restore(earlier folder) {
@@ -103,11 +105,11 @@ func (m *machine) restorePart(earlier folder) {
 }
 
 func (m *machine) restoreSegments(earlier folder) {
-	m.restore(folder{earlier.fs, m.disk, m.counter, m.etcd})
+	m.restore(folder{earlier.fs, m.disk, m.counter, m.etcd, m.notes})
 }
 
 func (m *machine) restoreCounter(earlier folder) {
-	m.restore(folder{m.fs, m.disk, earlier.counter, m.etcd})
+	m.restore(folder{m.fs, m.disk, earlier.counter, m.etcd, m.notes})
 }
 
 // restoreCopy puts back all the files of one copy, or removes them if it had none then.
@@ -130,7 +132,7 @@ func (m *machine) restoreCopy(earlier folder) {
 			fs.CopyFrom(earlier.fs, f.Name)
 		}
 	}
-	m.restore(folder{fs, m.disk, m.counter, m.etcd})
+	m.restore(folder{fs, m.disk, m.counter, m.etcd, m.notes})
 }
 
 func must(err error) {

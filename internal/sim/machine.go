@@ -15,7 +15,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/vouch"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loglet/quorum"
 	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
@@ -36,6 +35,8 @@ type machine struct {
 	clockError time.Duration
 	// leaving is set once an operator means to retire it.
 	leaving bool
+	// absent is set while nobody starts it, after the metadata store was lost.
+	absent bool
 	// backup is its folder at a time since which every witness has heard from it.
 	backup folder
 }
@@ -47,6 +48,8 @@ type folder struct {
 	// counter is its witness's record.
 	counter []byte
 	etcd    etcdFolder
+	// notes are what it remembers of the metadata store.
+	notes []byte
 }
 
 func (w *world) newFolder() folder { return folder{fs: memfs.New(), disk: w.Uint64() | 1} }
@@ -94,7 +97,7 @@ func (m *machine) ready() bool { return m.node != nil && m.node.ready }
 
 // start wires a node together as package node does, unless one is running.
 func (m *machine) start() {
-	if m.node != nil {
+	if m.node != nil || m.absent {
 		return
 	}
 	w := m.w
@@ -115,6 +118,7 @@ func (m *machine) start() {
 		Self:     metastore.Node{Name: m.name, Address: m.name, Zone: m.zone, Disk: m.disk},
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
+		Notes: m.notesFile(),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
 			replica.Serve(e.Endpoint)
@@ -122,8 +126,8 @@ func (m *machine) start() {
 			return virtuallog.Protocols{
 				"quorum":    spy{fast, n.process},
 				"striped":   spy{striped.New(n.loop, "quorum", fast), n.process},
-				centralName: spy{centralLoglet{w.central, n.process}, n.process},
-				archiveName: struct{ loglet.Store }{centralLoglet{w.central, n.process}},
+				centralName: listedSpy{spy{centralLoglet{w.central, n.process}, n.process}, centralLister{centralLoglet{w.central, n.process}, centralName}},
+				archiveName: archive{centralLoglet{w.central, n.process}, centralLister{centralLoglet{w.central, n.process}, archiveName}},
 			}
 		},
 	})

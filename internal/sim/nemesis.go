@@ -41,7 +41,7 @@ func (w *world) startNemesis() *nemesis {
 
 // victim favours the machines that an open segment depends on.
 func (w *world) victim() *machine {
-	open := pick(w.dice, w.audit.truth.Chains()...).Open()
+	open := pick(w.dice, w.audit.chains()...).Open()
 	names := append(open.Placement.Nodes(), open.Sequencer, open.Sequencer, pick(w.dice, w.machines...).name)
 	return w.machine(pick(w.dice, names...))
 }

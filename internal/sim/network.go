@@ -131,6 +131,7 @@ func (from *node) Send(to string, f rpc.Frame) {
 	n := from.w.net
 	n.send(&message{from: from.name, to: to, method: n.methodOf(f), frame: f, arrive: func() {
 		switch m := n.w.machine(to); {
+		case from.store != n.w.store: // The cluster has been restored since, and has another identity.
 		case m.node != nil:
 			node := m.node
 			node.deliver(func() { node.engine.Receive(from.name, f) })
@@ -168,6 +169,9 @@ func request[T any](p *process, service, method string, timeout time.Duration, s
 	}
 	stop := p.After(timeout, func() { finish(*new(T), loop.ErrTimeout) })
 	net.send(&message{from: p.name, to: service, method: method, arrive: func() {
+		if p.store != p.w.store {
+			return // A restore takes far longer than any request is under way.
+		}
 		serve(func(value T, err error) {
 			net.send(&message{from: service, to: p.name, method: method + replySuffix, arrive: func() {
 				p.deliver(func() {

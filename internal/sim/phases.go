@@ -40,8 +40,8 @@ func (w *world) direct(t *loop.Task) {
 	}
 	if w.plan.Combination {
 		w.holdCombination(t, loads)
-	} else {
-		w.torment(t, loads)
+	} else if !w.torment(t, loads) {
+		return
 	}
 	core, healed := w.healMajority(), w.now
 	for _, l := range loads {
@@ -71,7 +71,7 @@ func (w *world) direct(t *loop.Task) {
 }
 
 // torment lets the nemesis do its worst for a while, and then undoes it all.
-func (w *world) torment(t *loop.Task, loads []*workload) {
+func (w *world) torment(t *loop.Task, loads []*workload) (goesOn bool) {
 	loads[0].churn()
 	if w.plan.Vouching && slices.ContainsFunc(w.plan.Faults, func(name string) bool { return strings.HasPrefix(name, "older-") }) {
 		t.Sleep(w.between(time.Millisecond, 100*time.Millisecond))
@@ -82,6 +82,9 @@ func (w *world) torment(t *loop.Task, loads []*workload) {
 	}
 	n := w.startNemesis()
 	t.Sleep(w.plan.Length)
+	if n = w.loseMetadata(t, n, loads); n == nil {
+		return false
+	}
 	if w.chance(0.03) { // Whatever is broken stays so, until every patience has run out.
 		n.task.Cancel()
 		n.undoAfter(forever, w.cut(across(n.victim().name)))
@@ -89,6 +92,7 @@ func (w *world) torment(t *loop.Task, loads []*workload) {
 	}
 
 	n.relent()
+	return true
 }
 
 // settle heals everything, and requires the keepers to finish. Then it destroys

@@ -42,6 +42,8 @@ type plan struct {
 	Vouching bool
 	// Combination is set in a run that checks the sixth promise, in place of the nemesis.
 	Combination bool
+	// Restores is how many times the metadata store is lost.
+	Restores int
 	// Scrutiny is the share of commits that are checked against the disks.
 	Scrutiny float64
 }
@@ -99,6 +101,7 @@ func drawPlan(random *rand.Rand) plan {
 			}
 		}
 	}
+	p.Restores = pick(d, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2)
 	return p
 }
 

@@ -19,7 +19,9 @@ type process struct {
 	w    *world
 	name string
 	loop *loop.Loop
-	skew time.Duration
+	// store is the metadata store that the cluster had when the process started.
+	store *store
+	skew  time.Duration
 
 	due      []func()
 	draining bool // or about to
@@ -71,7 +73,7 @@ func (g *gate) close(c *clock) (open func()) {
 }
 
 func (w *world) newProcess(name string) *process {
-	p := &process{w: w, name: name, skew: time.Duration(w.Int64N(int64(rightClocks)))}
+	p := &process{w: w, name: name, store: w.store, skew: time.Duration(w.Int64N(int64(rightClocks)))}
 	p.loop = loop.New(p, rand.NewPCG(w.Uint64(), w.Uint64()))
 	w.processes = append(w.processes, p)
 	return p

@@ -18,6 +18,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/history"
@@ -63,6 +64,8 @@ type world struct {
 	unpacked int
 
 	history history.History
+	// excused are the promises that an accepted loss has made void.
+	excused []history.Promise
 	audit   *auditor
 	result  Result
 }
@@ -97,7 +100,9 @@ func (w *world) play(script func()) (result Result) {
 	script()
 	report := w.history.Check()
 	for _, v := range report.Examples {
-		w.result.Violations = append(w.result.Violations, v.String())
+		if !slices.Contains(w.excused, v.Promise) {
+			w.result.Violations = append(w.result.Violations, v.String())
+		}
 	}
 	w.result.Reached[Acknowledged] = report.Appends
 	w.result.Reached[SealInFlight] = report.SealsInFlight

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -29,6 +30,11 @@ type dossier struct {
 	// checkpoint with which it must open.
 	log        string
 	checkpoint []byte
+	// segment is as the chain last opened or ended it, in the log with that ID.
+	segment *chain.Segment
+	logID   uint64
+	// decided is the length that a rebuild has given it, and filled the length that one was about to, if any has.
+	decided, filled loglet.Offset
 }
 
 func (s spy) Prepare(t *loop.Task, p loglet.Placement) error {
@@ -87,6 +93,13 @@ func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	return tail, err
 }
 
+func (s spy) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
+	if a := s.p.w.audit; a.truth.Restoring() && a.dossiers[p.ID] != nil {
+		a.dossiers[p.ID].filled = max(a.dossiers[p.ID].filled, length)
+	}
+	return s.Loglet.Fill(t, p, length, source)
+}
+
 type spiedAppender struct {
 	loglet.Appender
 	w *world
@@ -103,7 +116,7 @@ func (a *spiedAppender) Append(raw []byte, done func(error)) {
 		for _, b := range a.batches {
 			table = append(table, b.Body()...)
 		}
-		if !bytes.Equal(table, a.checkpoint) {
+		if !bytes.Equal(table, a.checkpoint) && !a.w.audit.logs[a.logID].forfeited {
 			a.w.violate("a segment of log %s opens with a writers' table that a replay of the whole log does not give", a.log)
 		}
 	}

@@ -89,8 +89,10 @@ func (l *workload) write(t *loop.Task) {
 		for range 1 + l.IntN(l.plan.Window) {
 			w.add(l.drawBatch(), l.plan.EntryBytes)
 		}
-		for !w.flush(t, m, l.patience()) {
-			m = l.anyMachine()
+		for sent := l.now; !w.flush(t, m, l.patience()); sent = l.now {
+			if m = l.anyMachine(); l.now-sent < time.Millisecond {
+				t.Sleep(5 * time.Millisecond) // A refusal takes almost no simulated time.
+			}
 		}
 		if old := pick(l.dice, w.sent...); l.chance(0.1) {
 			w.send(t, l.anyMachine(), l.patience(), old)

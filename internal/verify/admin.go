@@ -17,12 +17,14 @@ const swapEvent = "swap"
 // atOnce is how soon a node of a sound cluster gives its status.
 const atOnce = 200 * time.Millisecond
 
+// cursor holds back each trim until its range has been read.
+const cursor = "verify"
+
 // trim keeps the last few seconds of a log, and now and then nothing at all.
 //
 // A trim destroys evidence, so each range is read once more before it goes. That
 // read comes after the trim has been asked for, while a cursor holds it back.
 func (w *workload) trim(t *target, rng *rand.Rand) {
-	const cursor = "verify"
 	if !w.insist(w.gateways[0].client.Log(t.name).SetCursor(w.waiting, cursor, 0), "setting a cursor on %s", t.name) {
 		return
 	}

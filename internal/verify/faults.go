@@ -122,6 +122,7 @@ var faultKinds = []faultKind{
 	{name: "disk-slow", weight: 2, survivable: true, inject: onDisk(limp)},
 	{name: "cursor-storm", weight: 3, survivable: true, inject: (*nemesis).cursorStorm},
 	{name: "combination", weight: 3, inject: (*nemesis).combine},
+	{name: "lose-metadata", weight: 2, inject: (*nemesis).loseMetadata},
 	{name: "swap-storm", weight: 12, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		swappers := 1 + rng.IntN(3)
 		return fmt.Sprint(swappers, " at a time"), repeat(rng, swappers, func(ctx context.Context, rng *rand.Rand) {

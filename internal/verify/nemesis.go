@@ -28,6 +28,9 @@ type nemesis struct {
 	// inForce counts the faults that are yet to be undone, and spoilt is set if this round has cost a disk.
 	inForce int
 	spoilt  bool
+	// backup is the file of the last backup of the metadata, and lost is when this round lost the store, if it did.
+	backup string
+	lost   time.Duration
 	// skewed is set while some node's clock is wrong.
 	skewed bool
 	// badDisk is the node whose disk was last harmed, until that is undone.
@@ -55,7 +58,7 @@ func (n *nemesis) torment(ctx context.Context) {
 			n.pileUp(ctx, kind, rng)
 		}
 		n.reviveCrashed()
-		if !n.dismissGuest(fork(rng)) || !n.mend() {
+		if !n.finishRestore() || !n.dismissGuest(fork(rng)) || !n.mend() {
 			return
 		}
 		// Some rounds hit a cluster that is still recovering, but if all did it

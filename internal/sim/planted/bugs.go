@@ -266,6 +266,44 @@ var bugs = []bug{
 		{"internal/chain/move.go", "return !kept.Has(m) })", "return !kept.Has(m) || len(p.Members) != len(kept.Members) || !slices.Equal(p.Members, kept.Members) })"},
 	}},
 
+	// Losing the metadata store. The first two are how a restore once worked.
+	{"restore-looks-only-where-the-backup-says", "", []edit{
+		{"internal/rebuild/walk.go", "	s.Moving = nil\n", "if s.Moving = nil; w.inKnown(s.Number, s.ID) != nil && length != endless { return assembly{stored: &stored{Extent: loglet.Extent{Tail: length}}} }\n"},
+	}},
+	{"restore-forgets-what-followed-the-backup", "", []edit{
+		{"internal/rebuild/walk.go", "last == nil || later(&s.description.Segment, last)", "w.known == nil && (last == nil || later(&s.description.Segment, last))"},
+	}},
+	{"rebuild-does-without-a-silent-node", "", []edit{
+		{"internal/rebuild/tail.go", "names := slices.Clone(w.e.silent)", "var names []string"},
+	}},
+	{"held-log-shows-what-is-not-committed", "", []edit{
+		{"internal/rebuild/tail.go", "commit := min(a.commit(), a.tail(1))", "commit := a.tail(1)"},
+	}},
+	{"rebuilt-segment-ends-where-its-bytes-stop", "", []edit{
+		{
+			"internal/rebuild/walk.go", "	found := w.locate(s, link.End.Offset)\n",
+			"found := w.locate(s, link.End.Offset)\nif end, err := w.edgeAt(&chain.Segment{ID: s.ID, Placement: s.Placement}, found.tail(1)); err == nil && end.Offset > 0 { s.End = &end }\n",
+		},
+	}},
+	{"rebuilt-tail-stays-on-one-copy", "", []edit{
+		{"internal/rebuild/tail.go", "err = w.replicate(last, a, tail.Offset)", "_ = w.replicate"},
+	}},
+	{"rebuild-revives-a-deleted-log", "", []edit{
+		{"internal/rebuild/evidence.go", "	if l.deletedAt == nil {", "if true {"},
+	}},
+	{"rebuild-goes-by-number-after-a-gap", "", []edit{
+		{"internal/rebuild/walk.go", "cmp.Compare(a.Era(), b.Era()), ", ""},
+	}},
+	{"copies-go-before-the-notes-say-why", "", []edit{
+		{"internal/keeper/garbage.go", "k.BeforeDelete(t)", ""},
+	}},
+	{"restored-log-is-trimmed-unconfirmed", "", []edit{
+		{"internal/engine/logs.go", " && !log.Chain.TrimPaused", ""},
+	}},
+	{"reader-keeps-its-place-through-a-rebuild", "", []edit{
+		{"internal/gateway/read.go", "log.Chain.Rebuild != rebuild", "log.Chain.Rebuild != rebuild && false"},
+	}},
+
 	// Disks and zones.
 	{"outage-is-damage", "", []edit{
 		{"internal/disk/badblock.go", "read(waryFile{file})", "read(file)"},
@@ -295,9 +333,11 @@ var bugs = []bug{
 
 // onlyFaults names the faults that verify is given for some bugs. A run of seconds draws too few to be sure of a rare one.
 var onlyFaults = map[string]string{
-	"readers-have-no-budget":  "greedy-neighbour",
-	"stalled-readers-stay":    "greedy-neighbour",
-	"one-budget-for-all-logs": "greedy-neighbour",
+	"restore-looks-only-where-the-backup-says": "lose-metadata,migrate,archive",
+	"restore-forgets-what-followed-the-backup": "lose-metadata",
+	"readers-have-no-budget":                   "greedy-neighbour",
+	"stalled-readers-stay":                     "greedy-neighbour",
+	"one-budget-for-all-logs":                  "greedy-neighbour",
 
 	"etcd-member-founds-on-an-empty-disk":         "etcd-wipe",
 	"etcd-member-keeps-its-seat-on-an-older-disk": "etcd-roll-back",
