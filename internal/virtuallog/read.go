@@ -175,6 +175,7 @@ func (s *scan) fill(t *loop.Task) error {
 			if shared {
 				bytes = min(sp.limit/2, spanBytes)
 			}
+			bytes = int(min(uint64(bytes), s.end(s.Chain.Segment(sp.from.Segment)).Bytes)) // It cannot get more than the segment has.
 			if len(s.out) == 0 {
 				sp.hold = pool.take(t, s.Chain.ID, bytes, s.Evict)
 			} else if sp.hold = pool.takeAhead(s.Chain.ID, bytes, held, s.Evict); sp.hold == nil {
