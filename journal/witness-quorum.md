@@ -36,6 +36,13 @@ Two ways to get stuck came from reading. When the store goes from four voters to
 they give them up first. My first version did so for a fixed 8 s, and the first run of `verify --faults combination` met a death during a restart in those
 seconds, after the store had grown again. The member's own configuration now decides. And a node that was cut off while its witnesses were replaced can never finish the change, so it begins a new run.
 
+## Checking
+
+The simulator holds a combination of losses, crashes and deploys in place in about one seed of eleven. A sweep of 1,000 such seeds found no outage. In a sweep of
+2,000 seeds of all kinds, a log served through a loss during a restart in 83, waited in one of the listed cases in 24, and took at most 2.67 s.
+With the quorum taken out, seed 173 broke *no outage*. The planted bugs that make vouching too lax are caught by the model and by scenarios, and not by 200 random seeds,
+which never combine a cut of just the right nodes with a rollback.
+
 ## What it does not do
 
 Four nodes have three voters, so two of them may be all the majorities and must serve alone. They get no quorum of witnesses.

@@ -50,15 +50,13 @@ func TestAReplicaOfThreeMayRestartOnceTheSegmentDoesWithoutADeadOne(t *testing.T
 	})
 }
 
-func TestAReplicaThatIsToldToStopFirstHasTheSegmentDoWithoutADeadOne(t *testing.T) {
+func TestASequencerThatIsToldToStopFirstHasTheSegmentDoWithoutADeadOne(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
 		s.n3.cutPower()
 		s.wait(noticedAfter)
-		_, _ = ask(s.task, s.n2, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainPatience); return nil, nil })
-		for _, m := range []*machine{s.n2, s.n1} {
-			m.kill()
-			m.start()
-		}
+		_, _ = ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainPatience); return nil, nil })
+		s.n1.kill()
+		s.n1.start()
 		s.write(s.n2)
 	})
 }
