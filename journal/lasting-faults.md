@@ -19,6 +19,10 @@ the product must not depend on, so they run through a program of their own that 
 | `open-segment-stays-crowded` | seed 125, no outage | 2 |
 | `sealed-segment-stays-crowded` | seed 125, no outage | 2 |
 | `status-ignores-zones` | seed 125, true status | 1 |
+| `status-ignores-idle-logs` | seed 390, true status | 1 |
+| `stale-view-takes-over` | seed 175, no outage | 1 |
+
+The last was missed at first. Only a standby takes over without waiting, so the cut now favours the standby's zone, and lasts longer towards the sequencer.
 
 What the new faults found in the system is in [bad disks](bad-disks.md). They also found two mistakes in the checks. The simulator's writer retried a refused append without a pause, and so spun once
 full disks refused at once; it now waits 5 ms. And `verify`'s probe took `EXPIRED` for an outage on the log whose deduplication table is full on purpose, after being pushed back for the

@@ -23,7 +23,9 @@ bounds what they cost however many nodes are scraped. None of this was timed. An
 - **A log that does not serve.** Its sequencer has stopped, has not started or commits nothing, or some gateway gets nothing from it, for a second. An idle log shows none of these, so its
   sequencer asks the loglet as it would for a tail check.
 - **A log that cannot keep up.** A large backlog is no sign, since a burst has one, and most of a real overload waits in the clients, unseen. The sign is a queue that never
-  drains, as in CoDel: at every look for three seconds, the oldest append at some gateway was over 250 ms old.
+  drains, as in CoDel: at every look for three seconds, some gateway held an append that was over 250 ms old, or more than 4 MiB of them.
+  The first version had only the age, and passed its scenario test. On real processes, with 150,000 appends/s offered to `etcd` and 70,000 taken, it still said healthy: the stream was pushed back at 12 MiB, which
+  was only 180 ms of waiting. A client that sends as fast as it can looks the same from the nodes, and gets the same verdict.
 - **One copy** is a problem, not a warning, because `status --wait` promises that any one machine can be lost. So there had to be a way out: once a log is swapped
   to three replicas, the keeper now gives its old single copies two more.
 - **Warnings** are what no waiting cures and what stops nothing yet: an expiry, or a cluster in only two zones. A principal whose token already has a successor gets none.

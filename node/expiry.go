@@ -39,6 +39,12 @@ func (r *run) expiries(now time.Time) (problems, warnings []string) {
 	} else if at.Sub(now) < certificateNotice {
 		warnings = append(warnings, fmt.Sprintf("the certificate of node %s expires at %s: %s", r.config.Name, stamp(at), renew))
 	}
+	const replace = "move to a new one, as \"Certificates\" in the security guide shows"
+	if at := r.identity.AuthorityExpires(); at.IsZero() && len(problems) == 0 {
+		problems = append(problems, fmt.Sprintf("the authority behind the certificate of node %s has expired, or is not in its ca.crt: %s", r.config.Name, replace))
+	} else if !at.IsZero() && at.Sub(now) < certificateNotice {
+		warnings = append(warnings, fmt.Sprintf("the cluster's certificate authority expires at %s: %s", stamp(at), replace))
+	}
 	if n, first, at := r.keyring.Expiring(now, tokenNotice); n == 1 {
 		warnings = append(warnings, fmt.Sprintf("the access token of %s expires at %s: make its successor with 'switchyard access create'", first, stamp(at)))
 	} else if n > 1 {

@@ -224,3 +224,21 @@ func TestOnlyLoopbackIsLoopback(t *testing.T) {
 		assert.Error(t, certs.RequireLoopback(address), address)
 	}
 }
+
+func TestAnIdentityKnowsWhenItsAuthorityExpires(t *testing.T) {
+	authority, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	dir, err := authority.Issue(certs.Request{Name: "a", Node: true, Expires: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	identity, err := certs.Load(dir, nil)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().AddDate(10, 0, 0), identity.AuthorityExpires(), 7*24*time.Hour)
+
+	stranger := t.TempDir()
+	_, err = certs.OpenAuthority(stranger)
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(filepath.Join(stranger, certs.AuthorityFile), filepath.Join(dir, certs.AuthorityFile)))
+	identity, err = certs.Load(dir, nil)
+	require.NoError(t, err)
+	require.Zero(t, identity.AuthorityExpires())
+}

@@ -86,19 +86,23 @@ func (f *files) checkNode(name, host string) error {
 	} else if holder != name {
 		return fmt.Errorf("it is for %s, not %s", holder, name)
 	}
-	intermediates := x509.NewCertPool()
-	for _, der := range f.pair.Certificate[1:] {
-		if c, err := x509.ParseCertificate(der); err == nil {
-			intermediates.AddCert(c)
-		}
-	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		options := x509.VerifyOptions{DNSName: host, Roots: f.trusted, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
+		options := x509.VerifyOptions{DNSName: host, Roots: f.trusted, Intermediates: f.intermediates(), KeyUsages: []x509.ExtKeyUsage{usage}}
 		if _, err := f.pair.Leaf.Verify(options); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (f *files) intermediates() *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, der := range f.pair.Certificate[1:] {
+		if c, err := x509.ParseCertificate(der); err == nil {
+			pool.AddCert(c)
+		}
+	}
+	return pool
 }
 
 func readFiles(dir string) (_ *files, err error) {
@@ -146,6 +150,22 @@ func (id *Identity) current() *files {
 
 // Expires is when the certificate does.
 func (id *Identity) Expires() time.Time { return id.current().pair.Leaf.NotAfter }
+
+// AuthorityExpires is when the first of the authorities behind the certificate does. It is
+// the zero time if there is no valid chain, as when the certificate itself has expired.
+func (id *Identity) AuthorityExpires() (at time.Time) {
+	f := id.current()
+	chains, _ := f.pair.Leaf.Verify(x509.VerifyOptions{Roots: f.trusted, Intermediates: f.intermediates(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+	for _, chain := range chains {
+		if len(chain) < 2 {
+			continue
+		}
+		if first := slices.MinFunc(chain[1:], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(at) {
+			at = first.NotAfter
+		}
+	}
+	return at
+}
 
 // Covers reports whether the certificate is good for a host.
 func (id *Identity) Covers(host string) bool {

@@ -62,9 +62,9 @@ type Engine struct {
 	// OnFsync, if set, is told how long each fsync for the node's count took.
 	OnFsync func(took time.Duration)
 
-	config   Config
-	disk     diskJudge
-	draining bool
+	config           Config
+	disk             diskJudge
+	joined, draining bool
 	// problems and warnings are the sources of what this node has to say in a survey.
 	problems, warnings []func() []string
 	margins            []func(*loop.Task) error
@@ -113,7 +113,8 @@ func (e *Engine) AddWarnings(source func() []string) { e.warnings = append(e.war
 func (e *Engine) DiskMeter() *disk.Meter { return &e.config.Disk.Meter }
 
 // Join records this node in the metadata store, and waits until it has every chain.
-func (e *Engine) Join(t *loop.Task) error {
+func (e *Engine) Join(t *loop.Task) (err error) {
+	defer func() { e.joined = err == nil && t.Running() }()
 	return e.Store.UpdateNode(t, e.Name, func(n *metastore.Node) error {
 		self := e.config.Self
 		if n.State == metastore.Retired {

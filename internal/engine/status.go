@@ -16,12 +16,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-const (
-	// A log cannot keep up once some append has been this old at every look, for seconds.
-	standingLimit = 250 * time.Millisecond
-	// maxLines bounds the problems, and the warnings, since one fault can hit a thousand logs.
-	maxLines = 100
-)
+// maxLines bounds the problems, and the warnings, since one fault can hit a thousand logs.
+const maxLines = 100
 
 // A Survey is the state of the whole cluster, as one node and those that it reaches see it.
 // `status`, /healthz and the metrics all show a survey, which is why they agree.
@@ -62,8 +58,6 @@ func (e *Engine) Survey(t *loop.Task) *Survey {
 	storeErr := e.checkStore(t)
 	if storeErr != nil {
 		s.say("the metadata store does not answer: open segments keep working, but no log can be handed over until a majority of its members is back; start those, or see \"A lost majority\" in the runbooks")
-	} else if _, ok := e.Store.Node(e.Name); !ok {
-		s.say("node %s is starting, and has not yet joined the cluster: wait for it", e.Name)
 	}
 	if err := e.Store.Surveyed(); err != nil {
 		s.say("%v: wait for that", err)
@@ -172,8 +166,8 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 		} else if faults[c.Name] != "" {
 			s.say("log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, faults[c.Name])
 		}
-		if l.Stopped = len(s.Problems) > before; !l.Stopped && l.Standing > standingLimit {
-			s.say("log %q cannot keep up, and %s entries wait: send it less, or swap it from %s to a faster protocol or faster nodes",
+		if l.Stopped = len(s.Problems) > before; !l.Stopped && l.Saturated {
+			s.say("log %q cannot keep up, and %s entries wait at the nodes alone: send it less, or swap it from %s to a faster protocol or faster nodes",
 				c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
 		}
 		if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimWish > c.Trim) {

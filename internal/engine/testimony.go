@@ -63,6 +63,9 @@ func (e *Engine) testify(t *loop.Task, _ string, req *testifyRequest) (*testimon
 		own.Problems = append(own.Problems, fmt.Sprintf(
 			"node %s cannot reach the metadata store, though others can, so it can take over no log: check the network and the certificates between it and the members", e.Name))
 	}
+	if !e.joined {
+		own.Problems = append(own.Problems, fmt.Sprintf("node %s is starting, and has not yet joined the cluster: wait for it, or see its log", e.Name))
+	}
 	own.Problems = slices.Concat(own.Problems, e.Controller.Problems(), e.Gateway.Problems(), e.Keeper.Problems())
 	for _, source := range e.problems {
 		own.Problems = append(own.Problems, source()...)

@@ -267,7 +267,7 @@ func (p *Part) Holders(generation uint64) loglet.Holders {
 func (p *Part) Problems() []string {
 	var problems []string
 	if p.failure != nil && !errors.Is(p.failure, metastore.ErrUnreachable) {
-		problems = append(problems, fmt.Sprintf("%s cannot take part in the etcd protocol: %v", p.config.Members.Member.Name, p.failure))
+		problems = append(problems, fmt.Sprintf("%s cannot take part in the etcd protocol: %v; check its disk and its ports", p.config.Members.Member.Name, p.failure))
 	}
 	host := p.Host()
 	if host == nil {

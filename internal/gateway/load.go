@@ -1,13 +1,21 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 )
 
-// loadSeconds is how far back a [Load] looks, at most.
-const loadSeconds = 3
+const (
+	// loadSeconds is how far back a [Load] looks, at most.
+	loadSeconds = 3
+	// A burst makes a queue that drains. A log that cannot keep up has one that is long at every
+	// look. Streams are pushed back at a few MiB, and the rest of their backlog waits unseen in the
+	// clients, so the queue of a fast log is long by its size before it is by its age.
+	standingAge   = 250 * time.Millisecond
+	standingBytes = 4 << 20
+)
 
 // A Load is what one log's appends have lately been like, at one gateway or added up over several.
 type Load struct {
@@ -17,14 +25,13 @@ type Load struct {
 	Waits map[int]uint64
 	// Backlog is the entries that wait for an answer now.
 	Backlog uint64
-	// Standing is the least age that the oldest waiting append had at any look. A burst
-	// drains and leaves it at zero. A log that cannot keep up never gets to drain.
-	Standing time.Duration
+	// Saturated is set if the appends that wait have not drained for seconds.
+	Saturated bool
 }
 
 // Add adds another gateway's load.
 func (l *Load) Add(other Load) {
-	l.Rate, l.Backlog, l.Standing = l.Rate+other.Rate, l.Backlog+other.Backlog, max(l.Standing, other.Standing)
+	l.Rate, l.Backlog, l.Saturated = l.Rate+other.Rate, l.Backlog+other.Backlog, l.Saturated || other.Saturated
 	if l.Waits == nil {
 		l.Waits = map[int]uint64{}
 	}
@@ -51,14 +58,13 @@ func (l *Load) Latency(quantile float64) time.Duration {
 type look struct {
 	at      time.Time
 	traffic Traffic
-	oldest  time.Duration
+	long    bool // the queue was
 }
 
 func (d *door) look(now time.Time) look {
+	o := &d.outbox
 	l := look{at: now, traffic: d.traffic}
-	if len(d.outbox.queue) > 0 {
-		l.oldest = now.Sub(d.outbox.queue[0].arrived)
-	}
+	l.long = len(o.queue) > 0 && (now.Sub(o.queue[0].arrived) > standingAge || o.unsentBytes+o.flightBytes > standingBytes)
 	return l
 }
 
@@ -88,9 +94,6 @@ func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
 			load.Backlog += uint64(r.records[i].Count)
 		}
 	}
-	load.Standing = now.oldest
-	for _, l := range d.looks {
-		load.Standing = min(load.Standing, l.oldest)
-	}
+	load.Saturated = now.long && !slices.ContainsFunc(d.looks, func(l look) bool { return !l.long })
 	return load
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -169,6 +170,9 @@ func (h *Host) Problems() []string {
 	}
 	if h.member != nil && !h.diskFailed() {
 		if shortfall := h.shortfall(h.survey(h.member.Seats()), h.member.Leads()); shortfall != "" {
+			if !strings.Contains(shortfall, "--join") {
+				shortfall += ": wait for the leader to mend that, and bring back any node that is down"
+			}
 			problems = append(problems, "of "+h.Kind.Cluster+"'s members, "+shortfall)
 		}
 	}

@@ -202,6 +202,9 @@ func (o *ordeal) restartZone(t *loop.Task, m *machine) {
 // cutAndReturn cuts off a zone that has no sequencer. It must take no log when it comes back,
 // even though it reaches the sequencers last.
 func (o *ordeal) cutAndReturn(t *loop.Task, m *machine) {
+	if standby := o.machine(pick(o.dice, o.audit.truth.Chains()...).Open().Standby); standby != nil && !standby.leaving && o.chance(0.7) {
+		m = standby // It waits for nobody.
+	}
 	zone, before, sequencers := namesOf(o.zoneOf(m)), map[string]uint64{}, []string{}
 	for _, c := range o.audit.truth.Chains() {
 		before[c.Name], sequencers = c.Open().Number, append(sequencers, c.Open().Sequencer)
@@ -216,7 +219,7 @@ func (o *ordeal) cutAndReturn(t *loop.Task, m *machine) {
 	mendRest := o.net.drop(across(zone...))
 	t.Sleep(o.between(time.Second, 5*time.Second))
 	mendRest()
-	t.Sleep(o.between(10*time.Millisecond, 500*time.Millisecond))
+	t.Sleep(o.between(100*time.Millisecond, 2*time.Second))
 	mendSequencers()
 	o.awaitWhole(t)
 	for _, c := range o.audit.truth.Chains() {

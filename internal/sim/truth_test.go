@@ -54,13 +54,13 @@ func TestStatusNamesAnIdleLogWhoseLogletIsGone(t *testing.T) {
 
 func TestStatusNamesALogThatCannotKeepUpButNotABurst(t *testing.T) {
 	tell(t, setting{large: true}, func(s *story) {
-		s.throttle(messages("", "", ""), 8<<20)
-		burst := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 3) })
+		s.throttle(messages("", "", ""), 2<<20)
+		burst := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 1) })
 		s.wait(600 * time.Millisecond)
 		s.says("", s.n1)
 		s.soon(5*time.Second, "the burst is over", func() bool { return !burst.Running() })
 
-		overload := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 40) })
+		overload := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 10) })
 		s.wait(4500 * time.Millisecond)
 		s.says(`log "log" cannot keep up`, s.n1, s.n3)
 		log := s.survey(s.n3).Logs["log"]
@@ -91,5 +91,17 @@ func TestTwoZonesAreAWarningAndNoProblem(t *testing.T) {
 	tell(t, setting{zones: 2}, func(s *story) {
 		s.says("", s.n1)
 		s.expect(len(s.survey(s.n1).Warnings) == 1, "there is no warning")
+	})
+}
+
+func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		release := s.hold(messages("store.commit", "n4", ""))
+		s.hold(messages("store.range", "n4", ""))
+		s.n4.kill()
+		s.n4.start()
+		s.wait(2 * time.Second)
+		s.says("node n4 is starting", s.n1)
+		release()
 	})
 }
