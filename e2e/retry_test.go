@@ -21,6 +21,7 @@ func TestMembersTryAgainAfterAPassingIOError(t *testing.T) {
 	log := c.createLog(t, "orders", onEtcd)
 	load := startLoad(t, c.Endpoints(), "orders")
 
+	nudges := 0
 	for round, names := range [][]string{{"n2", "n3"}, {"n1", "n2"}} {
 		for _, name := range names {
 			require.NoError(t, c.Node(name).Disk.Die())
@@ -28,7 +29,9 @@ func TestMembersTryAgainAfterAPassingIOError(t *testing.T) {
 		await(t, "two members of each cluster have stopped", func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), undecided/8)
 			defer cancel()
-			_ = c.client.CreateLog(ctx, "nudge", nil) // The metadata store's members must try to write too.
+			// The metadata store's members must try to write too. A new cursor is a write that needs no other disk first.
+			nudges++
+			_ = log.SetCursor(ctx, fmt.Sprint("nudge-", nudges), 0)
 			problems := strings.Join(c.status(t).Problems, "\n")
 			for _, name := range names {
 				for _, member := range []string{"metadata member", "member of the etcd protocol"} {
