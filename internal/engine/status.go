@@ -139,7 +139,7 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 	for _, c := range e.Store.Chains() {
 		s.Logs[c.Name] = new(LogSurvey)
 	}
-	faults := map[string]string{}
+	faults, commits := map[string]string{}, map[string]bool{}
 	for _, h := range heard {
 		for _, part := range h.Logs {
 			l := s.Logs[part.Name]
@@ -149,7 +149,8 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 			if l.Add(part.Load); part.Tail != nil && (l.Tail == nil || *part.Tail > *l.Tail) {
 				l.Tail = part.Tail
 			}
-			if part.Fault != "" && (part.Tail != nil || faults[part.Name] == "") { // The sequencer knows best.
+			commits[part.Name] = commits[part.Name] || part.Tail != nil && !part.SequencerFault
+			if part.Fault != "" && (part.SequencerFault || faults[part.Name] == "") { // The sequencer knows best.
 				faults[part.Name] = part.Fault
 			}
 		}
@@ -166,7 +167,8 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 		} else if faults[c.Name] != "" {
 			s.say("log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, faults[c.Name])
 		}
-		if l.Stopped = len(s.Problems) > before; !l.Stopped && l.Saturated {
+		// In a severe overload a gateway can go without an answer for seconds, though the sequencer commits.
+		if l.Stopped = len(s.Problems) > before; l.Saturated && (!l.Stopped || commits[c.Name]) {
 			s.say("log %q cannot keep up, and %s entries wait at the nodes alone: send it less, or swap it from %s to a faster protocol or faster nodes",
 				c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
 		}

@@ -40,7 +40,9 @@ type logTestimony struct {
 	Tail *batch.Position
 	// Fault says why the log does not serve here, if it does not.
 	Fault string
-	Load  gateway.Load
+	// SequencerFault is set if it is the sequencer that says so, and not a gateway.
+	SequencerFault bool
+	Load           gateway.Load
 }
 
 func (e *Engine) testify(t *loop.Task, _ string, req *testifyRequest) (*testimony, error) {
@@ -98,6 +100,7 @@ func (e *Engine) testifyOfLog(t *loop.Task, name string) logTestimony {
 	if own := e.Sequencers.Sequencer(log); own != nil {
 		l.Tail = new(max(own.Mark().Position, own.Segment.Start))
 		l.Fault = e.sequencerFault(t, own, log.Opened)
+		l.SequencerFault = l.Fault != ""
 	}
 	if l.Fault == "" && log.Troubled() > stuckAfter {
 		l.Fault = fmt.Sprintf("its sequencer on %s does not serve node %s", log.Chain.Open().Sequencer, e.Name)
