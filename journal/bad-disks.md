@@ -45,7 +45,6 @@ for it ([slow machines](slow-machines.md)), because those are about a log and it
 - **A very slow leader cannot hand over.** In `verify`, the `etcd` protocol's leader had a disk of 800 ms an fsync and kept the lead for the 17 s that the fault lasted, so a log did not serve.
   The other members now depose it by an election. They stand on the same beat of their clocks, which is what makes a majority; after 5 s they ask for a handover as before.
   A test that slows each of three disks in turn took 66 s with handovers alone, and takes 24 s now; one run each, on a busy machine.
-- **A dead disk can end the process.** After a failed commit, etcd's bbolt reads its file through a memory map, and the kernel answers with SIGBUS: 4 times in one run of two minutes. Go cannot recover from
-  that in another's goroutine. The node is then plainly down, which is the right verdict, and its supervisor restarts it. `verify` excuses that one signal, on a node whose disk it has killed.
-- **The first rule had no 4 s.** On a busy test machine the one disk that all five nodes shared slowed down. The two nodes that counted most often noticed first, compared
-  themselves with the others' older medians, and gave their log away. Slowness must now outlast the time that an idle node takes to notice it.
+- **A dead disk can end the process.** etcd's bbolt reads its file through a memory map, the kernel answers with SIGBUS, and Go cannot recover from that in another's goroutine. The crashes that were read all came from the
+  rollback of a failed commit: 5 in a run of two minutes. The member is now wedged before that rollback, at the message that bbolt logs. The same seed then had 1 crash in 9 dead disks, whose stack was not kept.
+  Such a node is plainly down, which is the right verdict, and its supervisor restarts it. `verify` excuses that one signal, on a node whose disk it has killed.

@@ -19,7 +19,7 @@ import (
 // Where etcd would end the process, the logger calls wedge instead.
 func newLogger(ctx context.Context, out *slog.Logger, wedge func(error)) *zap.Logger {
 	core := zapcore.NewSamplerWithOptions(slogCore{ctx, out.With("component", "etcd")}, 10*time.Second, 1, 0)
-	return zap.New(core, zap.WithFatalHook(wedgeHook(wedge)), zap.WithPanicHook(wedgeHook(wedge)))
+	return zap.New(commitGuard{core, wedge}, zap.WithFatalHook(wedgeHook(wedge)), zap.WithPanicHook(wedgeHook(wedge)))
 }
 
 // A wedgeHook reports an error that etcd cannot survive, and parks the goroutine

@@ -60,10 +60,21 @@ func onDisk(harm func(*local.Disk) error) func(*nemesis, *rand.Rand) (string, fu
 
 func (n *nemesis) killDisk(rng *rand.Rand) (string, func()) {
 	what, heal := onDisk((*local.Disk).Die)(n, rng)
-	if heal != nil {
-		n.diskDied[n.badDisk] = true
+	if heal == nil {
+		return "", nil
 	}
-	return what, heal
+	p := n.badDisk
+	n.diskDied[p] = true
+	return what, func() {
+		// A process takes a while to die, and the next round must not begin without it.
+		heal()
+		ctx, cancel := context.WithTimeout(context.Background(), atOnce)
+		defer cancel()
+		if _ = p.WaitReady(ctx); !n.killed[p] && n.diedOfItsDisk(p) {
+			p.Wait()
+			n.start(p)
+		}
+	}
 }
 
 // busError is how a process ends that reads a dead disk through a memory map, as the embedded etcd does.
