@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -48,11 +49,16 @@ func (r *Replica[R]) reachTail(ctx context.Context) error {
 	if err := r.Err(); err != nil {
 		return err
 	}
-	tail, err := r.config.Log.Tail(ctx)
+	bounds, err := r.config.Log.Bounds(ctx)
 	if err != nil {
 		return err
 	}
-	return r.await(ctx, tail)
+	// A replica that was cut off may hear the new log's short tail before it hears of the deletion.
+	if bounds.LogId != r.logID {
+		r.stop(fmt.Errorf("%w: %w: the log has been deleted, and another has its name", ErrStopped, client.ErrNoSuchLog))
+		return r.Err()
+	}
+	return r.await(ctx, bounds.Tail)
 }
 
 // announce appends a message, and waits until this replica has heard it.

@@ -89,7 +89,8 @@ type Replica[R any] struct {
 	progress         progress
 	trust            atomic.Pointer[trust]
 	// born is the log's tail when the replica started.
-	born uint64
+	born  uint64
+	logID uint64
 	// saved is the position of the newest snapshot that the replica knows its store to
 	// have, or that it is writing.
 	saved atomic.Uint64
@@ -169,7 +170,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 }
 
 func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) error {
-	r.born = bounds.Tail
+	r.born, r.logID = bounds.Tail, bounds.LogId
 	if err := r.resume(ctx, bounds.TrimPoint); err != nil {
 		return err
 	}

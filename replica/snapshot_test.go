@@ -116,6 +116,17 @@ func (s deafStream) RecvMsg(m any) error {
 	return err
 }
 
+func deafness(deaf *atomic.Bool) client.Option {
+	return client.WithDialOptions(grpc.WithStreamInterceptor(
+		func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, desc, conn, method, opts...)
+			if err == nil && method == api.Log_Read_FullMethodName {
+				stream = deafStream{stream, deaf}
+			}
+			return stream, err
+		}))
+}
+
 func TestOvertakenReplicaRestoresBeforeItAnswers(t *testing.T) {
 	t.Parallel()
 	cluster := switchyardtest.Start(t)
@@ -123,14 +134,7 @@ func TestOvertakenReplicaRestoresBeforeItAnswers(t *testing.T) {
 	ahead := db.start(new(tally))
 
 	var deaf atomic.Bool
-	cutOff := cluster.Client(client.WithDialOptions(grpc.WithStreamInterceptor(
-		func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-			stream, err := open(ctx, desc, conn, method, opts...)
-			if err == nil && method == api.Log_Read_FullMethodName {
-				stream = deafStream{stream, &deaf}
-			}
-			return stream, err
-		})))
+	cutOff := cluster.Client(deafness(&deaf))
 	db.config.Log = cutOff.Log(db.config.Log.Name())
 	behind := db.startAs("behind", new(tally))
 	deaf.Store(true)
@@ -228,4 +232,20 @@ func TestReplicasTakeTurnsToSnapshot(t *testing.T) {
 		m.Close()
 	}
 	require.EqualValues(t, len(members), writes.Load())
+}
+
+func TestAReplicaOfADeletedLogDoesNotReadByItsSuccessorsTail(t *testing.T) {
+	t.Parallel()
+	cluster := switchyardtest.Start(t)
+	db := newDatabase(t, cluster.Client(), replica.Config{})
+	var deaf atomic.Bool
+	name := db.config.Log.Name()
+	db.config.Log = cluster.Client(deafness(&deaf)).Log(name)
+	m := db.start(new(tally))
+	m.add(3)
+
+	deaf.Store(true)
+	require.NoError(t, db.cluster.DeleteLog(db.ctx, name))
+	require.NoError(t, db.cluster.CreateLog(db.ctx, name, nil))
+	require.ErrorIs(t, m.Read(db.ctx, func() { t.Error("a read ran on the deleted database") }), client.ErrNoSuchLog)
 }
