@@ -417,9 +417,8 @@ func (c *chaos) loseEntries(s *slot, atTail bool) {
 	if !atTail {
 		c.secure()
 	}
-	from, to := c.lose()
-	c.witness.lost = append(c.witness.lost, [2]uint64{from, to})
-	c.Logf("lost from %d to %d", from, to)
+	c.witness.lost = append(c.witness.lost, c.lose()...)
+	c.Log("lost so far:", c.witness.lost)
 	resumeEarly()
 	resume()
 	c.secure()

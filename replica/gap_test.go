@@ -19,8 +19,7 @@ import (
 // A fragile database can have its log put on one node, which is then lost.
 type fragile struct {
 	*database
-	nodes   *switchyardtest.Cluster
-	segment uint64
+	nodes *switchyardtest.Cluster
 	// segmentBytes is the size at which secure segments roll.
 	segmentBytes uint64
 }
@@ -35,32 +34,41 @@ func newFragile(t *testing.T, config replica.Config, options ...switchyardtest.O
 	return db
 }
 
-func (db *fragile) swap(layout *api.Layout) (segment *api.Segment) {
+func (db *fragile) swap(layout *api.Layout) {
 	db.await("a swap", func() bool {
-		segment, _ = db.config.Log.Swap(db.ctx, layout, client.Confirmed)
+		segment, _ := db.config.Log.Swap(db.ctx, layout, client.Confirmed)
 		return segment != nil && slices.Equal(slices.Sorted(slices.Values(segment.Nodes)), layout.Nodes)
 	})
-	return segment
 }
 
 // expose sends what is appended from now on to n4 alone, until secure.
 func (db *fragile) expose() {
-	db.segment = db.swap(&api.Layout{Protocol: "quorum", SegmentBytes: 1 << 30, Replicas: 1, Nodes: []string{"n4"}}).Number
+	db.swap(&api.Layout{Protocol: "quorum", SegmentBytes: 1 << 30, Replicas: 1, Nodes: []string{"n4"}})
 }
 
 func (db *fragile) secure() {
 	db.swap(&api.Layout{SegmentBytes: db.segmentBytes, Replicas: 3, Nodes: []string{"n1", "n2", "n3"}})
 }
 
-// lose kills n4, and accepts the loss of what was exposed.
-func (db *fragile) lose() (from, to uint64) {
+// lose kills n4, and accepts the loss of each segment that was there alone. There may
+// be several, since a segment can roll while it is exposed.
+func (db *fragile) lose() (lost [][2]uint64) {
 	db.nodes.Kill("n4")
-	db.await("the loss is accepted", func() (ok bool) {
-		var err error
-		from, to, err = db.config.Log.AcceptLoss(db.ctx, db.segment, 0)
-		return err == nil
-	})
-	return from, to
+	chain, err := db.config.Log.Chain(db.ctx)
+	require.NoError(db, err)
+	for _, segment := range chain.Segments {
+		if !slices.Equal(segment.Nodes, []string{"n4"}) || segment.End != nil && *segment.End <= chain.TrimPoint {
+			continue
+		}
+		db.await("the loss is accepted", func() bool {
+			from, to, err := db.config.Log.AcceptLoss(db.ctx, segment.Number, 0)
+			if err == nil {
+				lost = append(lost, [2]uint64{from, to})
+			}
+			return err == nil
+		})
+	}
+	return lost
 }
 
 // awaitServing waits out the recovery of replicas that ran through a loss.
