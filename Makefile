@@ -2,7 +2,7 @@ TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD   := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 
-.PHONY: build release demo test python lint unit sim planted fuzz spec bench kestrel compare-etcd generate tidy clean
+.PHONY: build release demo test python lint unit sim planted fuzz spec bench kestrel kubernetes-tests compare-etcd generate tidy clean
 
 build: ## Build bin/switchyard.
 	$(BUILD) -o bin/switchyard ./cmd/switchyard
@@ -38,7 +38,7 @@ PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 MODULES := replica/raftfsm examples/pebblekv
 
 tidy: ## Tidy go.mod, and those of the modules that depend on this one.
-	@for module in . $(MODULES); do go -C $$module mod tidy || exit 1; done
+	@for module in . $(MODULES) tools/kubernetes; do go -C $$module mod tidy || exit 1; done
 
 # No test has an account with AWS, so none should go looking for this machine's.
 unit: export AWS_EC2_METADATA_DISABLED = true
@@ -77,6 +77,9 @@ bench: build ## Measure every case, into out/ with plots and a table. Try ARGS='
 
 kestrel: build ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
 	go run ./internal/kestrel story $(ARGS)
+
+kubernetes-tests: build ## Run Kubernetes' own tests of its storage against the config database. Try ARGS=-v.
+	tools/kubernetes/check.sh $(ARGS)
 
 compare-etcd: build ## Measure the config database beside a three-member etcd.
 	go run ./internal/kestrel compare "$$(go -C tools/etcd tool -n server)" $(ARGS)

@@ -116,12 +116,6 @@ func watchAll(t *testing.T, conn *grpc.ClientConn, req *pb.WatchCreateRequest, g
 		}
 		all.Events, all.Canceled, all.CompactRevision = append(all.Events, resp.Events...), resp.Canceled, resp.CompactRevision
 	}
-	// Just at the compacted revision etcd has lost the previous value, and we have not.
-	for _, event := range all.Events {
-		if event.Kv.ModRevision == g.compacted {
-			event.PrevKv = nil
-		}
-	}
 	return all
 }
 

@@ -91,6 +91,7 @@ func (st *Stream) Watch(req *pb.WatchCreateRequest) []*pb.WatchResponse {
 		noPut:     slices.Contains(req.Filters, pb.WatchCreateRequest_NOPUT),
 		noDelete:  slices.Contains(req.Filters, pb.WatchCreateRequest_NODELETE),
 		wantsPrev: req.PrevKv,
+		compacted: s.compacted,
 	}
 	if w.id == 0 {
 		for st.byID[st.nextID] != nil {
@@ -198,7 +199,7 @@ func (s *state) read(w *watch, left *allowance) (events []*mvccpb.Event, reached
 		if v.deletion() {
 			event.Type = mvccpb.Event_DELETE
 		}
-		if w.wantsPrev && v.count != 1 {
+		if w.wantsPrev && v.count != 1 && v.modified > w.compacted {
 			previous := v.record.at(v.modified - 1)
 			event.PrevKv = previous.keyValue()
 			left.bytes -= previous.size()

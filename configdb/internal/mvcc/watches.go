@@ -21,6 +21,9 @@ type watch struct {
 
 	start                      int64 // no event is older
 	noPut, noDelete, wantsPrev bool
+	// compacted is the store's when the watch began. In etcd an event at that revision has
+	// lost its previous value, and Kubernetes takes that as the sign to list again.
+	compacted int64
 
 	// unsent is the first revision that may hold an event, or idle.
 	unsent int64
