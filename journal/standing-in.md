@@ -32,3 +32,11 @@ So the list is ordinary state, which a replica joins at its start and leaves whe
 
 Patroni takes its endpoints from the list of members, so HTTP has to be on the port that gRPC is on. Serving gRPC through `net/http` would put every call on a slower transport. The port is split by the first bytes instead,
 and under TLS by the protocols that the ClientHello offers: only gRPC offers h2 alone.
+
+## Kubernetes' own tests
+
+`make kubernetes-tests` gives the tests under `pkg/storage` and `pkg/registry` of `k8s.io/apiserver` v0.37.3 this database in place of their embedded etcd. Of 392, one failed at first, on a difference that
+the documents listed as harmless: an event at the compacted revision still had its previous value. Kubernetes takes the lack of that value as the sign that a watch is too old. With that changed, all 392 passed.
+
+In one run by hand, a kube-apiserver v1.37.3 with a client certificate became ready on three replicas, stored a Secret of 1 MiB, and created 30 objects through a swap and a killed replica. Its watch saw all 30.
+It has not been run beside etcd under the same faults.
