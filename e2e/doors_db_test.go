@@ -100,7 +100,11 @@ func TestADatabaseFollowsTheAccessTokensThroughARestore(t *testing.T) {
 	c.restore(t, c.Nodes(), backup)
 	asNode := func(args ...string) string { return run.ok(append(args, "--as-node", c.Node("n1").Certs)...) }
 	for _, token := range []accessToken{early, withdrawn} {
-		_, body := c.fetch(t, c.Node("n1"), token, "GET /v1/logs/config/tail", "")
+		var body string
+		await(t, "n1 has read the access tokens", func() bool {
+			_, body = c.fetch(t, c.Node("n1"), token, "GET /v1/logs/config/tail", "")
+			return !strings.Contains(body, "has not yet heard")
+		})
 		require.Contains(t, body, "is disabled")
 	}
 	asNode("access", "confirm", own.id)
