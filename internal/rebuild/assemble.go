@@ -233,7 +233,7 @@ func (e *evidence) pad(members []loglet.Member, want int, former []loglet.Member
 		}
 	}
 	for _, m := range former {
-		if slices.Contains(e.silent, m.Node) {
+		if slices.Contains(e.silent, m.Node) || e.unreadable(m) {
 			add(m)
 		}
 	}
@@ -249,6 +249,16 @@ func (e *evidence) pad(members []loglet.Member, want int, former []loglet.Member
 		add(loglet.Member{Node: name})
 	}
 	return members
+}
+
+// unreadable reports whether a member's copy is on a disk that fails for now, so that nobody can say what it holds.
+func (e *evidence) unreadable(m loglet.Member) bool {
+	node := e.answered[m.Node]
+	if node == nil || node.disk != m.Disk {
+		return false
+	}
+	c := node.find(m.Copy)
+	return c != nil && c.Failed
 }
 
 // find returns the report on one of the node's copies, or nil.
