@@ -62,6 +62,9 @@ A fifth of the seeds lose the store once or twice under load, with the nemesis s
 - A name that no answering node knew got `NO_SUCH_LOG`, although a silent node had the log. It is now refused until every node has answered or is retiring.
 - A node that had heard from fewer than another never stored its chain, even if it had heard from someone new. That one stayed "unanswered", and the loss could not be accepted.
 - A loss that was accepted below the trim point could never be handed over. That one was older than the rebuild.
+- A copy on a disk that failed during the inventory lost its place to an empty one, which left committed batches on one copy. It took 500 seeds that all had a restore.
+
+Eleven bugs are planted in the rebuild. The first 150 seeds caught seven. The other four need a rare order of events, such as a restore just after a trim, and each has a story.
 
 ## Left out
 

@@ -26,6 +26,8 @@ type story struct {
 	n1, n2, n3, n4, n5 *machine
 	// mends end the faults that the story began.
 	mends []func()
+	// over is set by a story that has given up entries, after which the log cannot be read through.
+	over bool
 }
 
 // A setting is the cluster of a story. The zero value is three nodes.
@@ -54,7 +56,9 @@ func tell(t *testing.T, in setting, script func(*story)) {
 			w.await(w.outside.loop.Go(func(task *loop.Task) {
 				defer task.After(5*time.Minute, func() { w.violate("the story is stuck") })()
 				s := begin(w, task, max(3, in.replicas))
-				script(s)
+				if script(s); s.over {
+					return
+				}
 				s.heal()
 				s.finish(task, s.staying(), nil)
 			}))

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// restore loses the store, and starts every machine but the late ones on one that holds a backup, which may be nil.
+func (s *story) restore(backup *metastore.Backup, late ...*machine) {
+	s.record.Restored(s.now, forever)
+	s.replaceStore(s.fillStore(s.task, backup))
+	for _, m := range s.machines {
+		m.absent = slices.Contains(late, m)
+		m.start()
+	}
+	s.soon(rebuildLimit, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
+}
+
+func (s *story) awaitDeletion(p loglet.Placement) {
+	s.soon(time.Minute, "the old copies are deleted", func() bool {
+		return !slices.ContainsFunc(p.AllMembers(), func(m loglet.Member) bool { return len(s.machine(m.Node).durable(m.Copy)) > 0 })
+	})
+}
+
+// swapToOnly moves the log to a single copy.
+func (s *story) swapToOnly(m *machine) {
+	wish := chain.Wish{Layout: chain.Layout{Protocol: "quorum", Replicas: 1}, Nodes: []string{m.name}}
+	s.succeed(s.swap(s.task, m, wish, forever))
+}
+
+func TestARestoreFindsASegmentThatHasMovedSinceTheBackup(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		first := s.chain().Open().Placement
+		s.swapTo("quorum")
+		backup := s.backUpMetadata(s.task)
+		s.moveAll(s.n1, "central")
+		s.awaitDeletion(first)
+		s.restore(backup)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+	})
+}
+
+func TestARestoreRightAfterATrimDoesNotMissWhatWasTrimmed(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		first := s.chain().Open().Placement
+		s.swapTo("quorum")
+		s.write(s.n1)
+		s.wait(15 * time.Second)
+		s.trimAll(s.n1)
+		s.awaitDeletion(first)
+		s.restore(nil)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+	})
+}
+
+func TestAReaderOfAHeldLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		s.write(s.n1)
+		s.swapToOnly(s.n4)
+		s.write(s.n1)
+		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
+		s.write(s.n1)
+		s.restore(nil, s.n4)
+		s.wait(time.Second)
+		var next batch.Position
+		reader := s.inBackground(func(t *loop.Task) error { return s.read(t, s.n2, gateway.Range{Follow: true}, forever, &next) })
+		s.wait(time.Second)
+		s.bringBack([]*machine{s.n4})
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		s.soon(5*time.Second, "the reader has every entry", func() bool { return next == s.tail })
+		reader.Cancel()
+	})
+}
+
+func TestSegmentsThatWereGivenUpDoNotReturnInASecondRestore(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		for range 4 { // Their numbers are higher than any that the log will have reached again.
+			s.swapToOnly(s.n4)
+			s.write(s.n1)
+		}
+		givenUp := s.chain().Open().ID
+		s.restore(nil, s.n4)
+		s.expect(!s.awaitRebuild(s.task), "the log goes on without n4")
+		s.acceptLosses(s.task, []*workload{{client: s.client}}, []*machine{s.n4})
+		for segment := range s.chain().Segments.All() {
+			s.expect(segment.ID != givenUp, "segment %d was given up, and is back", segment.Number)
+		}
+		s.over = true
+	})
+}
