@@ -248,6 +248,9 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 			return errSpent // This batch never landed, so none behind it did: all can take new tokens.
 		}
 		b := q.pop()
+		if e.GetCode() == api.Error_EXPIRED && b.attempts > 1 {
+			e.Value = 0 // It speaks only for the last attempt.
+		}
 		s.answered = append(s.answered, b)
 		if b.firstSent.After(w.lastUse) {
 			w.lastUse = b.firstSent

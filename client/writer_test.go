@@ -246,6 +246,9 @@ func TestExpiryIsReportedWhenAnEarlierAttemptMayHaveLanded(t *testing.T) {
 	f.nodes[0].stop()
 	l.flush()
 	wantError(t, l.errs[0], ErrExpired)
+	if api.AsError(l.errs[0]).Value != 0 {
+		t.Error("the error says that it did not land")
+	}
 
 	l.send(1)
 	l.flush()

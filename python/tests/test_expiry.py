@@ -53,5 +53,6 @@ def test_a_forgotten_writer_takes_a_new_identity(monkeypatch: pytest.MonkeyPatch
 
 
 def test_a_batch_in_doubt_never_takes_a_new_token(monkeypatch: pytest.MonkeyPatch) -> None:
-    with pytest.raises(errors.Expired):
+    with pytest.raises(errors.Expired) as expired:
         asyncio.run(append([UNKNOWN, EXPIRED], monkeypatch))
+    assert expired.value.value == 0

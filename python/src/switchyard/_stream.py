@@ -123,6 +123,8 @@ class Stream:
             ):
                 raise Spent  # This batch never landed, so none behind it did: all can take new tokens.
             batch = queue.pop()
+            if isinstance(error, errors.Expired) and batch.attempts > 1:
+                error.value = 0  # It speaks only for the last attempt.
             identity.used(batch.first_sent or 0)
             batch.finish(outcome.position if error is None else error)
             if error is None or isinstance(error, errors.AlreadyLanded):
