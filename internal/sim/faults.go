@@ -93,6 +93,10 @@ var faults = []fault{
 			return lost || !repeated
 		})
 	}},
+	{"client-links", func(w *world, _ *machine) func() {
+		w.badClientLinks++
+		return func() { w.badClientLinks-- }
+	}},
 	{"store-outage", func(w *world, _ *machine) func() { return w.cut(across(storeName)) }},
 	{"store-full", func(w *world, _ *machine) func() { return w.store.fill() }},
 	{"central-outage", func(w *world, _ *machine) func() { return w.cut(across(centralName)) }},

@@ -54,6 +54,8 @@ var (
 	RetryAnswered = mark("a retry got the answer of an earlier attempt")
 	Forgotten     = mark("a retry came after its answer was forgotten")
 	Expired       = mark("a writer expired")
+	LateRequest   = mark("a client's link delivered appends that it had given up on")
+	LogRemade     = mark("a writer learned that its log had been deleted")
 	TableFull     = mark("a writer was refused for want of room in the table")
 	Stopped       = mark("an append was stopped by an earlier one's failure")
 	TokenReused   = mark("a token was refused for other bytes")

@@ -62,6 +62,8 @@ type world struct {
 	processes []*process
 	// unpacked counts the bytes appended since the disks were last packed.
 	unpacked int
+	// badClientLinks counts the faults that make the clients' links fail.
+	badClientLinks int
 
 	history history.History
 	// excused are the promises that an accepted loss has made void.

@@ -181,6 +181,7 @@ func (l *workload) churn() {
 	l.every(2*l.plan.DeleteGap, func(t *loop.Task) {
 		l.operate(t, func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, name, t.NewID()) })
 	})
+	l.every(l.plan.DeleteGap/8, (&tenant{workload: l, ref: engine.Ref{Name: name}}).step)
 	l.every(l.plan.DeleteGap/2, func(t *loop.Task) {
 		l.operate(t, func(t *loop.Task, e *engine.Engine) error {
 			log := e.Logs.Get(name)

@@ -151,6 +151,14 @@ func (w *writer) reuse(t *loop.Task, m *machine, patience time.Duration, a *appe
 
 // submit gives records to a gateway, a few at a time, and calls answered once for each, in order.
 func (c *client) submit(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, writers.Answer, error)) {
+	if c.badClientLinks > 0 && c.chance(0.3) {
+		c.overBadLink(t, m, patience, records, answered)
+	} else {
+		c.deliver(t, m, patience, records, answered)
+	}
+}
+
+func (c *client) deliver(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, writers.Answer, error)) {
 	heard, refused := 0, false
 	_, err := askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
 		var news loop.Signal
@@ -189,5 +197,20 @@ func (c *client) submit(t *loop.Task, m *machine, patience time.Duration, record
 	if refused { // A refusal takes no time, and clients back off after one.
 		c.reach(NoRoom)
 		t.Sleep(5 * time.Millisecond)
+	}
+}
+
+// overBadLink is submit for a client whose link has failed. The client gives up, and the
+// records reach the gateway all the same, perhaps long after it has sent them elsewhere.
+func (c *client) overBadLink(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, writers.Answer, error)) {
+	c.reach(LateRequest)
+	delay := c.between(time.Millisecond, time.Second)
+	c.outside.loop.Go(func(t *loop.Task) {
+		t.Sleep(delay)
+		c.deliver(t, m, time.Second, records, func(int, writers.Answer, error) {})
+	})
+	t.Sleep(min(patience, c.around(20*time.Millisecond)))
+	for i := range records {
+		answered(i, writers.Answer{}, loop.ErrTimeout)
 	}
 }
