@@ -73,14 +73,14 @@ func (w *workload) probe(promise history.Promise, when string) bool {
 	})
 }
 
-// probeAppend tries again if it was pushed back for the whole of a log's deduplication window, and so expired.
+// probeAppend tries again if it went unanswered for so long that it may expire, and did.
 func (w *workload) probeAppend(ctx context.Context, t *target) error {
 	for {
 		began := w.now()
 		id := t.BeginAppend(began, history.Batch{Entries: 1})
 		position, err := w.gateways[0].client.Log(t.name).Append(ctx, t.Entries(id, 1, 0)...)
 		t.EndAppend(id, w.now(), position, err)
-		if t != w.churn || api.AsError(err).GetCode() != api.Error_EXPIRED || w.now()-began < churnWindow {
+		if !t.mayHaveExpired(err, w.now()-began) {
 			return err
 		}
 	}
@@ -139,6 +139,7 @@ func (w *workload) finish() bool {
 	finished := timer.Stop() && w.patiently(history.ReadsFinish, "a follower fell behind for good", w.awaitFollowers)
 	w.stopFollowing()
 	w.followers.Wait()
+	w.lives.Check(w.history)
 	// A hang has been recorded by now, and what can still be read is evidence.
 	w.waiting, w.stopWaiting = context.WithCancel(context.Background())
 	return w.readBack() && finished && w.awaitRepair()

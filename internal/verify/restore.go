@@ -22,10 +22,13 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	if n.inForce > 0 || n.guest != nil || n.spoilt || !n.workload.awaitWhole() {
 		return "", nil
 	}
+	// A restore may bring back a log that was deleted after the backup, so none is made or deleted meanwhile.
+	n.workload.betweenLives.Lock()
 	if n.backup == "" || oneIn(rng, 2) || n.Secure {
 		file := filepath.Join(n.Dir, "backup.json.gz")
 		if err := n.operate("metadata", "backup", file); err != nil {
 			n.sayf("cannot back up the metadata: %v", err)
+			n.workload.betweenLives.Unlock()
 			return "", nil
 		}
 		n.backup = file
@@ -83,6 +86,7 @@ func (n *nemesis) finishRestore() bool {
 			t.Restored(n.lost, n.now())
 		}
 		n.lost = 0
+		n.workload.betweenLives.Unlock()
 	}()
 	return n.workload.patiently(history.ServiceResumes, "the restored logs did not go on", func(ctx context.Context) error {
 		if err := n.cluster.WaitReady(ctx); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/network"
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
@@ -30,7 +31,13 @@ type workload struct {
 	// there are few enough calls to search for a linearization. audit is
 	// mostly idle, so that no failing append tells its sequencer of a successor.
 	// churn has a small deduplication table, and more writers than that holds.
-	orders, leaders, audit, churn *target
+	// idle has a short deduplication window, which its writers outwait.
+	orders, leaders, audit, idle, churn *target
+	// lives is the record of the log that is deleted and made again.
+	// betweenLives is held to keep that log from being made.
+	lives        history.Lives
+	betweenLives sync.Mutex
+	links        []*network.Flaky
 
 	// Clients begin calls until loading ends, and wait for them until waiting does.
 	loading, waiting         context.Context
@@ -59,6 +66,8 @@ type target struct {
 	*history.Log
 	name         string
 	segmentBytes uint64
+	// expiresAfter, unless zero, is how long a plain append must go unanswered before it may expire.
+	expiresAfter time.Duration
 	// tail and trimmed are recent values, for choosing what to ask.
 	tail, trimmed atomic.Uint64
 	open          atomic.Pointer[api.Segment]
@@ -67,6 +76,10 @@ type target struct {
 }
 
 func (t *target) sequencer() string { return t.open.Load().GetSequencer() }
+
+func (t *target) mayHaveExpired(err error, took time.Duration) bool {
+	return errors.Is(err, client.ErrExpired) && t.expiresAfter > 0 && took >= t.expiresAfter
+}
 
 func startWorkload(ctx context.Context, r *run) (*workload, error) {
 	w := &workload{run: r, seeds: r.random(2)}
@@ -78,9 +91,14 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 	w.leaders = w.newTarget("leaders", 1<<20)
 	w.audit = w.newTarget("audit", 1<<20)
 	w.churn = w.newTarget("churn", 1<<20)
+	w.idle = w.newTarget("idle", 1<<20)
+	w.churn.expiresAfter, w.idle.expiresAfter = churnWindow, idleWindow/2
 	err := w.connect()
 	if err == nil {
 		err = w.createLogs(ctx)
+	}
+	if err == nil {
+		err = w.startServices()
 	}
 	if err != nil {
 		w.close()
@@ -97,6 +115,8 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 	for range 4 {
 		w.every(10*time.Millisecond, w.writeOnce)
 	}
+	// This keeps the probes' writer in the full table, or each probe would wait seconds for room.
+	w.every(churnWindow/10, func(*rand.Rand) { w.insist(w.probeAppend(w.waiting, w.churn), "appending to %s", w.churn.name) })
 	for _, g := range w.gateways {
 		w.every(10*time.Millisecond, func(rng *rand.Rand) { w.appendTokenless(g, w.orders, rng) })
 		w.every(5*time.Millisecond, func(rng *rand.Rand) { w.checkTailAt(g, w.orders, rng) })
@@ -122,7 +142,9 @@ func (w *workload) newTarget(name string, segmentBytes int) *target {
 	return &target{Log: w.history.Log(name), name: name, segmentBytes: uint64(segmentBytes), followed: map[string]*atomic.Uint64{}}
 }
 
-func (w *workload) targets() []*target { return []*target{w.orders, w.leaders, w.audit, w.churn} }
+func (w *workload) targets() []*target {
+	return []*target{w.orders, w.leaders, w.audit, w.idle, w.churn}
+}
 
 func (w *workload) anyTarget(rng *rand.Rand) *target {
 	return oneOf(rng, []*target{w.orders, w.orders, w.leaders, w.audit})
@@ -165,6 +187,9 @@ func (w *workload) createLogs(ctx context.Context) error {
 			return fmt.Errorf("setting the policy of log %s: %w", t.name, err)
 		}
 	}
+	if err := w.gateways[0].client.Log(w.idle.name).SetPolicy(ctx, &api.Policy{DedupWindow: durationpb.New(idleWindow)}); err != nil {
+		return err
+	}
 	return w.gateways[0].client.Log(w.churn.name).SetPolicy(ctx, &api.Policy{DedupWindow: durationpb.New(churnWindow), DedupBytes: 16 << 10})
 }
 
@@ -204,6 +229,9 @@ func (w *workload) close() {
 	w.stopWaiting()
 	w.clients.Wait()
 	w.followers.Wait()
+	for _, link := range w.links {
+		link.Close()
+	}
 	for _, g := range w.gateways {
 		g.client.Close()
 		g.conn.Close()

@@ -176,6 +176,17 @@ var bugs = []bug{
 		{"internal/writers/table.go", "w.stoppedBelow = r.Sequence + 1", ""},
 	}},
 
+	// The Go client, which only verify runs.
+	{"birth-outlives-its-log", "", []edit{
+		{"client/identity.go", "LogId: bounds.LogId, Replays", "Replays"},
+	}},
+	{"idle-writer-keeps-its-birth", "", []edit{
+		{"client/identity.go", "if w.window == 0 ||", "if true ||"},
+	}},
+	{"doubt-goes-to-the-next-log", "", []edit{
+		{"client/writer.go", "w.failInDoubt(e)", ""},
+	}},
+
 	// The chain.
 	{"swap-ignores-the-version", "", []edit{
 		{"internal/metastore/chains.go", "append(txn.If, Pair{Key: headKey(name), Revision: version})", "txn.If"},
