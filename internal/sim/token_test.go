@@ -73,11 +73,16 @@ func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 	limits := writers.DefaultLimits
 	limits.Window = time.Second
 	tell(t, setting{limits: limits}, func(s *story) {
-		a := s.write(s.n2)
+		first := s.write(s.n2)
+		_, err := s.checkTail(s.task, s.n2, forever) // The next writer's birth is above zero.
+		s.succeed(err)
+		second := s.write(s.n2)
 		s.wait(2 * limits.Window)
 		s.write(s.n2)
 		s.swapTo("quorum", "n3")
-		s.expect(s.retry(a, s.n2).Code == api.Error_EXPIRED, "a forgotten writer was taken for a new one")
+		for _, a := range []sending{first, second} {
+			s.expect(s.retry(a, s.n2).Code == api.Error_EXPIRED, "a forgotten writer was taken for a new one")
+		}
 	})
 }
 

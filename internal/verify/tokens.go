@@ -78,7 +78,7 @@ func (w *workload) writeOnce(rng *rand.Rand) {
 	position, err := w.send(only.request, rng)
 	t.EndAppend(id, w.now(), position, err)
 	w.clients.Add(1)
-	pause, rng := between(rng, 0, 2*churnWindow), fork(rng)
+	pause, rng := between(rng, time.Millisecond, 2*churnWindow), fork(rng)
 	go func() {
 		defer w.clients.Done()
 		if !sleep.For(w.loading, pause) {
