@@ -19,6 +19,8 @@ const (
 	// A node lists pageCopies in one answer, for each of which it opens a file and reads two batches.
 	pageCopies   = 16
 	pagePatience = 10 * time.Second
+	// widest is far more stripes than any layout has.
+	widest = 1 << 10
 )
 
 var (
@@ -163,6 +165,9 @@ func (r *Rebuilder) takeInventory(t *loop.Task, node string, run uint64) (*inven
 		p, err := copiesMethod.Call(t, r.Endpoint, node, &pageRequest{run, after}, pagePatience)
 		if err != nil {
 			return nil, err
+		}
+		if p.More && len(p.Copies) == 0 || slices.ContainsFunc(p.Copies, func(c copyReport) bool { return max(c.Width, c.Index) > widest }) {
+			return nil, errors.New("its list of copies is malformed")
 		}
 		if found.copies, more = append(found.copies, p.Copies...), p.More; more {
 			after = p.Copies[len(p.Copies)-1].ID
