@@ -79,6 +79,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The simulator](simulator.md) | Whole clusters and their faults from one seed |
 | [`verify`](verify.md) | The promises, checked from outside on real processes |
 | [Faults that last](lasting-faults.md) | Service is required while disks are bad and zones are away, and `status` must say so |
+| [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
 | [The review](review.md) | Reading what the checks reach least |
 | [The suite](suite.md) | Few clusters at once, and what a starved machine exposed |

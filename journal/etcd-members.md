@@ -30,6 +30,9 @@ So the first `Place` has a record written to the metadata store by compare-and-s
 That does the work of the metadata store's tickets: a founder that lost its disk has forgotten that it ever started, but it has another
 identity, so it waits for a majority to give it a new seat. A founder on an older disk has the same identity, and waits for its witnesses like any member.
 
+A node that is down is a founder only where there is no other, and only beside two that are fit. At first founding waited for three fit nodes, so
+the first swap to the protocol hung on a cluster of three with one frozen.
+
 Founding with one member and growing from there was rejected on paper. A disk put back to the time when its member was alone would be a
 majority by itself, and would need no witness.
 

@@ -55,6 +55,25 @@ The seeds caught 27, the stories 31, and `verify` 12. Of the bugs in the code, 1
 so neither replaces the other. The model caught all 23 that it has twins of. `verify` cannot see a missing sync or a skipped
 repair without a power cut.
 
+## Writers and clients
+
+These were run after the deduplication table was replaced, without the model. The simulator does not run the Go client, so only `verify` can catch the last three.
+
+| Bug | Seeds | Stories | `verify` |
+|---|---|---|---|
+| `any-sequence-lands` | seed 12, audit | 1 | reads finish |
+| `forgotten-writer-is-new` | seed 23, at most once | 1 | at most once |
+| `busy-writers-evict-answers` | seed 2, audit | 3 | no silent drop |
+| `full-table-evicts-writers` | seed 1, audit | 1 | no silent drop |
+| `pipeline-goes-on` | seed 3, pipeline stops | 1 | pipeline stops |
+| `stop-is-not-in-the-table` | seed 3, pipeline stops | 1 | honest errors |
+| `birth-outlives-its-log` | missed | missed | honest errors |
+| `idle-writer-keeps-its-birth` | missed | missed | no silent drop |
+| `doubt-goes-to-the-next-log` | missed | missed | at most once |
+
+At first the stories and `verify` missed `forgotten-writer-is-new`, and `verify` missed `full-table-evicts-writers`. The story's writer was born at zero,
+which expires in any case, and `verify` never paused before a retry. Those two rows are from after both were fixed.
+
 ## Holes that this closed
 
 The first round had 32 bugs, and four got through both 2,000 seeds and the stories.
