@@ -769,9 +769,11 @@ type GetChainResponse struct {
 	Segments   []*Segment             `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	SwappingTo string                 `protobuf:"bytes,4,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
 	// The 16,384 slowest, of cursor_count.
-	Cursors       map[string]uint64 `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	CursorCount   uint64            `protobuf:"varint,10,opt,name=cursor_count,json=cursorCount,proto3" json:"cursor_count,omitempty"`
-	Policy        *Policy           `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	Cursors     map[string]uint64 `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	CursorCount uint64            `protobuf:"varint,10,opt,name=cursor_count,json=cursorCount,proto3" json:"cursor_count,omitempty"`
+	Policy      *Policy           `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The segment that is ready to follow the open one, usually the standby's. It has no start yet.
+	Successor     *Segment `protobuf:"bytes,11,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +857,13 @@ func (x *GetChainResponse) GetPolicy() *Policy {
 	return nil
 }
 
+func (x *GetChainResponse) GetSuccessor() *Segment {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
 type Segment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -869,8 +878,8 @@ type Segment struct {
 	Opened *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=opened,proto3" json:"opened,omitempty"`
 	Reason string                 `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
 	By     string                 `protobuf:"bytes,10,opt,name=by,proto3" json:"by,omitempty"`
-	// How long the handover to this segment took, from the seal to its first
-	// commit. It is recorded when the segment is sealed, or sooner.
+	// How long the handover to this segment took, from when appends began to wait
+	// to its first commit.
 	Pause           *durationpb.Duration `protobuf:"bytes,11,opt,name=pause,proto3" json:"pause,omitempty"`
 	UnderReplicated bool                 `protobuf:"varint,12,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
 	// The URL of its archive.
@@ -878,7 +887,10 @@ type Segment struct {
 	// Whether it is being copied elsewhere.
 	Moving bool `protobuf:"varint,14,opt,name=moving,proto3" json:"moving,omitempty"`
 	// The URL of its archive's mirror.
-	Mirror        string `protobuf:"bytes,20,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	Mirror string `protobuf:"bytes,20,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// Set on the open segment if the successor's node did not answer. The successor
+	// may then have taken over, without the metadata store having heard.
+	Unconfirmed   bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1028,13 @@ func (x *Segment) GetMirror() string {
 		return x.Mirror
 	}
 	return ""
+}
+
+func (x *Segment) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -2368,7 +2387,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"H\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12#\n" +
-	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xf6\x02\n" +
+	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xac\x03\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2379,10 +2398,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\acursors\x18\x05 \x03(\v2,.switchyard.v1.GetChainResponse.CursorsEntryR\acursors\x12!\n" +
 	"\fcursor_count\x18\n" +
 	" \x01(\x04R\vcursorCount\x12-\n" +
-	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x1a:\n" +
+	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x124\n" +
+	"\tsuccessor\x18\v \x01(\v2\x16.switchyard.v1.SegmentR\tsuccessor\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x03\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x15\n" +
@@ -2399,7 +2419,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x10under_replicated\x18\f \x01(\bR\x0funderReplicated\x12\x1a\n" +
 	"\blocation\x18\r \x01(\tR\blocation\x12\x16\n" +
 	"\x06moving\x18\x0e \x01(\bR\x06moving\x12\x16\n" +
-	"\x06mirror\x18\x14 \x01(\tR\x06mirrorB\x06\n" +
+	"\x06mirror\x18\x14 \x01(\tR\x06mirror\x12 \n" +
+	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmedB\x06\n" +
 	"\x04_end\"\x0f\n" +
 	"\rStatusRequest\"\xdd\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
@@ -2581,51 +2602,52 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	13, // 7: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
 	35, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
 	28, // 9: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	37, // 10: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	36, // 11: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	16, // 12: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
-	7,  // 13: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	36, // 14: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	36, // 15: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	36, // 16: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	36, // 17: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	36, // 18: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	28, // 19: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	1,  // 20: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 21: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 22: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 23: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 24: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 25: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 26: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	19, // 27: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	21, // 28: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	23, // 29: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	25, // 30: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	27, // 31: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	29, // 32: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	33, // 33: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	31, // 34: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	2,  // 35: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 36: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 37: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 38: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 39: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 40: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 41: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 42: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 43: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 44: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	26, // 45: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	26, // 46: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	30, // 47: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	34, // 48: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	32, // 49: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	35, // [35:50] is the sub-list for method output_type
-	20, // [20:35] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 10: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
+	37, // 11: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	36, // 12: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	16, // 13: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	7,  // 14: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
+	36, // 15: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	36, // 16: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	36, // 17: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	36, // 18: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	36, // 19: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	28, // 20: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	1,  // 21: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 22: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 23: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 24: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 25: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 26: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 27: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	19, // 28: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	21, // 29: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	23, // 30: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	25, // 31: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	27, // 32: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	29, // 33: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	33, // 34: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	31, // 35: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	2,  // 36: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 37: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 38: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 39: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 40: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 41: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 42: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 43: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 44: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 45: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	26, // 46: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	26, // 47: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	30, // 48: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	34, // 49: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	32, // 50: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	36, // [36:51] is the sub-list for method output_type
+	21, // [21:36] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }

@@ -235,7 +235,7 @@ func sequencer(r *rig, metadataLeader string) (string, error) {
 	return "n4", r.sequenceOn("n4")
 }
 
-// leader tries until the lead has stayed put, for a busy sequencer is relieved of it after some seconds.
+// leader tries until the lead has stayed put while the sequencer moved to it.
 func leader(r *rig, name string) (string, error) {
 	if err := r.sequenceOn(name); err != nil {
 		return "", err

@@ -55,8 +55,9 @@ func (c *cluster) awaitTidy(t *testing.T, log *client.Log) {
 	t.Helper()
 	await(t, "the nodes hold just what the chain names", func() bool {
 		named := map[string]int{}
-		for _, s := range chain(t, log) {
-			for _, node := range s.Nodes {
+		now := must(log.Chain(bounded(t)))(t)
+		for _, s := range append(now.Segments, now.Successor) {
+			for _, node := range s.GetNodes() {
 				if s.End == nil || s.Bytes > 0 {
 					named[node]++
 				}

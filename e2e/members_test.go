@@ -5,7 +5,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -137,29 +136,6 @@ func TestTheOpenSegmentServesWhileTheMetadataStoreIsDown(t *testing.T) {
 	awaitProblem(t, dial(t, others), "the metadata store does not answer")
 	load.advance()
 	c.requireAgreement(t, "orders", load.finish())
-}
-
-func TestABusySequencerDoesNotGoOnLeadingTheMetadataStore(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 3})
-	leader := c.status(t).MetadataLeader
-	log := c.createLog(t, "orders", nil)
-	var burst time.Time
-	await(t, "another member leads", func() bool {
-		// A segment counts as busy for life if the one before it was. A slow machine may need another try.
-		if time.Since(burst) > 12*time.Second {
-			moveTo := func() error { _, err := log.Swap(bounded(t), &api.Layout{Nodes: []string{leader}}); return err }
-			require.NoError(t, moveTo())
-			for range 8 {
-				_, err := log.Append(bounded(t), make([]byte, 1_000_000))
-				require.NoError(t, err)
-			}
-			require.NoError(t, moveTo())
-			burst = time.Now()
-		}
-		now := c.status(t).MetadataLeader
-		return now != "" && now != leader
-	})
 }
 
 func TestAMemberRetiresAndItsNameIsRefused(t *testing.T) {

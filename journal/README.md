@@ -18,6 +18,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [A quorum of witnesses](witness-quorum.md) | A replica that restarts as its sequencer dies |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
 | [Zones](zones.md) | Zones rank above penalties, and an old suspicion needs other nodes' agreement |
+| [The prepared successor](successor.md) | One successor, recorded ahead of time, takes the metadata store off the path of every handover |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
 | [Rebuilding](rebuild.md) | Segments describe themselves, so the chains can be made again without a backup |

@@ -21,7 +21,7 @@ The old table was bounded by eviction, and each eviction was a wrong or useless 
 **Time, from ticks.** The window must hold whatever the clocks say. The old clock was the highest time of day in any batch, so a sequencer that was an hour behind
 stopped all forgetting for an hour, which with backpressure would be an outage. Now the sequencer writes the interval since its last tick, from its monotonic clock.
 Ticks every 100 ms were the first try. The simulator's seed 169 stuck with them: refused appends filled small segments in less than that, so no tick was ever written,
-and the table never emptied. A tick now goes with any batch that is a millisecond after the last.
+and the table never emptied. A tick now goes with any batch that is a millisecond after the last. A later seed stalled a batch for longer than the window, and its writer was forgotten as it committed. So a tick also gives the longest recent commit, by which the window is extended.
 
 **A birth is an age, not a tail.** The age also counts records without entries. A tail is still a safe birth, only an older one.
 

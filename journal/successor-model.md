@@ -5,7 +5,7 @@
 **Commits.** `spec: a model of the prepared successor`.
 
 Two earlier drafts of these rules looked right and lost acknowledged entries, so the model came before any code.
-**The code does not follow it yet.** [spec/README.md](../spec/README.md#the-prepared-successor) has the rules and the model's limits.
+[The code](successor.md) follows its simplest variant. [spec/README.md](../spec/README.md#the-prepared-successor) has the rules and the model's limits.
 
 Below, O is the open segment, P its planned successor and F the standby's. T is the boundary that a begin names. A begin is
 *tentative* if O's sequencer handed T on with batches in flight, and otherwise *final*. To *end* a segment is to seal it, or to have its run close it.

@@ -121,3 +121,15 @@ func Choked(a Appender) bool {
 	c, ok := a.(interface{ Choked() bool })
 	return ok && c.Choked()
 }
+
+// Committed returns an offset below which a placement's batches are known to have been
+// reported committed, by whichever of its copies answer. A store that can tell has a method of
+// this name, and less is then given up when an operator accepts the loss of its majority.
+func Committed(t *loop.Task, s Store, p Placement) Offset {
+	if c, ok := s.(interface {
+		Committed(*loop.Task, Placement) Offset
+	}); ok {
+		return c.Committed(t, p)
+	}
+	return 0
+}

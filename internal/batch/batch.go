@@ -30,8 +30,8 @@ type Position uint64
 // A Kind says what a batch's body is.
 type Kind uint8
 
-// A segment that is not empty opens with a checkpoint of the writers' table, in
-// any number of parts and then an end, and goes on with records.
+// A segment's first batch begins a checkpoint of the writers' table, which has any
+// number of parts and then an end. Batches of records come between them, and after.
 const (
 	CheckpointPart Kind = iota + 1
 	CheckpointEnd
@@ -41,6 +41,8 @@ const (
 const (
 	version    = 2
 	headerSize = 56
+	// partialBit is set in the kind of a batch that starts inside a checkpoint.
+	partialBit = 0x80
 
 	// MaxBody is the size of the largest body.
 	MaxBody = loglet.MaxBatch - headerSize
@@ -61,25 +63,23 @@ type Edge struct {
 	// Bytes is the size of the segment so far, and Sum its checksum.
 	Bytes uint64 `json:"bytes"`
 	Sum   uint32 `json:"sum"`
+	// Partial is set between the first part of the segment's checkpoint and its end.
+	Partial bool `json:"partial,omitempty"`
 }
+
+// Checkpointed reports whether the segment has a whole checkpoint before the edge.
+func (e Edge) Checkpointed() bool { return e.Offset > 0 && !e.Partial }
 
 // A Batch is the encoded bytes, known to be intact.
 type Batch []byte
 
-// Checkpoint encodes the batches that open a segment at a position.
-func Checkpoint(segment uint64, start Position, now time.Time, description, table []byte) []Batch {
-	var batches []Batch
-	at := Edge{Position: start}
-	for kind := CheckpointPart; kind != CheckpointEnd; {
-		n := min(len(table), MaxBody-len(description))
-		if n == len(table) {
-			kind = CheckpointEnd
-		}
-		b := append(begin(description, n), table[:n]...)
-		batches = append(batches, b.finish(kind, segment, at, now, 0))
-		description, table, at = nil, table[n:], b.End()
+// Checkpoint encodes a part of a checkpoint, or its last. Only a segment's first batch has a description.
+func Checkpoint(segment uint64, at Edge, now time.Time, description, part []byte, last bool) Batch {
+	kind := CheckpointPart
+	if last {
+		kind = CheckpointEnd
 	}
-	return batches
+	return append(begin(description, len(part)), part...).finish(kind, segment, at, now, 0)
 }
 
 // begin returns a blank header and a description, which may be empty, with room for a body.
@@ -107,7 +107,9 @@ func Encode(segment uint64, at Edge, now time.Time, records []Record) Batch {
 }
 
 func (b Batch) finish(kind Kind, segment uint64, at Edge, now time.Time, entries int) Batch {
-	b[4], b[5] = version, byte(kind)
+	if b[4], b[5] = version, byte(kind); at.Partial {
+		b[5] |= partialBit
+	}
 	le.PutUint64(b[8:], segment)
 	le.PutUint64(b[16:], uint64(at.Offset))
 	le.PutUint64(b[24:], uint64(at.Position))
@@ -147,7 +149,7 @@ func Check(raw []byte, segment uint64, offset loglet.Offset) (Batch, error) {
 func (b Batch) Segment() uint64 { return le.Uint64(b[8:]) }
 
 // Kind says what the body is.
-func (b Batch) Kind() Kind { return Kind(b[5]) }
+func (b Batch) Kind() Kind { return Kind(b[5] &^ partialBit) }
 
 // Body is the records, or a piece of a checkpoint.
 func (b Batch) Body() []byte { return b[b.bodyStart():] }
@@ -162,11 +164,12 @@ func (b Batch) Time() time.Time { return time.Unix(0, int64(le.Uint64(b[40:]))) 
 
 // Start is the edge before the batch.
 func (b Batch) Start() Edge {
-	return Edge{loglet.Offset(le.Uint64(b[16:])), Position(le.Uint64(b[24:])), le.Uint64(b[32:]), le.Uint32(b[52:])}
+	return Edge{loglet.Offset(le.Uint64(b[16:])), Position(le.Uint64(b[24:])), le.Uint64(b[32:]), le.Uint32(b[52:]), b[5]&partialBit != 0}
 }
 
 // End is the edge after the batch.
 func (b Batch) End() Edge {
 	at := b.Start()
-	return Edge{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b)}
+	partial := b.Kind() == CheckpointPart || b.Kind() == Records && at.Partial
+	return Edge{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), partial}
 }

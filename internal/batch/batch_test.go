@@ -68,35 +68,28 @@ func TestCheckRefusesAnyDamageAndAnyOtherPlace(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstBatchHasTheDescription(t *testing.T) {
-	description, table := bytes.Repeat([]byte("d"), MaxDescription), bytes.Repeat([]byte("t"), MaxBody)
-	batches := Checkpoint(7, 9, time.Now(), description, table)
-	if len(batches) != 2 || len(batches[0]) != loglet.MaxBatch {
-		t.Fatalf("there are %d batches, and the first has %d bytes", len(batches), len(batches[0]))
-	}
-	first, err := Check(batches[0], 7, 0)
-	if err != nil || !bytes.Equal(first.Description(), description) || len(batches[1].Description()) > 0 {
-		t.Errorf("the descriptions have %d and %d bytes: %v", len(batches[0].Description()), len(batches[1].Description()), err)
-	}
-	if !bytes.Equal(slices.Concat(batches[0].Body(), batches[1].Body()), table) {
-		t.Error("the bodies are not the table")
+func TestADescriptionIsNoPartOfTheBody(t *testing.T) {
+	description, table := bytes.Repeat([]byte("d"), MaxDescription), bytes.Repeat([]byte("t"), MaxBody-MaxDescription)
+	first, err := Check(Checkpoint(7, Edge{Position: 9}, time.Now(), description, table, true), 7, 0)
+	if err != nil || len(first) != loglet.MaxBatch || !bytes.Equal(first.Description(), description) || !bytes.Equal(first.Body(), table) {
+		t.Errorf("of %d bytes, the description has %d and the body %d: %v", len(first), len(first.Description()), len(first.Body()), err)
 	}
 }
 
-func TestACheckpointIsSplitIntoChainedBatchesThatTakeNoPosition(t *testing.T) {
-	for size, parts := range map[int]int{0: 1, MaxBody: 1, MaxBody + 1: 2, 3 * MaxBody: 3} {
-		table, at := bytes.Repeat([]byte("abcdefg"), size)[:size], Edge{Position: 9}
-		batches := Checkpoint(7, 9, time.Now(), nil, table)
-		var joined []byte
-		for i, b := range batches {
-			if len(b) > loglet.MaxBatch || b.Start() != at || (b.Kind() == CheckpointEnd) != (i == parts-1) {
-				t.Fatalf("part %d of %d bytes has kind %d, %d bytes, and starts at %+v", i, size, b.Kind(), len(b), b.Start())
-			}
-			joined, at = append(joined, b.Body()...), b.End()
+func TestAnEdgeSaysWhetherAWholeCheckpointLiesBeforeIt(t *testing.T) {
+	at := Edge{Position: 9}
+	for i, kind := range []Kind{CheckpointPart, Records, CheckpointPart, CheckpointEnd, Records} {
+		b := Checkpoint(7, at, time.Now(), nil, []byte("part"), kind == CheckpointEnd)
+		if kind == Records {
+			b = Encode(7, at, time.Now(), nil)
 		}
-		if len(batches) != parts || !bytes.Equal(joined, table) || at.Position != 9 {
-			t.Errorf("%d bytes became %d in %d parts, which end at %+v", size, len(joined), len(batches), at)
+		if _, err := Check(b, 7, at.Offset); err != nil || b.Kind() != kind || b.Start() != at || at.Checkpointed() != (i == 4) {
+			t.Fatalf("batch %d has kind %d and starts at %+v, not %+v: %v", i, b.Kind(), b.Start(), at, err)
 		}
+		at = b.End()
+	}
+	if !at.Checkpointed() || at.Position != 9 {
+		t.Errorf("the segment ends at %+v", at)
 	}
 }
 

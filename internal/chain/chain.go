@@ -33,6 +33,9 @@ type Head struct {
 	// First is the number of the first segment. Those before it were trimmed away.
 	First  uint64 `json:"first"`
 	Layout Layout `json:"layout"`
+	// Successor is the segment that is to follow the open one, and Attempts counts all that there have been.
+	Successor *Successor `json:"successor,omitempty"`
+	Attempts  uint64     `json:"attempts,omitempty"`
 	// Wish is a swap that has been asked for and not yet made.
 	Wish *Wish `json:"wish,omitempty"`
 	// Superseded are the IDs of the last few wishes that gave way, so that their retries do not come back.
@@ -85,12 +88,13 @@ type Wish struct {
 // A Segment is a range of positions and the loglet that holds it.
 type Segment struct {
 	Number uint64 `json:"number"`
+	// Attempt tells apart the successors that have had this number. Each replaced the one before it.
+	Attempt uint64 `json:"attempt,omitempty"`
 	// ID is unique across logs and clusters. Every batch carries it.
 	ID    uint64         `json:"id"`
 	Start batch.Position `json:"start"`
 	// End is set once the segment is sealed. The loglet may hold batches beyond
-	// it, but nobody ever asks for them. A segment is either empty, with an end
-	// at offset 0, or opens with its [Description] and a whole checkpoint.
+	// it, but nobody ever asks for them. A segment that ends at offset 0 is empty.
 	End *batch.Edge `json:"end,omitempty"`
 	// Sealed is when, by the clock of the node that did it. That clock may be wrong, so this is only a hint.
 	Sealed time.Time `json:"sealed,omitzero"`
@@ -109,6 +113,8 @@ type Segment struct {
 
 	// Forfeit is where an operator lets the open segment end, if no seal can say.
 	Forfeit *batch.Edge `json:"forfeit,omitempty"`
+	// Contested is set once a forfeited successor has been replaced. No seal can then say where the segment ends.
+	Contested bool `json:"contested,omitempty"`
 	// Restored is how far the segment is known to go, if a rebuild has not found its successor. For the
 	// open segment of a log that is no longer held, that is its end. See restore.go.
 	Restored *batch.Edge `json:"restored,omitempty"`
@@ -131,13 +137,6 @@ func (c *Chain) Segment(number uint64) *Segment {
 		return nil
 	}
 	return c.Segments.At(int(number - c.First))
-}
-
-// Lost reports whether the segment with an ID, which was proposed under a number,
-// is certain never to be in the chain.
-func (c *Chain) Lost(number, id uint64) bool {
-	winner := c.Segment(number)
-	return winner != nil && winner.ID != id
 }
 
 // Holding returns the segment that holds a position or, beyond the sealed ones,

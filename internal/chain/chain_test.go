@@ -31,7 +31,7 @@ func ending(t *testing.T, ends ...batch.Position) *Chain {
 	c := apply(t, nil, Create(Wish{}, segment(100)))
 	for _, p := range ends {
 		end := batch.Edge{Offset: loglet.Offset(p - c.Open().Start), Position: p}
-		c = apply(t, c, c.Extend(c.Open().ID, end, c.Layout, segment(c.Open().ID+1)))
+		c = apply(t, c, extend(c, c.Open().ID, end, c.Layout, segment(c.Open().ID+1)))
 	}
 	return c
 }
@@ -45,15 +45,12 @@ func ids(placements []loglet.Placement) (ids []uint64) {
 
 func TestOnlyOneOfTwoHandoversExtendsTheChain(t *testing.T) {
 	c := ending(t, 10)
-	won := apply(t, c, c.Extend(101, batch.Edge{Offset: 2, Position: 15}, c.Layout, segment(7)))
-	if change := won.Extend(101, batch.Edge{Offset: 3, Position: 16}, c.Layout, segment(8)); change != nil {
+	won := apply(t, c, extend(c, 101, batch.Edge{Offset: 2, Position: 15}, c.Layout, segment(7)))
+	if change := extend(won, 101, batch.Edge{Offset: 3, Position: 16}, c.Layout, segment(8)); change != nil {
 		t.Errorf("the loser would still make %+v", change)
 	}
 	if open := won.Open(); open.Number != 2 || open.Start != 15 || c.Open().End != nil {
 		t.Errorf("the winner opened %+v, after %+v", open, c.Open())
-	}
-	if c.Lost(2, 8) || !won.Lost(2, 8) || won.Lost(2, 7) {
-		t.Error("a proposal must be lost once another has its number, and only then")
 	}
 }
 
@@ -69,12 +66,12 @@ func TestHoldingSkipsEmptySegments(t *testing.T) {
 func TestAWishLastsUntilItsOwnSegmentAndIsNotMadeTwice(t *testing.T) {
 	c, wish := ending(t), Wish{ID: 5, Layout: Layout{Protocol: "new"}}
 	c = apply(t, c, c.Ask(wish))
-	if c = apply(t, c, c.Extend(100, batch.Edge{}, c.Layout, segment(101))); c.Wish == nil || c.Ask(wish) != nil {
+	if c = apply(t, c, extend(c, 100, batch.Edge{}, c.Layout, segment(101))); c.Wish == nil || c.Ask(wish) != nil {
 		t.Fatalf("after a failover, the wish is %+v", c.Wish)
 	}
 	next := segment(102)
 	next.Origin.Wish = wish.ID
-	c = apply(t, c, c.Extend(101, batch.Edge{}, wish.Layout, next))
+	c = apply(t, c, extend(c, 101, batch.Edge{}, wish.Layout, next))
 	if c.Wish != nil || c.Layout != wish.Layout || c.Fulfilment(wish.ID) != c.Open() || c.Ask(wish) != nil {
 		t.Errorf("after the swap, the head is %+v", c.Head)
 	}
@@ -100,7 +97,7 @@ func TestDropTakesWholeTrimmedSegmentsBeforeTheCheckpoint(t *testing.T) {
 		}
 	}
 	c := ending(t, 10)
-	if got := ids(c.Extend(101, c.Open().Beginning(), c.Layout, segment(102)).Garbage); !slices.Equal(got, []uint64{101}) {
+	if got := ids(extend(c, 101, c.Open().Beginning(), c.Layout, segment(102)).Garbage); !slices.Equal(got, []uint64{101}) {
 		t.Errorf("sealing an empty segment left the garbage %v", got)
 	}
 }
@@ -120,4 +117,11 @@ func TestApplyRefusesWhatIsNotAChain(t *testing.T) {
 	if reborn := apply(t, c, Create(Wish{}, segment(7))); reborn.Segments.Len() != 1 {
 		t.Errorf("a new log with the name has %d segments", reborn.Segments.Len())
 	}
+}
+
+// extend is the change that ends the segment with an ID, if it is open, and opens another.
+func extend(c *Chain, open uint64, end batch.Edge, layout Layout, next Segment) *Change {
+	h := c.HandOver(end, Successor{Segment: next, Layout: layout})
+	h.From = open
+	return c.Extend(h)
 }

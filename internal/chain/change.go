@@ -57,34 +57,6 @@ func Create(wish Wish, first Segment) *Change {
 	return &Change{Head: Head{ID: first.ID, Request: wish.ID, Layout: wish.Layout}, Segments: []*Segment{&first}}
 }
 
-// Extend ends the open segment and opens the next: this is the step that decides
-// a handover. It does nothing if the open segment is no longer the one with that ID.
-func (c *Chain) Extend(open uint64, end batch.Edge, layout Layout, next Segment) *Change {
-	sealed := *c.Open()
-	if sealed.ID != open {
-		return nil
-	}
-	forfeited := sealed.Forfeit != nil && *sealed.Forfeit == end
-	if end.Position < sealed.Start || end.Position < c.Trim && !forfeited {
-		panic(fmt.Sprintf("chain: log %q would end at %d, below what it has shown", c.Name, end.Position))
-	}
-	sealed.End, sealed.Sealed, sealed.Restored = &end, next.Origin.Time, nil
-	next.Number, next.Start = sealed.Number+1, end.Position
-	change := &Change{Head: c.Head, Segments: []*Segment{&sealed, &next}}
-	change.Head.Layout, change.Head.Hold = layout, nil
-	if forfeited {
-		next.Start = c.Resumption(end)
-		change.Head.LostTo = next.Start
-	}
-	if c.Wish != nil && c.Wish.ID == next.Origin.Wish {
-		change.Head.Wish = nil
-	}
-	if sealed.Empty() {
-		change.Garbage = c.Open().Placements()
-	}
-	return change
-}
-
 // Fulfilment returns the segment that a wish led to, if that is among the last
 // wishMemory. Like one whose segment was trimmed, an older wish would be met again.
 func (c *Chain) Fulfilment(wish uint64) *Segment {

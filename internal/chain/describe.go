@@ -19,9 +19,6 @@ type Description struct {
 	// Previous is the last segment before this one that is not empty, if there is one.
 	// Empty segments are deleted at once, so a link to one would lead nowhere.
 	Previous *Link `json:"previous,omitempty"`
-	// Dropped are the IDs of the other segments that were prepared to follow the same
-	// predecessor. They may have a description on some disk, but are not in the chain.
-	Dropped []uint64 `json:"dropped,omitempty"`
 
 	// The rest is the head as it was then. See [Head].
 	First  uint64         `json:"first"`

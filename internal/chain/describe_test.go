@@ -14,7 +14,7 @@ func TestADescriptionLinksToTheLastSegmentThatIsNotEmpty(t *testing.T) {
 		0: nil, 1: nil, 2: {1, 101, *c.Segment(1).End}, 4: {1, 101, *c.Segment(1).End}, 5: {4, 104, *c.Segment(4).End},
 	} {
 		s := c.Segment(number)
-		d, err := ReadDescription(batch.Checkpoint(s.ID, s.Start, time.Unix(1, 0), c.Describe(s).Encode(), nil)[0])
+		d, err := ReadDescription(batch.Checkpoint(s.ID, s.Beginning(), time.Unix(1, 0), c.Describe(s).Encode(), nil, true))
 		if err != nil {
 			t.Fatal(err)
 		}

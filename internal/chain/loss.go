@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"cmp"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 )
@@ -22,13 +24,19 @@ func (c *Chain) Cut(s *Segment, end batch.Edge) *Change {
 	return change
 }
 
-// Forfeit lets the open segment, if it has that ID, end without a seal. The first
-// choice stands, because a handover may already be proposing it.
-func (c *Chain) Forfeit(open uint64, end batch.Edge) *Change {
-	if s := c.Open(); s.ID == open && s.Forfeit == nil {
-		return c.Amend(s, func(s *Segment) { s.Forfeit = &end })
+// Forfeit lets the open segment end without a seal. The first choice stands, because a handover
+// may already be proposing it. A successor that has been ended and found empty is dropped.
+// One that could not be ended is forfeited too, so that it may be replaced all the same.
+func (c *Chain) Forfeit(end batch.Edge, successorEnded bool) *Change {
+	open, change := *c.Open(), c.dropSuccessor()
+	if !successorEnded {
+		successor := *c.Successor
+		successor.Forfeit = new(batch.Edge)
+		change.Head.Successor, change.Garbage = &successor, nil
 	}
-	return nil
+	open.Forfeit = cmp.Or(open.Forfeit, &end)
+	change.Segments = []*Segment{&open}
+	return change
 }
 
 // Resumption is where the log goes on after its open segment is forfeited at end.

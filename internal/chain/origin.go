@@ -11,6 +11,8 @@ type Origin struct {
 	By     string `json:"by"`
 	// Wish is the ID of the wish that the segment fulfilled.
 	Wish uint64 `json:"wish,omitempty"`
+	// Retry is set if an earlier attempt at this handover failed, or the segment before committed nothing.
+	Retry bool `json:"retry,omitempty"`
 	// Pause is how long appends waited for the segment.
 	Pause time.Duration `json:"pause,omitempty"`
 }

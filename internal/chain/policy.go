@@ -121,11 +121,11 @@ func (c *Chain) Roll(open uint64, wish Wish) *Change {
 	return c.Ask(wish)
 }
 
-// LastCheckpoint is the number of the last sealed segment that is not empty. A
+// LastCheckpoint is the number of the last sealed segment with a whole checkpoint. A
 // new sequencer starts from there, so trimming never drops it.
 func (c *Chain) LastCheckpoint() (uint64, bool) {
 	for i := c.Segments.Len() - 2; i >= 0; i-- {
-		if s := c.Segments.At(i); !s.Empty() {
+		if s := c.Segments.At(i); s.End.Checkpointed() {
 			return s.Number, true
 		}
 	}

@@ -52,7 +52,7 @@ func (c *Chain) Restored(mark batch.Edge, last bool) *Chain {
 	if open.Restored == nil {
 		open.Restored = &mark
 	}
-	open.Forfeit = nil
+	open.Forfeit, open.Contested = nil, false
 	restored.Segments = c.Segments.with(&open)
 	restored.Hold = new(Hold)
 	if c.Hold != nil {

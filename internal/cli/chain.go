@@ -68,6 +68,9 @@ func printChain(w io.Writer, chain *api.GetChainResponse) {
 			fmt.Fprintf(w, "\nPositions %d to %d were lost.\n", end, s.Start)
 		}
 	}
+	if chain.Segments[len(chain.Segments)-1].Unconfirmed {
+		fmt.Fprintf(w, "\nThe standby, %s, does not answer. It may have taken over.\n", chain.Successor.GetSequencer())
+	}
 	if chain.SwappingTo != "" {
 		fmt.Fprintf(w, "\nA swap to %s is under way.\n", chain.SwappingTo)
 	}

@@ -15,8 +15,6 @@ import (
 const (
 	// A sequencer whose segment someone else has sealed gives them this long to finish.
 	sealGrace = 250 * time.Millisecond
-	// A loglet that commits nothing for this long is replaced.
-	stallLimit = 1500 * time.Millisecond
 	// A node that its sequencer fails for this long asks whether it is coping.
 	troubleLimit = time.Second
 	// Each successor waits this long for each that comes before it.
@@ -74,7 +72,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
 	case wish == nil && s.tooSlow():
 		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
-	case own.Stalled() > stallLimit:
+	case own.Stalled() > sequencer.StallTimeout:
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
 	case own.Started.IsZero():
 		return nil
@@ -126,9 +124,6 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 	if fault == nil && s.crowded(open.Placement) {
 		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
 	}
-	if (open.Standby == "" || s.peers.Get(open.Standby).Down) && len(open.Placement.AllMembers()) == 0 && spare(s.Name) {
-		return &cause{Kind: chain.ForFailure, Reason: "the standby was lost"}
-	}
 	return nil
 }
 
@@ -171,7 +166,8 @@ func (s *steward) assessOther() *cause {
 		if name == s.Name {
 			break
 		}
-		if p.Up && lost.Down && !slices.Contains(p.Unreachable, lost.Name) {
+		s.peers.Watch(name) // It may have been lost with the sequencer.
+		if p.Up && lost.Down && s.peers.Hears(p, lost.Name) {
 			return nil // Only this node is cut off from it.
 		}
 		if !p.Down {

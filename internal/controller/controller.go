@@ -6,8 +6,10 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +43,9 @@ type Controller struct {
 	// lastChoked is when a sequencer here was last choked, and lastShed when one last left for that.
 	lastChoked, lastShed time.Time
 
+	// brokenSeals says what is wrong with each protocol whose seal has failed its audit.
+	brokenSeals map[string]string
+
 	// OnHandover, if set, is told of each handover that this node wins.
 	OnHandover func(kind chain.Kind, pause time.Duration)
 	// BeforeDelete is called before each attempt to delete the log with an ID, whose open segment has that number.
@@ -60,6 +65,10 @@ type steward struct {
 	segment  uint64
 	handover *loop.Task
 	backoff  loop.Backoff
+	// upkeep looks after the standby, and successorSince is when the successor with that ID appeared.
+	upkeep         *loop.Task
+	successor      uint64
+	successorSince time.Time
 	// stuck says why the last attempt to replace it failed, and stuckSince when the first did.
 	stuck      error
 	stuckSince time.Time
@@ -75,7 +84,7 @@ type steward struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
-		byLog: map[*virtuallog.Log]*steward{}, penalties: map[string]*penalty{},
+		byLog: map[*virtuallog.Log]*steward{}, brokenSeals: map[string]string{}, penalties: map[string]*penalty{},
 	}
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
@@ -96,9 +105,13 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 	}
 	if open := log.Chain.Open(); open.ID != s.segment || log.Deleted {
 		s.handover.Cancel()
+		s.upkeep.Cancel()
 		s.noteHandover(open)
 		*s = steward{Controller: c, log: log, strain: s.strain, moves: s.moves, trial: s.trial, segment: open.ID, declined: map[string]bool{}}
 		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
+	}
+	if id := log.Chain.SuccessorID(); id != s.successor {
+		s.successor, s.successorSince = id, c.Now()
 	}
 	if log.Deleted {
 		delete(c.byLog, log)
@@ -125,16 +138,21 @@ func (s *steward) review() {
 	if !s.handover.Running() && s.assess() != nil {
 		s.begin(s.assess, func(error) {})
 	}
+	s.reviewStandby()
 }
 
 // begin makes one attempt at a handover, unless its cause has gone by then. A
 // new open segment cancels the attempt, whoever made it.
 func (s *steward) begin(assess func() *cause, failed func(error)) {
+	s.upkeep.Cancel()
 	s.handover = s.Go(func(t *loop.Task) {
 		wished := s.wish() != nil
 		err := s.attempt(t, assess)
 		if !t.Running() {
 			return
+		}
+		if failed(err); errors.Is(err, errRival) {
+			err = nil
 		}
 		if wished && err != nil {
 			s.trial.passed = 0 // Its protocol may have died since.
@@ -146,7 +164,6 @@ func (s *steward) begin(assess func() *cause, failed func(error)) {
 			s.logger.Warn("a handover failed", "log", s.log.Name(), "error", err)
 		}
 		s.stuck = err
-		failed(err)
 		s.backoff.Wait(t)
 		s.Soon(s.review)
 	})
@@ -154,7 +171,7 @@ func (s *steward) begin(assess func() *cause, failed func(error)) {
 
 // Problems describes the handovers that this node has been failing to make.
 func (c *Controller) Problems() []string {
-	var problems []string
+	problems := slices.Sorted(maps.Values(c.brokenSeals))
 	for _, s := range c.stewards {
 		if problem := s.trialProblem(); problem != "" {
 			problems = append(problems, problem)

@@ -43,7 +43,7 @@ func (s *steward) nextSequencer(cause *cause) string {
 	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
 	// If that copy has dropped out, a new segment here would only have the same fault.
 	leave, free := s.unwell(s.Name) != nil || slices.Contains(own.Failing(), s.Name), s.peers.Get(s.Name).Free
-	for _, c := range s.Candidates(own.Segment.Standby) {
+	for _, c := range s.Candidates(s.log.Chain.Open().Standby) {
 		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.offencesOf(c.Node).count(s.Now()) == 0
 		if c.Fit() && !s.declined[c.Node] && (leave || roomier) {
 			return c.Node

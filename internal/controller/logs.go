@@ -115,6 +115,7 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 	}
 	first, protocol, err := c.plan(wish.Layout, candidates, chain.Origin{Time: t.Now(), Reason: "created", By: wish.By})
 	if err == nil {
+		first.Standby = c.chooseStandby(&first)
 		err = protocol.Prepare(t, first.Placement)
 	}
 	if err != nil {
@@ -200,7 +201,7 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 		case log.Deleted:
 			return nil, metastore.NoSuchLog(log.Name())
 		case segment != nil:
-			return segment, nil
+			return segment, c.logs.Store.Record(t, log.Name()) // So that every node shows it.
 		case slices.Contains(log.Chain.Superseded, wish.ID):
 			return nil, api.Errorf(api.Error_SUPERSEDED, "a later swap of log %q has taken the place of this one", log.Name())
 		case log.Chain.Wish == nil || log.Chain.Wish.ID != wish.ID:
@@ -217,14 +218,30 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		if err := c.logs.Store.CheckWritable(t); err != nil {
 			return err
 		}
-		open := log.Chain.Open()
-		if _, err := c.seal(t, log, open); err != nil && open.Restored == nil {
+		open, successor := log.Chain.Open(), log.Chain.Successor
+		err := c.endSuccessor(t, log)
+		if errors.Is(err, errRival) {
+			log.Changed.WaitFor(t, pollEvery)
+			continue
+		} else if err == nil || successor.Forfeit != nil {
+			_, err = c.endOpen(t, log, open, 0)
+		}
+		if err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
 		}
 		c.BeforeDelete(t, log.Chain.ID, open.Number)
-		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, request); err != nil {
+		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, successor.Identity(), request); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// EndSuccessor tries to make sure that a log's successor can never take over,
+// before an operator gives up the open segment. It reports whether that could be done.
+func (c *Controller) EndSuccessor(t *loop.Task, log *virtuallog.Log) (ended bool, err error) {
+	if err = c.endSuccessor(t, log); err != nil && !errors.Is(err, errUnended) {
+		return false, api.Errorf(api.Error_UNKNOWN, "log %q is being handed over meanwhile", log.Name())
+	}
+	return err == nil, nil
 }

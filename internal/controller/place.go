@@ -170,8 +170,5 @@ func (c *Controller) plan(layout chain.Layout, candidates []Candidate, origin ch
 	segment := chain.Segment{
 		ID: c.NewID(), Placement: placement, Sequencer: candidates[0].Node, Run: candidates[0].Run, Origin: origin,
 	}
-	if len(candidates) > 1 && candidates[1].fitness != down {
-		segment.Standby = candidates[1].Node
-	}
 	return segment, protocol, nil
 }

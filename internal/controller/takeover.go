@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
@@ -54,7 +53,7 @@ func (s *steward) opinionsOf(name string) (agree, disagree, absent int) {
 		case p.Name == name:
 		case !p.Up:
 			absent++
-		case p.Name == s.Name || slices.Contains(p.Unreachable, name):
+		case p.Name == s.Name || !s.peers.Hears(p, name):
 			agree++
 		default:
 			disagree++

@@ -81,9 +81,9 @@ func New(config Config) *Engine {
 	e.Peers = peers.New(endpoint, e.report)
 	e.Store = metastore.New(endpoint, config.KV, config.Logger)
 	e.Store.Offload = config.Offload
-	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Marks(endpoint, e.Peers))
+	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Source{Endpoint: endpoint, Peers: e.Peers})
 	// Each of these hears of a change to a chain after those above it.
-	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, config.Limits)
+	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, e.Peers, config.Limits)
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
 	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)

@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -100,4 +101,15 @@ func (e *Engine) reached(t *loop.Task, log *virtuallog.Log, p batch.Position) er
 		return gateway.PastTail(log, p, tail.Mark.Position)
 	}
 	return err
+}
+
+// Chain returns a log whose chain has every handover that was decided before the call,
+// if confirmed is set. Otherwise the successor's node did not answer, and may have taken over.
+func (e *Engine) Chain(t *loop.Task, name string) (_ *virtuallog.Log, confirmed bool, _ error) {
+	log, err := e.Logs.Latest(t, name)
+	if err != nil || log.Chain.Successor == nil {
+		return log, true, err
+	}
+	_, err = sequencer.Ask(t, e.Endpoint, log, log.Chain.Successor)
+	return log, err == nil, nil
 }

@@ -154,7 +154,7 @@ func (p *Part) finishRetirement(t *loop.Task, record metastore.EtcdCluster) erro
 func (p *Part) user(t *loop.Task) string {
 	seen := 0
 	for _, c := range p.store.Chains() {
-		for s := range c.Segments.All() {
+		for s := range c.All() {
 			seen++
 			t.Breathe(seen)
 			if s.Placement.Generation != 0 && !s.Empty() || s.Moving != nil && s.Moving.Generation != 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
@@ -42,7 +43,7 @@ type outbox struct {
 	flightBytes int
 	window      window.Window
 
-	segment  uint64         // the ID of the one that the stream goes to
+	target   *chain.Segment // where the stream goes
 	step     sequencer.Step // the next
 	lastSent time.Time
 	sending  bool
@@ -87,9 +88,11 @@ func (o *outbox) add(records []batch.Record, done func([]writers.Answer, error))
 func (o *outbox) chainChanged() {
 	if o.log.Deleted {
 		o.failAll(metastore.NoSuchLog(o.log.Name()))
-	} else if open := o.log.Chain.Open().ID; open != o.segment {
-		o.segment = open
-		o.restart()
+	} else if was, to := o.target, o.log.Target(); was == nil || was.ID != to.ID {
+		// A sequencer that hands over to its own node passes its streams on, so what is out need not go again.
+		if o.target = to; was == nil || was.Run != to.Run || len(o.flights) == 0 {
+			o.restart()
+		}
 		o.sendSoon()
 	}
 }
@@ -140,11 +143,14 @@ func (o *outbox) send() {
 	o.flightBytes += f.bytes
 	o.unsentBytes -= f.bytes
 
-	stream := o.step.Stream
-	o.peers.Watch(o.log.Chain.Open().Sequencer)
-	sequencer.Submit(o.endpoint, o.log, o.step, records, func(answers []writers.Answer, err error) {
+	stream, to := o.step.Stream, o.target
+	sequencer.Watch(o.peers, to)
+	sequencer.Submit(o.endpoint, o.log, to, o.step, records, func(answers []writers.Answer, err error) {
 		switch {
 		case stream != o.step.Stream:
+		case err != nil && to.ID != o.target.ID: // The stream was not passed on after all.
+			o.restart()
+			o.sendSoon()
 		case err != nil:
 			o.retry(err)
 		default:
@@ -158,10 +164,11 @@ func (o *outbox) send() {
 
 func (o *outbox) retry(err error) {
 	o.lastErr = err
-	o.log.Trouble()
+	o.log.Failed(o.target.ID)
 	o.restart()
 	o.endPause = o.endpoint.After(retryPause(o.log), func() {
 		o.endPause = nil
+		o.chainChanged()
 		o.sendSoon()
 	})
 }

@@ -52,7 +52,7 @@ func (c *tails) chainChanged() {
 func (c *tails) ask(t *loop.Task) {
 	for len(c.waiting) > 0 {
 		sharing := len(c.waiting)
-		c.peers.Watch(c.log.Chain.Open().Sequencer)
+		sequencer.Watch(c.peers, c.log.Chain.Open())
 		tail, err := sequencer.CheckTail(t, c.endpoint, c.log)
 		switch {
 		case err == nil:

@@ -281,6 +281,9 @@ func (l *Log) SawChain(began, ended time.Duration, segments []*api.Segment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range segments {
+		if s.Unconfirmed {
+			continue // It is not said to be open.
+		}
 		l.Segments = append(l.Segments, segment{Began: began, Ended: ended, Number: s.GetNumber(), Start: s.GetStart(), End: s.GetEnd(), Sealed: s.End != nil})
 	}
 }

@@ -31,7 +31,16 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 	if err := k.surveyed(log.Chain); err != nil {
 		return 0, 0, err
 	}
-	end := k.salvage(t, s)
+	var (
+		successor = log.Chain.Successor
+		ended     = true
+	)
+	if s.End == nil {
+		if ended, err = k.controller.EndSuccessor(t, log); err != nil {
+			return 0, 0, err
+		}
+	}
+	end := k.salvage(t, log, s, !ended)
 	if s.End == nil && s.Forfeit != nil {
 		end = *s.Forfeit
 	}
@@ -51,12 +60,15 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 	}
 	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
 		switch now := c.Segment(s.Number); {
-		case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end, now != nil && now.End == nil && now.Forfeit != nil && *now.Forfeit == end:
+		case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end:
 			return nil, nil
-		case c.Rebuild != rebuild || now.Edition != s.Edition || (now.End == nil) != (s.End == nil) || now.End == nil && now.Forfeit != nil:
+		case now != nil && now.End == nil && now.Forfeit != nil && *now.Forfeit == end && (ended || c.Successor == nil || c.Successor.Forfeit != nil):
+			return nil, nil
+		case c.Rebuild != rebuild || now.Edition != s.Edition || (now.End == nil) != (s.End == nil),
+			now.End == nil && (now.Forfeit != nil && ended || c.SuccessorID() != successor.Identity()):
 			return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
 		case s.End == nil:
-			return c.Forfeit(s.ID, end), nil
+			return c.Forfeit(end, ended), nil
 		}
 		return c.Cut(s, end), nil
 	})
@@ -109,12 +121,18 @@ func (k *Keeper) stillHears(p *peers.Peer, name string) bool {
 }
 
 // salvage returns the edge up to which a segment can be read.
-func (k *Keeper) salvage(t *loop.Task, s *chain.Segment) batch.Edge {
-	read, end, limit := s.Beginning(), s.Beginning(), batch.Edge{Offset: math.MaxInt64}
+func (k *Keeper) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, contested bool) batch.Edge {
+	read, limit := s.Beginning(), batch.Edge{Offset: math.MaxInt64}
 	if s.End != nil {
 		limit = *s.End
 	} else if s.Restored != nil {
 		limit = *s.Restored
+	} else if contested {
+		// The successor may have given the positions beyond the commit point to other entries.
+		limit = log.Mark()
+		if protocol, err := k.logs.Protocols.Store(s.Placement.Protocol); err == nil {
+			limit.Offset = max(limit.Offset, loglet.Committed(t, protocol, s.Placement))
+		}
 	}
 	for failures := 0; read.Offset < limit.Offset && failures < salvageAttempts; {
 		batches, err := k.read(t, s, loglet.Range{From: read.Offset, To: limit.Offset, Limit: chunkBytes}, 0)
@@ -123,10 +141,7 @@ func (k *Keeper) salvage(t *loop.Task, s *chain.Segment) batch.Edge {
 			t.Sleep(salvagePause)
 			continue
 		}
-		last := batches[len(batches)-1]
-		if read, failures = last.End(), 0; last.Kind() != batch.CheckpointPart {
-			end = read
-		}
+		read, failures = batches[len(batches)-1].End(), 0
 	}
-	return end
+	return read
 }

@@ -79,6 +79,11 @@ func (k *Keeper) mayRetire(t *loop.Task, name string) bool {
 	if c := k.logs.Store.Chain(last.Log); c != nil && c.Segment(last.Segment) != nil && about.covers(c, c.Segment(last.Segment)) {
 		return false
 	}
+	for _, c := range k.logs.Store.Chains() {
+		if c.Successor != nil && slices.Contains(c.Successor.Nodes(), name) {
+			return false
+		}
+	}
 	// Older segments move first, so the newest spares the most looks at the rest.
 	empty := true
 	for c, s := range k.segments(t, about.covers) {

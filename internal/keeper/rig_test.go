@@ -266,6 +266,11 @@ func (r *rig) awaitTidy() {
 		n := r.nodes[name]
 		r.await(name+" holds just what the chain names", func() bool {
 			named, held := r.named(name), n.copies()
+			if successor := r.chain().Successor; successor != nil { // Its file is removed while it is unused.
+				for _, m := range successor.Placement.AllMembers() {
+					held = slices.DeleteFunc(held, func(id string) bool { return id == fmt.Sprintf("%016x", m.Copy) })
+				}
+			}
 			if r.chain().Layout.Protocol == "striped" { // A stripe that got no batch needs no file.
 				named = slices.DeleteFunc(named, func(id string) bool { return !slices.Contains(held, id) })
 			}

@@ -117,6 +117,11 @@ func (k *Keeper) settleExtents(t *loop.Task) {
 			for _, m := range c.Open().Placement.AllMembers() {
 				open[m.Copy] = true
 			}
+			if c.Successor != nil { // It is written before the chain shows it as open.
+				for _, m := range c.Successor.Placement.AllMembers() {
+					open[m.Copy] = true
+				}
+			}
 		}
 		return slices.DeleteFunc(copies, func(id uint64) bool { return open[id] })
 	}

@@ -68,7 +68,7 @@ func (k *Keeper) trim(t *loop.Task, w *ward) error {
 	}
 	// A sequencer that is starting will soon be able to drop one more.
 	own := k.sequencers.Sequencer(w.Log)
-	if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && own.Started.IsZero() {
+	if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.Mark().Checkpointed() {
 		w.trimming.pokeIn(retainEvery)
 	}
 	return err
@@ -94,7 +94,7 @@ func (k *Keeper) date(t *loop.Task, w *ward) error {
 // drop removes the segments that trimming has passed, but for the newest committed
 // checkpoint. Only a sequencer knows whether that is its own.
 func (k *Keeper) drop(w *ward, c *chain.Chain) *chain.Change {
-	if own := k.sequencers.Sequencer(w.Log); own != nil && !own.Started.IsZero() {
+	if own := k.sequencers.Sequencer(w.Log); own != nil && own.Mark().Checkpointed() {
 		return c.Drop(own.Segment.Number)
 	}
 	checkpoint, _ := c.LastCheckpoint()

@@ -4,7 +4,7 @@
 // itself. So every node follows who has the seats (members.go); each decides
 // whether its own member may run (own.go); and the one whose member leads fills
 // the seats of those that have gone, one change at a time (lead.go, plan.go).
-// The lead is kept away from busy sequencers (relieve.go).
+// The lead is kept away from slow disks (relieve.go).
 package members
 
 import (

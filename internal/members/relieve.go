@@ -9,16 +9,14 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// relieveAfter is how long the leader's node must have sequenced a busy log. Each
-// later seat waits a second more, so that only one member asks.
+// relieveAfter is how long the members try to depose a leader before they ask it for
+// the lead. Each later seat waits a second more, so that only one member asks.
 const relieveAfter = 5 * time.Second
 
-// relieve takes the lead from a node that also sequences a busy log, for the loss of
-// that node would add an election to the failover. It is the new leader that asks:
-// an offer to a member that does not answer would stop the store for a second.
+// relieve takes the lead from a node whose disk is slow, since every write to the store would wait for that disk.
 //
-// A leader with a slow disk is not asked. Each step of a handover would wait for that disk, and
-// Raft gives a handover up after one election timeout. The others all stand on the same beat instead.
+// At first the leader is not asked. Each step of a transfer would wait for its disk too, and Raft
+// gives a transfer up after one election timeout. The others all stand on the same beat instead.
 func (h *Host) relieve(t *loop.Task) {
 	for since := t.Now(); ; t.Sleep(t.UntilBeat(time.Second)) {
 		member := h.member
@@ -26,12 +24,12 @@ func (h *Host) relieve(t *loop.Task) {
 		switch {
 		case seat < 0 || !h.betterLeaderThan(member.Leader()):
 			since = t.Now()
-		case h.Peers.DiskFailedFor(member.Leader()) > 0 && t.Since(since) < relieveAfter:
+		case t.Since(since) < relieveAfter:
 			_ = t.Block(changeTimeout, func(context.Context) error { return member.Depose() })
 		case t.Since(since) > relieveAfter+time.Duration(seat)*time.Second:
 			err := t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
 			if since = t.Now(); err == nil {
-				h.Logger.Info("took the lead of " + h.Kind.Cluster + " from a busy sequencer or a slow disk")
+				h.Logger.Info("took the lead of " + h.Kind.Cluster + " from a slow disk")
 			}
 		}
 	}
@@ -42,11 +40,5 @@ func (h *Host) betterLeaderThan(leader string) bool {
 	if n, _ := h.Store.Node(self.Name); h.lost || self.Draining || self.Sick != "" || h.place(n).unwanted != "" {
 		return false
 	}
-	busy := map[string]bool{}
-	for _, c := range h.Store.Chains() {
-		if open := c.Open(); open.Placement.Busy {
-			busy[open.Sequencer] = true
-		}
-	}
-	return busy[leader] && !busy[self.Name] || h.Peers.DiskFailedFor(leader) > 0
+	return h.Peers.DiskFailedFor(leader) > 0
 }

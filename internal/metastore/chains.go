@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,24 +66,40 @@ func (s *Store) Create(t *loop.Task, name string, change *chain.Change) (*chain.
 	})
 }
 
-// Delete replaces a chain with a tombstone, provided that the open segment is
-// still the one with that ID. It returns whatever chain has the name afterwards.
-func (s *Store) Delete(t *loop.Task, name string, open, request uint64) (*chain.Chain, error) {
+// Delete replaces a chain with a tombstone, provided that its open segment and its successor
+// are still the ones with those IDs. It returns whatever chain has the name afterwards.
+func (s *Store) Delete(t *loop.Task, name string, open, successor, request uint64) (*chain.Chain, error) {
 	return s.update(t, name, func(c *chain.Chain) (*Txn, error) {
-		if c == nil || c.Open().ID != open {
+		if c == nil || c.Open().ID != open || c.SuccessorID() != successor {
 			return nil, nil
 		}
-		return &Txn{Then: []Pair{
+		txn := &Txn{Then: []Pair{
 			{Key: headKey(name), Value: encode(c.Tombstone(request))},
 			{Key: fmt.Sprintf("%s%016x", deadLogPrefix, c.ID), Value: encode(segmentPrefix(name, c.Head))},
-		}}, nil
+		}}
+		if c.Successor != nil {
+			txn.Then = append(txn.Then, s.condemn(c.Successor.Placement))
+		}
+		return txn, nil
 	})
 }
 
 func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn, error)) (*chain.Chain, error) {
 	for {
-		version := s.versions[name]
-		txn, err := edit(s.chains[name])
+		var (
+			version, recorded = s.versions[name], s.Recorded(name)
+			txn               *Txn
+			err               error
+		)
+		if recorded {
+			txn, err = edit(s.chains[name])
+		} else if txn, err = s.recording(name); errors.Is(err, errNotNamed) {
+			if _, err := s.Refresh(t, name); err != nil {
+				return nil, err
+			} else if s.versions[name] != version {
+				continue
+			}
+		}
 		if txn == nil {
 			return s.chains[name], err
 		}
@@ -93,8 +110,10 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 				pairs[i].Revision = revision
 			}
 			s.spreadHint(&hint{name, version, pairs})
-			err := s.absorb(pairs)
-			return s.chains[name], err
+			if err := s.absorb(pairs); err != nil || recorded {
+				return s.chains[name], err
+			}
+			continue
 		}
 		if s.versions[name] != version {
 			continue
@@ -141,9 +160,9 @@ func (s *Store) encodeChange(name string, c *chain.Chain, change *chain.Change) 
 // It also rewrites the record of one that is retiring, so that whoever found that
 // node empty cannot mark it retired without looking again.
 func (s *Store) guard(c *chain.Chain, change *chain.Change) (txn Txn, _ error) {
-	for _, segment := range change.Segments {
+	for segment, old := range change.Touched(c) {
 		var before []string
-		if old := c.Segment(segment.Number); old != nil {
+		if old != nil {
 			before = old.Nodes()
 		}
 		for _, name := range segment.Nodes() {
@@ -185,24 +204,26 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 	}
 	slices.SortStableFunc(change.Segments, func(a, b *chain.Segment) int { return cmp.Compare(a.Number, b.Number) })
 
-	had := segmentsOf(s.chains[name])
 	if change.Head.ID == 0 {
-		delete(s.chains, name)
+		s.show(name, nil)
 		s.deletions[name] = change.Head.Deletions
 	} else {
-		next, err := s.chains[name].Apply(name, int64(pairs[i].Revision), &change)
+		next, err := s.stored(name).Apply(name, int64(pairs[i].Revision), &change)
 		if err != nil {
 			return err
 		}
-		s.chains[name] = next
+		s.show(name, next)
 	}
-	s.segments += segmentsOf(s.chains[name]) - had
 	s.versions[name] = pairs[i].Revision
+	s.announceChain(name)
+	return nil
+}
+
+func (s *Store) announceChain(name string) {
 	for _, f := range s.onChain {
 		f(name)
 	}
 	s.advanced.Broadcast()
-	return nil
 }
 
 // keepStaged keeps the segments that were written after a log's head, for the head that is to follow them. See [Store.Replace].

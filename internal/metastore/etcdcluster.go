@@ -71,9 +71,9 @@ func (s *Store) ReplaceEtcdCluster(t *loop.Task, old, next EtcdCluster, members 
 // that placement's cluster is serving. So whoever has marked the cluster as retiring,
 // and then finds no segment on it, knows that none will come.
 func (s *Store) guardEtcdCluster(c *chain.Chain, change *chain.Change) (conditions []Pair, _ error) {
-	for _, segment := range change.Segments {
+	for segment, old := range change.Touched(c) {
 		var before []loglet.Placement
-		if old := c.Segment(segment.Number); old != nil {
+		if old != nil {
 			before = old.Placements()
 		}
 		for _, p := range segment.Placements() {

@@ -24,7 +24,7 @@ func TestNoSegmentLandsOnAnEtcdClusterThatIsRetiring(t *testing.T) {
 		next.Placement.Generation = 1
 		swap := func() error {
 			_, err := s.b.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) {
-				return c.Extend(1, batch.Edge{}, chain.Layout{}, next), nil
+				return extend(c, 1, batch.Edge{}, chain.Layout{}, next), nil
 			})
 			return err
 		}

@@ -72,7 +72,9 @@ type Store struct {
 	versions  map[string]Revision // of chains, and of tombstones
 	deletions map[string][]uint64 // of tombstones
 	staged    map[string][]Pair   // segments that no head names yet
-	nodes     map[string]Node
+	// unrecorded has the logs whose entry in chains is one handover ahead of the store.
+	unrecorded map[string]unrecorded
+	nodes      map[string]Node
 	// seen is a revision up to which the mirror has everything.
 	seen      Revision
 	loaded    bool
@@ -99,6 +101,7 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
 		Cursors: new(cursors.Table), Tokens: new(Tokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
+		unrecorded: map[string]unrecorded{},
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)

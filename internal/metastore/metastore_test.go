@@ -94,7 +94,7 @@ func (s *stage) update(n node, edit func(*chain.Chain) *chain.Change) *chain.Cha
 func (s *stage) extend(n node, id uint64) *chain.Chain {
 	open := n.Chain("log").Open()
 	end := batch.Edge{Offset: 1, Position: open.Start + 10}
-	return s.update(n, func(c *chain.Chain) *chain.Change { return c.Extend(open.ID, end, c.Layout, segment(id)) })
+	return s.update(n, func(c *chain.Chain) *chain.Change { return extend(c, open.ID, end, c.Layout, segment(id)) })
 }
 
 func (s *stage) expectSegments(c *chain.Chain, want ...uint64) {
@@ -137,7 +137,7 @@ func TestACreationThatWonUnheardDoesNotBringADeletedLogBack(t *testing.T) {
 			s.store.Apply(txn)
 			s.Go(func(t *loop.Task) {
 				s.must(s.b.Refresh(t, "brief"))
-				s.must(s.b.Delete(t, "brief", 7, 1))
+				s.must(s.b.Delete(t, "brief", 7, 0, 1))
 			})
 		}
 		if c := s.create(s.a, "brief", 7); c != nil {
@@ -153,10 +153,10 @@ func TestALogIsNotConfusedWithAnEarlierOneOfItsName(t *testing.T) {
 		for id := range uint64(70) {
 			s.extend(s.a, 2+id)
 		}
-		if c, err := s.a.Delete(s.Task, "log", 1, 1); c == nil || err != nil {
+		if c, err := s.a.Delete(s.Task, "log", 1, 0, 1); c == nil || err != nil {
 			t.Fatalf("a deleter that had sealed only an old segment got %v, %v", c, err)
 		}
-		s.must(s.a.Delete(s.Task, "log", 71, 1))
+		s.must(s.a.Delete(s.Task, "log", 71, 0, 1))
 		s.create(s.a, "log", 100)
 		_, err := s.b.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(5), nil })
 		if !errors.Is(err, metastore.NoSuchLog("log")) {
@@ -191,7 +191,7 @@ func TestAStaleProposerCannotPlaceASegmentOnARetiredNode(t *testing.T) {
 		next := segment(2)
 		next.Placement.Members = []loglet.Member{{Node: "c"}}
 		_, err := s.b.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) {
-			return c.Extend(1, batch.Edge{}, c.Layout, next), nil
+			return extend(c, 1, batch.Edge{}, c.Layout, next), nil
 		})
 		if err == nil || !strings.Contains(err.Error(), "c has retired") {
 			t.Errorf("the change returned %v", err)
@@ -214,7 +214,7 @@ func TestANodeIsNotMarkedRetiredOnALookThatASegmentHasOvertaken(t *testing.T) {
 			if slices.Contains(s.a.Chain("log").Open().Nodes(), "c") && n.State != metastore.Retired {
 				return needed
 			}
-			s.update(s.b, func(c *chain.Chain) *chain.Change { return c.Extend(1, batch.Edge{}, c.Layout, next) })
+			s.update(s.b, func(c *chain.Chain) *chain.Change { return extend(c, 1, batch.Edge{}, c.Layout, next) })
 			n.State = metastore.Retired
 			return nil
 		})
@@ -353,4 +353,11 @@ func TestARefreshOfALongChainLooksOnlyAtItsHead(t *testing.T) {
 			t.Errorf("two refreshes looked at %d keys", s.b.kv.Scanned)
 		}
 	})
+}
+
+// extend is the change that ends the segment with an ID, if it is open, and opens another.
+func extend(c *chain.Chain, open uint64, end batch.Edge, layout chain.Layout, next chain.Segment) *chain.Change {
+	h := c.HandOver(end, chain.Successor{Segment: next, Layout: layout})
+	h.From = open
+	return c.Extend(h)
 }

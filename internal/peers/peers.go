@@ -165,6 +165,12 @@ func (t *Table) Get(name string) *Peer {
 	return &Peer{Name: name, Down: true}
 }
 
+// Hears reports whether a node that answers has not said that it has lost another.
+// No node hears one that is not in the cluster, such as one that a restore has left out.
+func (t *Table) Hears(p *Peer, name string) bool {
+	return t.find(name) != nil && !slices.Contains(p.Unreachable, name)
+}
+
 // Alone reports whether there are other nodes, and none of them is known to answer.
 func (t *Table) Alone() bool {
 	return len(t.peers) > 1 && !slices.ContainsFunc(t.peers, func(p *Peer) bool { return p.Up && p.Name != t.endpoint.Name })

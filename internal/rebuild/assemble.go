@@ -27,6 +27,9 @@ type assembly struct {
 	stored *stored
 }
 
+// maxWidth is more stripes than any layout has. A copy that claims more is no part of any assembly.
+const maxWidth = 256
+
 // assemblies lists the ways to read a segment of some length.
 func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []assembly {
 	var (
@@ -35,6 +38,9 @@ func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []a
 		spread loglet.Offset
 	)
 	for _, c := range s.copies {
+		if max(c.Width, c.Index) > maxWidth {
+			continue
+		}
 		if widths = append(widths, c.Width); c.Width == 0 {
 			spread = max(spread, c.Index+1) // A segment with no more batches than stripes fits any width from here on.
 		}

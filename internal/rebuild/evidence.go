@@ -240,17 +240,6 @@ func (l *logEvidence) wanted(store *metastore.Store) bool {
 	return l.name != "" && !store.Deleted(l.name) && (c == nil || c.Held())
 }
 
-// ignoreDropped forgets the segments that a rival's description says were never in the chain.
-func (l *logEvidence) ignoreDropped() {
-	dropped := map[uint64]bool{}
-	for _, s := range l.described {
-		for _, id := range s.description.Dropped {
-			dropped[id] = true
-		}
-	}
-	l.described = slices.DeleteFunc(l.described, func(s *traces) bool { return dropped[s.description.Segment.ID] })
-}
-
 // deleted reports whether someone set out to delete the log, and it opened no segment after that.
 func (l *logEvidence) deleted() bool {
 	if l.deletedAt == nil {
@@ -288,7 +277,6 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 	byName := map[string][]*logEvidence{}
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		l := e.logs[id]
-		l.ignoreDropped()
 		// Another cluster's log in a shared archive must not come under this one's control by accident.
 		invited := slices.ContainsFunc(l.described, func(s *traces) bool {
 			return slices.ContainsFunc(s.stored, func(p stored) bool { return slices.Contains(store.Restoration().Archives, p.Location) })

@@ -124,7 +124,7 @@ func (s *scenario) write(d chain.Description, entries int) segment {
 	d.Log, d.Name, d.Layout = max(d.Log, 1), "log", chain.Layout{Protocol: "none", Replicas: 1}
 	d.Segment.ID, d.Segment.Sequencer, d.Segment.Origin.Time = s.NewID(), "a", s.Now()
 	d.Segment.Placement = loglet.Placement{Protocol: api.ArchiveProtocol, ID: d.Segment.ID, Location: here}
-	batches := batch.Checkpoint(d.Segment.ID, d.Segment.Start, s.Now(), d.Encode(), nil)
+	batches := []batch.Batch{batch.Checkpoint(d.Segment.ID, d.Segment.Beginning(), s.Now(), d.Encode(), nil, true)}
 	for range entries {
 		record := batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{[]byte("entry")})}
 		batches = append(batches, batch.Encode(d.Segment.ID, batches[len(batches)-1].End(), s.Now(), []batch.Record{record}))
@@ -203,10 +203,11 @@ func TestASegmentEndsWhereItsSuccessorSaysAndTheLastWhereItsBytesDo(t *testing.T
 func TestASuccessorThatWasDroppedIsIgnored(t *testing.T) {
 	tell(t, func(s *scenario) {
 		first := s.write(chain.Description{}, 9)
-		before := s.write(first.next(9), 3)
-		winner := first.next(6)
-		winner.Dropped = []uint64{before.description.Segment.ID, s.write(first.next(8), 3).description.Segment.ID}
-		s.write(winner, 1)
+		for attempt, entries := range []int{9, 8, 6} {
+			next := first.next(entries)
+			next.Segment.Attempt = uint64(attempt + 1)
+			s.write(next, 3-attempt)
+		}
 		s.restore()
 		s.expect("0-6 6-7", "")
 	})

@@ -170,13 +170,13 @@ func (w *walk) committed(s *chain.Segment) batch.Edge {
 	return end
 }
 
-// edgeAt reads the edge before an offset. A segment that ends inside its checkpoint counts as empty.
+// edgeAt reads the edge before an offset.
 func (w *walk) edgeAt(s *chain.Segment, offset loglet.Offset) (batch.Edge, error) {
 	if offset == 0 {
 		return s.Beginning(), nil
 	}
 	batches, err := w.logs.ReadSegment(w.t, s, loglet.Range{From: offset - 1, To: offset, Limit: 1})
-	if err != nil || batches[0].Kind() == batch.CheckpointPart {
+	if err != nil {
 		return s.Beginning(), err
 	}
 	return batches[0].End(), nil

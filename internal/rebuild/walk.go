@@ -56,9 +56,10 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 }
 
 // later reports whether a comes after b in their log. A log that went on after an accepted loss used
-// the numbers of the lost segments again, and a node that was away then may still have those.
+// the numbers of the lost segments again, and a node that was away then may still have those. Of two
+// successors with one number, the later attempt replaced the earlier, which had then taken over nothing.
 func later(a, b *chain.Segment) bool {
-	return cmp.Or(cmp.Compare(a.Era(), b.Era()), cmp.Compare(a.Number, b.Number)) > 0
+	return cmp.Or(cmp.Compare(a.Era(), b.Era()), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Attempt, b.Attempt)) > 0
 }
 
 // findLast returns a copy of the latest segment that is known to have been written to. One that was only
@@ -142,7 +143,10 @@ func (w *walk) walkBack() {
 		}
 		s, whole := w.sealed(*link)
 		// The next sequencer starts from the last checkpoint, so that one is needed even if it is trimmed.
-		needed := len(w.segments) == 1 && (next.Restored == nil || next.Restored.Offset == 0)
+		needed := !slices.ContainsFunc(w.segments, func(s *chain.Segment) bool {
+			end := cmp.Or(s.End, s.Restored)
+			return end != nil && end.Checkpointed()
+		})
 		if needed && !whole {
 			w.doubt("the segment before its last one was not found")
 		}
@@ -316,6 +320,13 @@ func (w *walk) chain() (*chain.Chain, error) {
 	change.Head.First, change.Head.Hold = change.Segments[0].Number, nil
 	if w.hold.Disabled != "" || w.hold.Doubt != "" || w.hold.Missing != nil {
 		change.Head.Hold = &w.hold
+	}
+	// Only a last segment that an ordinary handover is to end still needs its successor ended too.
+	if w.segments[0].Restored != nil {
+		change.Head.Successor = nil
+	}
+	for _, s := range w.described {
+		change.Head.Attempts = max(change.Head.Attempts, s.description.Segment.Attempt)
 	}
 	for i, s := range change.Segments {
 		if i > 0 && change.Segments[i-1].Date.IsZero() || s.End == nil {

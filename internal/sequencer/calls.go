@@ -20,17 +20,16 @@ const (
 	// A submission may queue behind a slow loglet; its gateway watches for progress.
 	submitTimeout = 30 * time.Second
 	askTimeout    = 1500 * time.Millisecond
-	// stallLimit is how long a sequencer may commit nothing and still claim to cope.
-	stallLimit = 3 * time.Second
+	// StallTimeout is how long a loglet may commit nothing before it is replaced.
+	// A sequencer that is probed claims to cope for twice that, since it is seeing to that itself.
+	StallTimeout = 1500 * time.Millisecond
 )
 
 var (
-	submitMethod   = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
-	tailMethod     = rpc.Method[address, Tail]{Name: "sequencer.tail"}
-	markMethod     = rpc.Method[markRequest, batch.Edge]{Name: "sequencer.mark"}
-	closeMethod    = rpc.Method[address, batch.Edge]{Name: "sequencer.close"}
-	probeMethod    = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
-	snapshotMethod = rpc.Method[address, snapshotReply]{Name: "sequencer.snapshot", Lane: rpc.Bulk}
+	submitMethod = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
+	tailMethod   = rpc.Method[address, Tail]{Name: "sequencer.tail"}
+	markMethod   = rpc.Method[markRequest, batch.Edge]{Name: "sequencer.mark"}
+	probeMethod  = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
 )
 
 type address struct {
@@ -57,20 +56,15 @@ type markRequest struct {
 	After loglet.Offset
 }
 
-type snapshotReply struct {
-	Mark batch.Edge
-	rpc.Payload
-}
-
-// Submit has records decided and committed. After an error they are unknown.
-func Submit(e *rpc.Endpoint, log *virtuallog.Log, step Step, records []batch.Record, done func([]writers.Answer, error)) {
-	request := &submitRequest{To: *addressOf(log), Step: step, Heads: make([]byte, 0, 40*len(records))}
+// Submit has records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
+func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, step Step, records []batch.Record, done func([]writers.Answer, error)) {
+	request := &submitRequest{To: address{log.Name(), to.ID}, Step: step, Heads: make([]byte, 0, 40*len(records))}
 	request.Blobs = make([][]byte, len(records))
 	for i := range records {
 		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
 	}
 	count := len(records)
-	submitMethod.Go(e, log.Chain.Open().Sequencer, request, submitTimeout, func(reply *submitReply, err error) {
+	submitMethod.Go(e, to.Sequencer, request, submitTimeout, func(reply *submitReply, err error) {
 		switch {
 		case err != nil:
 			done(nil, err)
@@ -92,31 +86,42 @@ func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error
 	return tail, err
 }
 
-// Marks is how a node follows sequencers. It watches those that are at work.
-func Marks(e *rpc.Endpoint, peers *peers.Table) virtuallog.MarkSource {
-	return func(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
-		open := log.Chain.Open()
-		mark, err := markMethod.Call(t, e, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+askTimeout)
-		if err != nil {
-			return batch.Edge{}, err
-		}
-		if mark.Offset > after && open.Placement.Busy {
-			peers.WatchClosely(open.Sequencer)
-		} else if mark.Offset > after {
-			peers.Watch(open.Sequencer)
-		}
-		return *mark, nil
-	}
+// A Source is how a node's readers and gateways follow sequencers.
+type Source struct {
+	Endpoint *rpc.Endpoint
+	Peers    *peers.Table
 }
 
-// Close has the sequencer stop for good, and returns its mark. As nothing beyond
-// that was or will be published, it is a valid end whatever became of the loglet.
-func Close(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Segment) (batch.Edge, error) {
-	mark, err := closeMethod.Call(t, e, s.Sequencer, &address{log.Name(), s.ID}, askTimeout)
+// Mark implements [virtuallog.Source].
+func (s Source) Mark(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
+	open := log.Chain.Open()
+	mark, err := markMethod.Call(t, s.Endpoint, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+askTimeout)
 	if err != nil {
 		return batch.Edge{}, err
 	}
+	if mark.Offset > after {
+		Watch(s.Peers, open)
+	}
 	return *mark, nil
+}
+
+// AskSuccessor implements [virtuallog.Source].
+func (s Source) AskSuccessor(t *loop.Task, log *virtuallog.Log) {
+	if successor := log.Chain.Successor; successor != nil {
+		_, _ = Ask(t, s.Endpoint, log, successor) // If the trouble lasts, so does the asking.
+	}
+}
+
+// Watch is for the sequencer of a segment that has work. The standby is watched with it, so
+// that if both are lost, the next node in line learns of both at once.
+func Watch(peers *peers.Table, open *chain.Segment) {
+	for _, name := range []string{open.Sequencer, open.Standby} {
+		if open.Placement.Busy {
+			peers.WatchClosely(name)
+		} else {
+			peers.Watch(name)
+		}
+	}
 }
 
 // Probe succeeds if the sequencer is working, or still replaying in order to.
@@ -127,16 +132,16 @@ func Probe(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) error {
 
 func (h *Host) serve() {
 	submitMethod.Handle(h.Endpoint, func(_ string, req *submitRequest, reply func(*submitReply, error)) {
-		with(h, &req.To, reply, func(s *Sequencer) {
-			records, err := req.records()
-			if err != nil {
-				reply(nil, err)
-				return
-			}
-			s.submit(req.Step, records, func(answers []writers.Answer, err error) {
-				reply(&submitReply{answers}, err)
-			})
-		})
+		s, err := h.findInbox(&req.To)
+		var records []batch.Record
+		if err == nil {
+			records, err = req.records()
+		}
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		s.submit(req.Step, records, func(answers []writers.Answer, err error) { reply(&submitReply{answers}, err) })
 	})
 	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
 		with(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
@@ -144,28 +149,12 @@ func (h *Host) serve() {
 	markMethod.Handle(h.Endpoint, func(_ string, req *markRequest, reply func(*batch.Edge, error)) {
 		with(h, &req.To, reply, func(s *Sequencer) { s.follow(req.After, reply) })
 	})
-	closeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*batch.Edge, error)) {
-		with(h, req, reply, func(s *Sequencer) {
-			s.stop(ErrClosed)
-			mark := s.mark
-			reply(&mark, nil)
-		})
-	})
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
 		with(h, req, reply, func(s *Sequencer) {
-			if s.Err == nil && s.Stalled() > stallLimit {
+			if s.Err == nil && s.Stalled() > 2*StallTimeout {
 				reply(nil, fmt.Errorf("nothing has committed for %v", s.Stalled()))
 			} else {
 				reply(&rpc.Nothing{}, s.Err)
-			}
-		})
-	})
-	snapshotMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*snapshotReply, error)) {
-		with(h, req, reply, func(s *Sequencer) {
-			if s.ledger == nil {
-				reply(nil, errNotHere)
-			} else {
-				reply(&snapshotReply{s.mark, rpc.Payload{Blobs: [][]byte{s.ledger.table.Checkpoint()}}}, nil)
 			}
 		})
 	})

@@ -2,9 +2,9 @@ package sequencer
 
 import (
 	"errors"
-	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
@@ -20,6 +20,7 @@ type Host struct {
 
 	run      uint64
 	logs     *virtuallog.Logs
+	peers    *peers.Table
 	limits   writers.Limits
 	roles    map[*virtuallog.Log]*role
 	onChange func(*virtuallog.Log)
@@ -27,39 +28,58 @@ type Host struct {
 
 // A role is this node's part in one log.
 type role struct {
-	segment          uint64 // the ID of the open segment that it was last arranged for
-	sequencer        *Sequencer
-	ledger           *ledger
-	reading          *loop.Task // moves the ledger, whenever a sequencer does not
-	guests           int        // handovers that want the ledger kept warm
-	wanted, caughtUp loop.Signal
+	segment uint64 // the ID of the open segment that it was last arranged for
+	// open and successor are the sequencers of those segments, where the chain names this run.
+	open, successor *Sequencer
+	changed         loop.Signal
+
+	// The ledger belongs to a sequencer that has begun, and otherwise to the task that is following one.
+	ledger    *ledger
+	following *loop.Task
+	warmed    loop.Signal
+	takeovers int // handovers to this node that are under way
 }
 
 // NewHost starts to serve. New logs get the given limits.
-func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, limits writers.Limits) *Host {
-	h := &Host{Endpoint: e, run: run, logs: logs, limits: limits, roles: map[*virtuallog.Log]*role{}}
+func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, peers *peers.Table, limits writers.Limits) *Host {
+	h := &Host{Endpoint: e, run: run, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	logs.OnChange(h.arrange)
 	h.serve()
+	h.serveStandbys()
+	h.serveHandovers()
 	return h
 }
 
-// OnChange calls f when a log's sequencer starts, stops or fills its segment.
+// OnChange calls f when a log's sequencer starts, stops, or fills its segment or finishes its checkpoint.
 func (h *Host) OnChange(f func(*virtuallog.Log)) { h.onChange = f }
 
-func (h *Host) notify(log *virtuallog.Log) { h.Soon(func() { h.onChange(log) }) }
+func (h *Host) notify(log *virtuallog.Log) {
+	if r := h.roles[log]; r != nil {
+		r.changed.Broadcast()
+	}
+	h.Soon(func() { h.onChange(log) })
+}
 
 // Sequencer returns the sequencer of a log's open segment, if that is this process.
 func (h *Host) Sequencer(log *virtuallog.Log) *Sequencer {
-	if s := h.roles[log]; s != nil {
-		return s.sequencer
+	if r := h.roles[log]; r != nil {
+		return r.open
+	}
+	return nil
+}
+
+// Successor returns the sequencer of a log's successor, if that is this process.
+func (h *Host) Successor(log *virtuallog.Log) *Sequencer {
+	if r := h.roles[log]; r != nil {
+		return r.successor
 	}
 	return nil
 }
 
 // Load is how many logs this node sequences.
 func (h *Host) Load() (n int) {
-	for _, s := range h.roles {
-		if s.sequencer != nil {
+	for _, r := range h.roles {
+		if r.open != nil {
 			n++
 		}
 	}
@@ -73,152 +93,82 @@ func (h *Host) role(log *virtuallog.Log) *role {
 	return h.roles[log]
 }
 
-// arrange gives the node the part that the chain names. A segment is open only
-// once, so it gets at most one Sequencer.
+func (h *Host) names(s *chain.Segment) bool { return s.Sequencer == h.Name && s.Run == h.run }
+
+// arrange gives the node the part that the chain names. A chain never goes back to a
+// segment or a successor that it has left, so each gets at most one Sequencer.
 func (h *Host) arrange(log *virtuallog.Log) {
-	s, open := h.role(log), log.Chain.Open()
-	if s.segment != open.ID || log.Deleted {
-		s.segment = open.ID
-		s.reading.Cancel()
-		if s.sequencer != nil {
-			s.sequencer.stop(errSucceeded)
-			s.sequencer = nil
-		}
-		if !log.Deleted && open.Sequencer == h.Name && open.Run == h.run {
-			h.sequence(log, s, open)
+	r, c := h.role(log), log.Chain
+	open := c.Open()
+	if r.segment != open.ID || log.Deleted {
+		r.segment = open.ID
+		r.following.Cancel()
+		r.open.retire()
+		switch r.open = nil; {
+		case log.Deleted:
+		case r.successor != nil && r.successor.Segment.ID == open.ID:
+			r.open, r.successor = r.successor, nil
+		case h.names(open) && open.Attempt == 0: // A log's first segment was never a successor.
+			first := h.newSequencer(log, open)
+			r.open = first
+			r.following = h.Go(func(t *loop.Task) { _ = first.start(t, r, log) })
 		}
 	}
-	switch {
-	case s.sequencer != nil:
+	if r.successor != nil && (r.successor.Segment.ID != c.SuccessorID() || log.Deleted) {
+		r.successor.retire()
+		r.successor = nil
+	}
+	if r.successor == nil && !log.Deleted && c.Successor != nil && h.names(&c.Successor.Segment) {
+		r.successor = h.newSequencer(log, &c.Successor.Segment)
+	}
+
+	switch wanted := open.Standby == h.Name || r.takeovers > 0; {
+	case r.open != nil:
 		if open.Forfeit != nil {
-			s.sequencer.stop(ErrClosed) // The next seal that failed, however much later, would give up all that it commits.
+			r.open.stop(ErrClosed) // The next seal that failed, however much later, would give up all that it commits.
 		}
-	case log.Deleted || open.Standby != h.Name && s.guests == 0:
-		s.reading.Cancel()
+	case log.Deleted || !wanted && r.successor == nil:
+		r.following.Cancel()
 		delete(h.roles, log)
-	case open.Standby != h.Name && s.ledger.table == nil:
-		// Reading the whole segment would take longer than fetching the table.
-	case !s.reading.Running():
-		s.reading = h.Go(func(t *loop.Task) {
-			rest := func() {
-				s.caughtUp.Broadcast()
-				if s.guests == 0 {
-					s.wanted.WaitFor(t, standbyPace)
-				}
-			}
-			for {
-				// Whatever fails is the controller's to notice.
-				if errors.Is(s.ledger.follow(t, log, rest), errFarBehind) {
-					_ = h.fetchTable(t, log, s) // A new task then takes this one's place.
-				}
-				t.Sleep(100 * time.Millisecond)
-			}
-		})
+	case !wanted || r.successor != nil && r.successor.beginning():
+		r.following.Cancel()
+	case !r.following.Running():
+		r.following = h.Go(func(t *loop.Task) { h.follow(t, log, r) })
 	}
 }
 
-func (h *Host) sequence(log *virtuallog.Log, s *role, open *chain.Segment) {
-	sequencer := &Sequencer{
-		Segment: open, host: h, log: log, streams: map[uint64]Step{}, mark: open.Beginning(), next: open.Beginning(),
-	}
-	s.sequencer = sequencer
-	s.reading = h.Go(func(t *loop.Task) {
-		protocol, err := h.logs.Protocols.Loglet(open.Placement.Protocol)
-		if err == nil {
-			err = s.ledger.catchUp(t, log, h.limits)
-		}
-		if err != nil {
-			sequencer.stop(err)
-		} else if sequencer.Err == nil {
-			sequencer.protocol = protocol
-			sequencer.start(s.ledger)
-		}
-	})
+func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
+	return &Sequencer{Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]Step{}}, mark: s.Beginning(), next: s.Beginning()}
 }
 
-// Keep holds on to this node's copy of a log's writers' table, and keeps it up
-// to date, until release is called.
-func (h *Host) Keep(log *virtuallog.Log) (release func()) {
-	s := h.role(log)
-	s.guests++
-	s.wanted.Broadcast()
-	h.arrange(log)
-	return func() {
-		s.guests--
-		h.arrange(log)
+// retire stops a sequencer, if there is one, whose segment the chain no longer offers to appends.
+func (s *Sequencer) retire() {
+	if s != nil {
+		s.stop(errSucceeded)
 	}
-}
-
-const (
-	// warmPatience bounds the wait for a table, without which a handover is only slower.
-	warmPatience = time.Second
-	// A ledger that reaches a fresh mark within this has that little left to replay.
-	warmEnough = 2 * time.Millisecond
-	// So has one that was just fetched, if it is this small.
-	smallTable = 256 << 10
-)
-
-// Warm readies a node that is keeping a log's table to take over from a live
-// sequencer with little to replay. It fetches the table if it has none.
-func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
-	s := h.roles[log]
-	if s == nil || s.sequencer != nil {
-		return
-	}
-	if s.ledger.table == nil {
-		if h.fetchTable(t, log, s) != nil || s.ledger.fetched <= smallTable {
-			return
-		}
-	}
-	// A node that reads more slowly than the log grows is by now further behind than a fetch leaves it.
-	if err := t.Within(warmPatience, func(t *loop.Task) error { return h.awaitLedger(t, log, s) }); errors.Is(err, loop.ErrTimeout) {
-		_ = h.fetchTable(t, log, s) // Without it the handover is only slower.
-	}
-}
-
-// awaitLedger waits until the ledger is close behind the sequencer.
-func (h *Host) awaitLedger(t *loop.Task, log *virtuallog.Log, s *role) error {
-	// The log moves on while the ledger catches up, so once is not enough.
-	for open := log.Chain.Open(); ; {
-		began := t.Now()
-		tail, err := CheckTail(t, h.Endpoint, log)
-		if err != nil {
-			return err
-		}
-		asked := t.Since(began)
-		for s.segment == open.ID && (s.ledger.table == nil || s.ledger.table.Tail < tail.Mark.Position) {
-			s.caughtUp.WaitFor(t, warmEnough)
-		}
-		if t.Since(began) <= 2*asked+warmEnough {
-			return nil
-		}
-	}
-}
-
-func (h *Host) fetchTable(t *loop.Task, log *virtuallog.Log, s *role) error {
-	open := log.Chain.Open()
-	reply, err := snapshotMethod.Call(t, h.Endpoint, open.Sequencer, addressOf(log), warmPatience)
-	if err != nil {
-		return err
-	}
-	if len(reply.Blobs) != 1 || s.segment != open.ID {
-		return errSucceeded
-	}
-	table, err := writers.Restore(reply.Blobs[0])
-	if err == nil {
-		s.reading.Cancel()
-		s.ledger = &ledger{table: table, at: virtuallog.Bookmark{Segment: open.Number, Offset: reply.Mark.Offset}, fetched: len(reply.Blobs[0])}
-		log.Publish(open.ID, reply.Mark)
-		h.arrange(log)
-	}
-	return err
 }
 
 var errNotHere = errors.New("this process does not sequence that segment")
 
 func (h *Host) find(a *address) (*Sequencer, error) {
-	if s := h.Sequencer(h.logs.Get(a.Log)); s != nil && s.Segment.ID == a.Segment {
-		return s, nil
+	if r := h.roles[h.logs.Get(a.Log)]; r != nil {
+		for _, s := range []*Sequencer{r.open, r.successor} {
+			if s != nil && s.Segment.ID == a.Segment {
+				return s, nil
+			}
+		}
 	}
 	return nil, errNotHere
+}
+
+// findInbox is find for a submission, which goes to whichever sequencer has taken over the addressed one's queue.
+func (h *Host) findInbox(a *address) (*Sequencer, error) {
+	if s := h.Sequencer(h.logs.Get(a.Log)); s != nil && s.inherited == a.Segment {
+		a = &address{a.Log, s.Segment.ID}
+	}
+	s, err := h.find(a)
+	if err == nil && s.heir != nil {
+		return s.heir, nil
+	}
+	return s, err
 }

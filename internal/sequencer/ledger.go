@@ -1,8 +1,9 @@
 package sequencer
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
@@ -11,107 +12,184 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// standbyPace is how long a standby lets batches gather. It is the most that it
-// has to replay when it takes over, and saves it a question for every batch.
-const standbyPace = 25 * time.Millisecond
-
-// A standby that has fallen behind reads from a busy disk or link, and may never
-// catch up. It fetches the table instead, once that is much the smaller of the two.
 const (
-	maxBehind   = 16 << 20
-	fetchFactor = 8
+	// A ledger keeps the heads of its latest batches for this long, up to this
+	// size. A node that is further behind fetches the whole table instead.
+	recentFor   = time.Second
+	recentBytes = 4 << 20
+	// A table of up to smallTable bytes is encoded on the loop, and fits in a segment's first batch.
+	smallTable = 32 << 10
 )
 
-var errFarBehind = errors.New("the ledger is far behind the log")
-
-// A ledger is the writers' table as of a place in the committed log. It is cold,
-// with no table, until it has read a checkpoint.
+// A ledger is the writers' table as of a place in the log. It is cold, with no
+// table, until it has read a checkpoint or fetched a table from a sequencer.
 type ledger struct {
 	table *writers.Table
 	at    virtuallog.Bookmark
-	parts []byte // of the checkpoint, while cold
-	// fetched is the size that the table had, if it came from a sequencer.
-	fetched int
+	// draft is set while a sequencer lays its uncommitted decisions over the table.
+	draft *writers.Draft
+	// undecided is set while the ledger includes batches that a seal has found, and
+	// that belong to the log only if this node's successor commits its begin.
+	undecided bool
+
+	// recent has every batch of records from recentFrom to at, for the nodes that follow this one.
+	recent      []update
+	recentFrom  virtuallog.Bookmark
+	recentBytes int
+
+	// While another thread encodes the table, it stays as it was at frozenAt, and the batches wait in backlog.
+	encoders int
+	frozenAt virtuallog.Bookmark
+	backlog  []batch.Heads
+	thawed   loop.Signal
 }
 
-// catchUp brings the ledger to the beginning of the open segment.
-func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limits) error {
-	open := log.Chain.Open()
-	base, ok := log.Chain.LastCheckpoint()
-	switch {
-	case !ok:
-		*l = ledger{table: writers.NewTable(limits)}
-	case l.at.Segment < base || l.table == nil:
-		*l = ledger{at: virtuallog.Bookmark{Segment: base}}
+// An update is one batch of records, and the place after it.
+type update struct {
+	heads batch.Heads
+	end   virtuallog.Bookmark
+	time  time.Time
+}
+
+func newLedger(table *writers.Table, at virtuallog.Bookmark) *ledger {
+	return &ledger{table: table, at: at, recentFrom: at}
+}
+
+// advance moves the ledger past the next batch.
+func (l *ledger) advance(u update) {
+	if l.at = u.end; len(u.heads) == 0 {
+		return
 	}
-	if ok {
-		if err := l.replay(t, log, open.Number, func() {}); err != nil {
-			return err
+	if l.backlog = append(l.backlog, u.heads); l.encoders == 0 {
+		l.applyBacklog()
+	}
+	l.recent, l.recentBytes = append(l.recent, u), l.recentBytes+len(u.heads)
+	for oldest := l.recent[0]; len(l.recent) > 1 && (l.recentBytes > recentBytes || u.time.Sub(oldest.time) > recentFor); oldest = l.recent[0] {
+		l.recent[0] = update{}
+		l.recent, l.recentFrom, l.recentBytes = l.recent[1:], oldest.end, l.recentBytes-len(oldest.heads)
+	}
+}
+
+func (l *ledger) applyBacklog() {
+	for _, heads := range l.backlog {
+		if l.draft != nil {
+			l.draft.Commit(heads)
+		} else {
+			l.table.Apply(heads)
 		}
 	}
-	if l.table != nil && l.table.Tail < open.Start && open.Start <= log.Chain.LostTo {
-		l.table.Skip(open.Start)
-	}
-	if l.table == nil || l.table.Tail != open.Start {
-		panic(fmt.Sprintf("sequencer: the ledger of log %q does not end where segment %d starts", log.Name(), open.Number))
-	}
-	l.at = virtuallog.Bookmark{Segment: open.Number}
-	return nil
+	clear(l.backlog)
+	l.backlog = l.backlog[:0]
 }
 
-// follow keeps the ledger near the tail, until something fails. It calls rest
-// whenever it has caught up.
-func (l *ledger) follow(t *loop.Task, log *virtuallog.Log, rest func()) error {
-	if base, _ := log.Chain.LastCheckpoint(); l.table == nil || l.at.Segment < max(base, log.Chain.First) {
-		*l = ledger{at: virtuallog.Bookmark{Segment: log.Chain.Open().Number}}
+// since returns the batches after a place, if the ledger still has them all.
+func (l *ledger) since(place virtuallog.Bookmark) (_ []update, ok bool) {
+	if l.table == nil || l.undecided || place.Compare(l.recentFrom) < 0 || place.Compare(l.at) > 0 {
+		return nil, false
 	}
-	return l.replay(t, log, virtuallog.Forever, rest)
+	i, found := slices.BinarySearchFunc(l.recent, place, func(u update, b virtuallog.Bookmark) int { return u.end.Compare(b) })
+	if found {
+		i++
+	}
+	return l.recent[i:], true
 }
 
-func (l *ledger) replay(t *loop.Task, log *virtuallog.Log, until uint64, rest func()) error {
-	for page, err := range log.ReadUrgently(t, l.at, until) {
+// encode calls done, now or later, with a checkpoint of the table and the place that it is of.
+//
+// Encoding 60,000 writers takes milliseconds, for which appends must not wait. So another
+// thread does it, while the table is only read: a sequencer's draft goes on deciding, and
+// keeps the decisions that have committed meanwhile as if they had not.
+func (l *ledger) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallog.Bookmark)) {
+	if l.encoders == 0 {
+		if l.frozenAt = l.at; l.table.CheckpointSize() <= smallTable {
+			done(l.table.Checkpoint(), l.at)
+			return
+		}
+	}
+	var checkpoint []byte
+	table, at := l.table, l.frozenAt
+	l.encoders++
+	on.Offload(func(context.Context) { checkpoint = table.Checkpoint() }, func() {
+		if l.encoders--; l.encoders == 0 {
+			l.applyBacklog()
+			l.thawed.Broadcast()
+		}
+		done(checkpoint, at)
+	})
+}
+
+// catchUp returns a ledger at the end of the last sealed segment: l itself, unless that is cold or of no use.
+func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limits) (*ledger, error) {
+	for l.encoders > 0 {
+		l.thawed.Wait(t)
+	}
+	l.draft = nil
+	c := log.Chain
+	open, end := c.Open(), virtuallog.Bookmark{Segment: c.Open().Number}
+	if last := c.Segment(open.Number - 1); last != nil {
+		end = virtuallog.Bookmark{Segment: last.Number, Offset: last.End.Offset}
+	}
+	base, ok := c.LastCheckpoint()
+	switch usable := l.table != nil && l.at.Compare(end) <= 0 && l.at.Segment >= max(base, c.First); {
+	case usable:
+	case ok:
+		table, err := readCheckpoint(t, log, base)
 		if err != nil {
-			return err
+			return nil, err
+		}
+		l = newLedger(table, virtuallog.Bookmark{Segment: base})
+	default:
+		l = newLedger(writers.NewTable(limits), virtuallog.Bookmark{Segment: c.First})
+	}
+
+	for page, err := range log.ReadUrgently(t, l.at, open.Number) {
+		if err != nil {
+			return nil, err
 		}
 		for _, b := range page.Batches {
-			if start := b.Start().Position; l.table != nil && l.table.Tail < start && start <= log.Chain.LostTo {
-				l.table = nil // The checkpoint after a gap says what became of it.
-			}
-			if err := l.apply(b); err != nil {
-				return err
-			}
-		}
-		l.at = page.Next
-		if l.caughtUp(log) {
-			rest()
-		} else if until == virtuallog.Forever && l.farBehind(log, page) {
-			return errFarBehind
+			l.reach(log, b.Start().Position)
+			l.advance(update{b.Heads(), virtuallog.Bookmark{Segment: page.Next.Segment, Offset: b.End().Offset}, t.Now()})
 		}
 	}
-	return nil
+	l.at = end
+	l.reach(log, open.Start)
+	return l, nil
 }
 
-func (l *ledger) farBehind(log *virtuallog.Log, read virtuallog.Page) bool {
-	behind := log.Mark().Bytes
-	if read.Next.Segment == log.Chain.Open().Number {
-		behind -= read.Batches[len(read.Batches)-1].End().Bytes
+// reach checks that the table ends at a position, and takes it there across a gap that an operator has accepted.
+func (l *ledger) reach(log *virtuallog.Log, p batch.Position) {
+	if l.table.Tail < p && p <= log.Chain.LostTo {
+		l.table.Skip(p)
+		l.recent, l.recentBytes, l.recentFrom = nil, 0, virtuallog.Bookmark{Segment: l.at.Segment + 1}
 	}
-	return behind > uint64(max(maxBehind, fetchFactor*l.fetched))
+	if l.table.Tail != p {
+		panic(fmt.Sprintf("sequencer: the writers' table of log %q ends at %d, and the log goes on at %d", log.Name(), l.table.Tail, p))
+	}
 }
 
-func (l *ledger) apply(b batch.Batch) (err error) {
-	if l.table != nil {
-		l.table.Apply(b)
-		return nil
+// readCheckpoint returns the table as of the start of a sealed segment, among whose first batches its parts are.
+func readCheckpoint(t *loop.Task, log *virtuallog.Log, segment uint64) (*writers.Table, error) {
+	var checkpoint []byte
+	for page, err := range log.ReadUrgently(t, virtuallog.Bookmark{Segment: segment}, segment+1) {
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range page.Batches {
+			if b.Kind() != batch.Records {
+				checkpoint = append(checkpoint, b.Body()...)
+			}
+			if b.Kind() == batch.CheckpointEnd {
+				return decode(t, checkpoint)
+			}
+		}
 	}
-	if l.parts = append(l.parts, b.Body()...); b.Kind() == batch.CheckpointEnd {
-		l.table, err = writers.Restore(l.parts)
-		l.parts = nil
-	}
-	return err
+	return nil, fmt.Errorf("segment %d of log %q has no whole checkpoint", segment, log.Name())
 }
 
-// caughtUp reports whether the ledger has all that this node knows to be committed.
-func (l *ledger) caughtUp(log *virtuallog.Log) bool {
-	return l.table != nil && l.table.Tail >= log.Mark().Position
+// decode is [writers.Restore], away from the loop if the table is large.
+func decode(t *loop.Task, checkpoint []byte) (*writers.Table, error) {
+	if len(checkpoint) <= smallTable {
+		return writers.Restore(checkpoint)
+	}
+	return loop.Block(t, time.Minute, func(context.Context) (*writers.Table, error) { return writers.Restore(checkpoint) })
 }

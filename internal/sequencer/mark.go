@@ -91,8 +91,7 @@ func (s *Sequencer) check() {
 func (s *Sequencer) answer(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
-		table := s.ledger.table
-		tail = &Tail{s.mark, table.Fence, table.Generation, table.Age, s.limits().Window}
+		tail = &Tail{s.mark, s.state.Fence, s.state.Generation, s.state.Age, s.limits().Window}
 	}
 	for _, reply := range checks {
 		reply(tail, err)

@@ -18,6 +18,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/window"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A batch is whatever has arrived while earlier ones were out. Only a few small
@@ -31,7 +32,7 @@ const (
 	windowBytes = 12 << 20
 )
 
-// ErrClosed means that the sequencer was asked to stop at its mark. See [Close].
+// ErrClosed means that the sequencer was asked to stop at its mark. See [Host.Close].
 var ErrClosed = errors.New("the sequencer has closed the segment")
 
 var (
@@ -39,8 +40,8 @@ var (
 	errDisorder  = errors.New("a submission was lost or superseded")
 )
 
-// A Sequencer appends to one segment. It starts once its node has the writers'
-// table as of the segment's beginning, and once stopped it never starts again.
+// A Sequencer appends to one segment. That of a successor waits until its node takes over
+// and has the writers' table as of the boundary. Once stopped it never starts again.
 type Sequencer struct {
 	Segment *chain.Segment
 
@@ -51,24 +52,39 @@ type Sequencer struct {
 	ledger   *ledger
 	draft    *writers.Draft
 
-	streams     map[uint64]Step // the next of each sender
-	queue       []*submission   // not yet in a batch
-	queuedBytes int
-	cutting     bool
-	lastCut     time.Time
-	lastTick    time.Time
-	records     []batch.Record // scratch
+	// handover is the one that the segment's begin makes, and since is when appends began to wait for it.
+	handover *chain.Handover
+	since    time.Time
+	// A sequencer that is drainingFor a successor, the one with that ID, cuts no more batches. If that
+	// successor is on this node it becomes the heir, and has inherited the inbox of the segment with that ID.
+	drainingFor, inherited uint64
+	heir                   *Sequencer
+	onStop                 []func()
+
+	inbox
+	cutting  bool
+	lastCut  time.Time
+	lastTick time.Time
+	// longestCommit is the longest that a batch has been in flight since the last tick.
+	longestCommit time.Duration
+	records       []batch.Record // scratch
 
 	// The batches from mark to next are out with the loglet.
 	mark, next batch.Edge
-	flights    [][]*submission // for each, those that it completes
-	out        int             // their bytes
+	flights    []flight
+	out        int // their bytes
 	window     window.Window
 	// progress is when something last committed, or work last arrived while idle.
 	progress time.Time
-	// Replayed is when it had the table, and Started when the checkpoint committed.
+	// Replayed is when it had the table, and Started when its first batch committed.
 	Replayed, Started time.Time
-	checkpointBytes   uint64
+	// state is the fence and the age as of the mark.
+	state writers.State
+
+	// unwritten is the rest of the checkpoint, once that has been encoded. See checkpoint.go.
+	unwritten       []byte
+	partOut         bool
+	checkpointBytes uint64
 
 	followers []*follower
 	checks    []func(*Tail, error) // waiting for the next round
@@ -89,6 +105,21 @@ type Step struct {
 	Sender, Stream, Index uint64
 }
 
+// An inbox is the submissions that are not yet in a batch.
+type inbox struct {
+	streams     map[uint64]Step // the next of each sender
+	queue       []*submission
+	queuedBytes int
+}
+
+// A flight is a batch that is out with the loglet.
+type flight struct {
+	sent time.Time
+	// completes are the submissions whose last records it has, and state is the state after it.
+	completes []*submission
+	state     writers.State
+}
+
 type submission struct {
 	sender  uint64
 	records []batch.Record // not yet decided
@@ -96,17 +127,31 @@ type submission struct {
 	reply   func([]writers.Answer, error)
 }
 
-// start opens the loglet, and appends the segment's description and the checkpoint.
-func (s *Sequencer) start(l *ledger) {
-	s.ledger, s.draft, s.Replayed = l, writers.NewDraft(l.table), s.host.Now()
-	s.lastTick = s.Replayed
-	s.appender = s.protocol.Open(s.Segment.Placement)
-	description := s.log.Chain.Describe(s.Segment).Encode()
-	for _, b := range batch.Checkpoint(s.Segment.ID, s.Segment.Start, s.host.Now(), description, l.table.Checkpoint()) {
-		s.send(b, nil)
+// Waiting reports whether this is a successor that could still begin.
+func (s *Sequencer) Waiting() bool { return s.handover == nil && s.Err == nil }
+
+// beginning reports whether this is a successor that has taken the ledger, and has not failed.
+func (s *Sequencer) beginning() bool { return s.handover != nil && s.Err == nil }
+
+// start brings the role's ledger to the segment's start, opens the loglet and sends the first
+// batch. The log is as it is with this segment open. If start fails, the sequencer has stopped.
+func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
+	protocol, err := s.host.logs.Protocols.Loglet(s.Segment.Placement.Protocol)
+	var l *ledger
+	if err == nil {
+		l, err = r.ledger.catchUp(t, log, s.host.limits)
 	}
+	if err = cmp.Or(err, s.Err); err != nil {
+		s.stop(err)
+		return err
+	}
+	r.ledger, l.draft = l, writers.NewDraft(l.table)
+	s.ledger, s.draft, s.state = l, l.draft, l.table.State
+	s.Replayed, s.lastTick = t.Now(), t.Now()
+	s.protocol, s.appender = protocol, protocol.Open(s.Segment.Placement)
+	s.sendBegin(log.Chain.Describe(s.Segment).Encode())
 	s.cutSoon()
-	s.check()
+	return nil
 }
 
 func (s *Sequencer) submit(step Step, records []batch.Record, reply func([]writers.Answer, error)) {
@@ -152,15 +197,18 @@ func (s *Sequencer) cutSoon() {
 }
 
 func (s *Sequencer) mayCut() bool {
-	if s.Err != nil || s.appender == nil || len(s.queue) == 0 || s.window.Full(s.out, windowBytes) {
+	if s.Err != nil || s.drainingFor != 0 || s.appender == nil || len(s.queue) == 0 || s.window.Full(s.out, windowBytes) {
 		return false
 	}
-	// If the last segment committed nothing, its batches may still be queued on a saturated
+	// If the last attempt committed nothing, its batches may still be queued on a saturated
 	// link. Another window of them would make this one stall too, and so on for ever.
-	if last := s.log.Chain.Segment(s.Segment.Number - 1); s.Started.IsZero() && last != nil && last.Empty() {
+	if s.Started.IsZero() && s.Segment.Origin.Retry {
 		return false
 	}
 	out := len(s.flights)
+	if s.partOut {
+		out--
+	}
 	return out < fewFlights || s.queuedBytes >= api.StepBytes || out < slowFlights && s.host.Since(s.lastCut) >= slowGap
 }
 
@@ -170,7 +218,11 @@ func (s *Sequencer) mayCut() bool {
 func (s *Sequencer) cut() {
 	s.lastCut = s.host.Now()
 	if elapsed := s.lastCut.Sub(s.lastTick).Truncate(writers.TickEvery); elapsed != 0 {
-		s.records, s.lastTick = append(s.records, writers.Tick(max(elapsed, 0), s.limits())), s.lastTick.Add(elapsed)
+		if len(s.flights) > 0 {
+			s.longestCommit = max(s.longestCommit, s.lastCut.Sub(s.flights[0].sent))
+		}
+		s.records = append(s.records, writers.Tick(max(elapsed, 0), s.longestCommit, s.limits()))
+		s.lastTick, s.longestCommit = s.lastTick.Add(elapsed), 0
 	}
 	used, whole := 0, 0
 	for _, sub := range s.queue {
@@ -206,7 +258,7 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	if len(s.flights) == 0 {
 		s.progress = s.host.Now()
 	}
-	s.next, s.flights = b.End(), append(s.flights, completes)
+	s.next, s.flights = b.End(), append(s.flights, flight{s.host.Now(), completes, s.draft.State()})
 	s.out += len(b)
 	s.appender.Append(b, func(err error) {
 		if errors.Is(err, loglet.ErrSealed) || err != nil && s.Started.IsZero() {
@@ -220,30 +272,31 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 }
 
 func (s *Sequencer) commit(b batch.Batch) {
-	completed := s.flights[0]
+	f := s.flights[0]
 	s.flights = slices.Delete(s.flights, 0, 1)
 	s.progress, s.out = s.host.Now(), s.out-len(b)
-	s.window.Answered(len(b), s.progress.Sub(b.Time()))
-	if b.Kind() == batch.CheckpointPart {
-		return // A segment that ends inside its checkpoint counts as empty.
+	s.window.Answered(len(b), s.progress.Sub(f.sent))
+	s.mark, s.state, s.longestCommit = b.End(), f.state, max(s.longestCommit, s.progress.Sub(f.sent))
+	s.ledger.advance(update{b.Heads(), virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}, s.progress})
+	if s.Started.IsZero() {
+		if s.Started = s.progress; s.handover != nil {
+			s.decided()
+		}
+		s.host.Soon(s.check)
 	}
-	s.mark = b.End()
-	s.draft.Commit(b)
-	s.ledger.at = virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}
-	for _, sub := range completed {
+	for _, sub := range f.completes {
 		sub.reply(sub.answers, nil)
 	}
 	s.publish()
 	s.cutSoon()
-
-	if b.Kind() == batch.CheckpointEnd {
-		s.Started, s.checkpointBytes = s.progress, s.mark.Bytes
-		s.host.Soon(s.check)
+	if b.Kind() != batch.Records {
+		s.partOut = false
+		s.sendPart()
+	}
+	if b.Start().Offset == 0 || b.Kind() == batch.CheckpointEnd || s.Full() && !s.fills(b.Start()) {
 		s.host.notify(s.log)
 	}
-	if s.Full() && !s.fills(b.Start()) {
-		s.host.notify(s.log)
-	}
+	s.closeIfDrained()
 }
 
 // stop is final. Whatever was out is unknown until the chain decides it.
@@ -253,6 +306,9 @@ func (s *Sequencer) stop(err error) {
 		s.stopAppends(err)
 		s.publish()
 		s.check()
+		for _, done := range s.onStop {
+			done()
+		}
 	}
 }
 
@@ -263,8 +319,11 @@ func (s *Sequencer) stopAppends(err error) {
 	s.Err, s.Stopped = err, s.host.Now()
 	if s.appender != nil {
 		s.appender.Close()
+		s.ledger.draft = nil
 	}
-	s.queue = append(slices.Concat(s.flights...), s.queue...)
+	for _, f := range slices.Backward(s.flights) {
+		s.queue = append(f.completes, s.queue...)
+	}
 	s.flights = nil
 	s.abandon(func(*submission) bool { return true }, err)
 	s.host.notify(s.log)
@@ -284,8 +343,8 @@ func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
 // Mark is the edge below which everything is committed.
 func (s *Sequencer) Mark() batch.Edge { return s.mark }
 
-// Full reports whether the segment has reached its size.
-func (s *Sequencer) Full() bool { return s.fills(s.mark) }
+// Full reports whether the segment has reached its size, and has its checkpoint.
+func (s *Sequencer) Full() bool { return s.fills(s.mark) && s.mark.Checkpointed() }
 
 // A large checkpoint raises the limit, or a log with many writers and small
 // segments would write little else. A trickle of small batches reaches it sooner,

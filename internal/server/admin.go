@@ -66,7 +66,7 @@ func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapRespo
 // GetChain implements [api.AdminServer].
 func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.GetChainResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.GetChainResponse, error) {
-		log, err := s.Engine.Logs.Latest(t, req.Log)
+		log, confirmed, err := s.Engine.Chain(t, req.Log)
 		if err == nil {
 			err = metastore.Persist(t, func() error { return s.Engine.Store.SyncCursors(t) })
 		}
@@ -82,6 +82,11 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		for segment := range c.Segments.All() {
 			t.Breathe(len(response.Segments))
 			response.Segments = append(response.Segments, s.describe(segment))
+		}
+		if response.Segments[len(response.Segments)-1].Unconfirmed = !confirmed; c.Successor != nil {
+			response.Successor = &api.Segment{
+				Number: c.Successor.Number, Protocol: c.Successor.Placement.Protocol, Sequencer: c.Successor.Sequencer, Nodes: c.Successor.Placement.Nodes(),
+			}
 		}
 		return response, nil
 	})

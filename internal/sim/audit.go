@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"log/slog"
 	"math"
 	"slices"
@@ -84,6 +85,11 @@ func (a *auditor) chainChanged(name string) {
 	}
 	a.versions[version{name, c.Version}] = c
 	log := a.logs[c.ID]
+	if s := c.Successor; s != nil && a.dossiers[s.Placement.ID].log == "" {
+		d := a.dossiers[s.Placement.ID]
+		d.log, d.logID, d.segment, d.forStandby = name, c.ID, &s.Segment, s.Origin.Kind == ""
+		w.tracef(Story, name, "records a successor on %s: %s on %v", s.Sequencer, s.Placement.Protocol, s.Placement.Nodes())
+	}
 	if a.restoring(log, c) {
 		return
 	}
@@ -110,6 +116,13 @@ func (a *auditor) chainChanged(name string) {
 			w.reachIf(MoveTrimmed, was.Moving != nil)
 		} else if s != was {
 			a.revised(name, was, s)
+		}
+	}
+	if s := old.Successor; s != nil && s.ID != c.SuccessorID() && s.ID != c.Open().ID {
+		d := a.dossiers[s.Placement.ID]
+		w.reachIf(BeginDropped, len(d.batches) > 0)
+		if d.answered && !c.Open().Contested {
+			w.violate("log %s has dropped a successor that had taken over", name)
 		}
 	}
 	if c.Open().ID != old.Open().ID {
@@ -146,11 +159,36 @@ func (a *auditor) opened(log *auditedLog) {
 	open := log.chain.Open()
 	d := a.dossiers[open.Placement.ID]
 	d.segment, a.bySegment[open.ID] = open, d
-	d.logID = log.chain.ID
+	d.logID, d.previous = log.chain.ID, nil
 	d.log, d.checkpoint = log.chain.Name, log.table.Checkpoint()
+	a.checkCheckpoint(d)
+	a.w.reachIf(PromotedByOther, open.Attempt > 0 && open.Origin.Pause == 0)
+	a.w.reachIf(StandbyTookOver, open.Attempt > 0 && open.Origin.Kind == chain.ForTakeover && d.forStandby)
 	a.w.reachIf(BornSealed, slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool { return m.Run == 0 }))
 	a.w.tracef(Story, d.log, "opens segment %d at position %d: %s on %v, sequencer %s, standby %s (%s)",
 		open.Number, open.Start, open.Placement.Protocol, open.Placement.Nodes(), open.Sequencer, open.Standby, open.Origin.Reason)
+}
+
+// began takes note of a successor's begin, which a rebuild may find though the store never had it.
+func (a *auditor) began(d *dossier, first batch.Batch) {
+	description, err := chain.ReadDescription(first)
+	if err != nil {
+		panic(err)
+	}
+	if d.checkpoint != nil || d.log == "" {
+		return
+	}
+	d.segment, d.previous, a.bySegment[description.Segment.ID] = &description.Segment, description.Previous, d
+	if link := description.Previous; link != nil {
+		a.bySegment[link.ID].filled = max(a.bySegment[link.ID].filled, link.End.Offset)
+	}
+}
+
+// checkCheckpoint is called when a segment has written its checkpoint, and when the chain has opened it, in either order.
+func (a *auditor) checkCheckpoint(d *dossier) {
+	if d.checkpointed && d.checkpoint != nil && !bytes.Equal(d.written, d.checkpoint) && !a.logs[d.logID].forfeited {
+		a.w.violate("a segment of log %s opens with a writers' table that a replay of the whole log does not give", d.log)
+	}
 }
 
 // sealed checks the end that a chain has just given to a segment.
@@ -163,14 +201,10 @@ func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
 		return
 	}
 	for _, b := range d.batches[:end] {
-		log.table.Apply(b)
+		log.table.Apply(b.Heads())
 	}
 	d.segment = s
-	for i, b := range d.batches[:end] { // Only a checkpoint that is still being written will be looked at again.
-		if b.Kind() != batch.CheckpointPart {
-			d.batches[i] = nil
-		}
-	}
+	clear(d.batches[:end])
 	if end > d.committed || w.chance(5*w.plan.Scrutiny) {
 		a.checkDurable(s, end)
 	}
@@ -194,6 +228,12 @@ func (a *auditor) watchMirror(n *node) {
 			return
 		}
 		want := a.versions[version{name, c.Version}]
+		if !n.engine.Store.Recorded(name) { // It is one handover ahead, whose begin must have committed.
+			if a.dossiers[c.Open().Placement.ID].answered = true; a.dossiers[c.Open().Placement.ID].committed == 0 {
+				a.w.violate("%s shows a handover of log %s whose begin has not committed", n.name, name)
+			}
+			return
+		}
 		if want == nil || c.Version <= latest[name] || c.Trim != want.Trim || !slices.EqualFunc(slices.Collect(c.Segments.All()), slices.Collect(want.Segments.All()), sameSpan) {
 			a.w.violate("%s went from version %d of log %s to a version %d that is older, or not the store's", n.name, latest[name], name, c.Version)
 		}
@@ -204,7 +244,7 @@ func (a *auditor) watchMirror(n *node) {
 // condemned reports whether a placement that a chain has had is one that it no longer needs.
 func (a *auditor) condemned(d *dossier) bool {
 	c := a.truth.Chain(d.log)
-	return c == nil || !slices.ContainsFunc(slices.Collect(c.Segments.All()), func(s *chain.Segment) bool { return s.Placement.ID == d.placement.ID && !s.Empty() })
+	return c == nil || !slices.ContainsFunc(slices.Collect(c.All()), func(s *chain.Segment) bool { return s.Placement.ID == d.placement.ID && !s.Empty() })
 }
 
 func (a *auditor) checkSeals(d *dossier) {

@@ -122,9 +122,9 @@ func (a *auditor) checkLast(c *chain.Chain, d *dossier, truth loglet.Offset) {
 	a.checkDurable(open, open.Restored.Offset)
 }
 
-// acknowledged reports whether the segment's whole checkpoint has committed.
+// acknowledged reports whether the segment's begin has committed.
 func (d *dossier) acknowledged() bool {
-	return d.committed > 0 && (d.batches[d.committed-1] == nil || d.batches[d.committed-1].Kind() != batch.CheckpointPart)
+	return d.committed > 0
 }
 
 // checkReadable checks that a rebuilt placement has every batch on a majority, unless a disk has lost some.
@@ -137,20 +137,35 @@ func (a *auditor) checkReadable(s *chain.Segment) {
 // resumed follows the handover that ends a restored log's last segment.
 func (a *auditor) resumed(log *auditedLog, s *chain.Segment, forfeited bool) {
 	if log.forfeited = log.forfeited || forfeited; !log.forfeited {
-		d, applied := a.bySegment[s.ID], loglet.Offset(0)
-		if d.segment.End != nil {
-			applied = d.segment.End.Offset
-		}
-		if s.End.Offset != d.decided || s.End.Offset < applied {
+		d := a.bySegment[s.ID]
+		if s.End.Offset != d.decided || !a.replay(log, d, *s.End) {
 			a.w.violate("restored log %s ends segment %d at offset %d, and the rebuild had decided on %d", log.chain.Name, s.Number, s.End.Offset, d.decided)
 			return
-		}
-		for _, b := range d.batches[applied:s.End.Offset] {
-			log.table.Apply(b)
 		}
 		d.segment = s
 	}
 	a.opened(log)
+}
+
+// replay takes a log's table to an end of a segment, by way of any handovers that the lost store never
+// had. It fails if the table is further already.
+func (a *auditor) replay(log *auditedLog, d *dossier, end batch.Edge) bool {
+	if link := d.previous; link != nil && !a.replay(log, a.bySegment[link.ID], link.End) {
+		return false
+	}
+	var applied loglet.Offset
+	if d.previous = nil; d.segment.End != nil {
+		applied = d.segment.End.Offset
+	}
+	if end.Offset < applied {
+		return false
+	}
+	for _, b := range d.batches[applied:end.Offset] {
+		log.table.Apply(b.Heads())
+	}
+	d.segment = new(*d.segment)
+	d.segment.End = &end
+	return true
 }
 
 // highestPosition is beyond every entry that a sequencer has sent to the log with a name.

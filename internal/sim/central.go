@@ -23,6 +23,8 @@ type central struct {
 	w        *world
 	segments map[uint64]*centralSegment
 	members  etcdMembers
+	// ignoresSeals makes it a broken loglet.
+	ignoresSeals bool
 }
 
 type centralSegment struct {
@@ -41,7 +43,7 @@ func (s *centralSegment) add(p loglet.Placement, batches [][]byte) {
 }
 
 func newCentral(w *world) *central {
-	return &central{w, map[uint64]*centralSegment{}, etcdMembers{w: w}}
+	return &central{w: w, segments: map[uint64]*centralSegment{}, members: etcdMembers{w: w}}
 }
 
 func (c *central) segment(p loglet.Placement) *centralSegment {
@@ -85,7 +87,7 @@ func (c centralLoglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
 func (c centralLoglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	return call(t, c.p, centralName, "central.seal", centralTimeout, func() (loglet.Offset, error) {
 		s := c.segment(p)
-		s.sealed = true // If it has been deleted its tail is 0, as the contract allows.
+		s.sealed = s.sealed || !c.ignoresSeals // If it has been deleted its tail is 0, as the contract allows.
 		return loglet.Offset(len(s.batches)), nil
 	})
 }

@@ -172,17 +172,37 @@ func (c *client) trim(t *loop.Task, m *machine, before batch.Position, patience 
 	return err
 }
 
-// showChain records the chain as the store has it at this instant, as if a client had asked.
+// showChain records the chain as the store has it at this instant. That lacks a handover whose begin has just committed.
 func (c *client) showChain() {
-	var segments []*api.Segment
-	for s := range c.chain().Segments.All() {
-		shown := &api.Segment{Number: s.Number, Start: uint64(s.Start)}
-		if s.End != nil {
-			shown.End = new(uint64(s.End.Position))
+	successor := c.chain().Successor
+	c.sawChain(c.now, c.chain(), successor == nil || c.audit.dossiers[successor.Placement.ID].committed == 0)
+}
+
+// askChain records the chain as a node gives it to a client.
+func (c *client) askChain(t *loop.Task, m *machine, patience time.Duration) {
+	began, confirmed := c.now, false
+	shown, err := ask(t, m, patience, func(t *loop.Task, n *node) (_ *chain.Chain, err error) {
+		var log *virtuallog.Log
+		if log, confirmed, err = n.engine.Chain(t, c.name); err != nil {
+			return nil, err
 		}
-		segments = append(segments, shown)
+		return log.Chain, nil
+	})
+	if err == nil {
+		c.sawChain(began, shown, confirmed)
 	}
-	c.record.SawChain(c.now, c.now, segments)
+}
+
+func (c *client) sawChain(began time.Duration, shown *chain.Chain, confirmed bool) {
+	var segments []*api.Segment
+	for s := range shown.Segments.All() {
+		segment := &api.Segment{Number: s.Number, Start: uint64(s.Start), Unconfirmed: s.End == nil && !confirmed}
+		if s.End != nil {
+			segment.End = new(uint64(s.End.Position))
+		}
+		segments = append(segments, segment)
+	}
+	c.record.SawChain(began, c.now, segments)
 }
 
 // chain is the store's or, until a restore has found the log, the lost store's.

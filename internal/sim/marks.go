@@ -39,6 +39,10 @@ var (
 	Retired       = mark("a retired machine was destroyed")
 	StaleLog      = mark("an append was sent to a log that had been deleted")
 
+	StandbyTookOver = mark("a standby took over with the successor that it had ready")
+	PromotedByOther = mark("a successor's begin was found by a seal, and recorded")
+	BeginDropped    = mark("a successor that had sent its begin was dropped")
+
 	SwapLost    = mark("a compare-and-swap lost")
 	SwapWonLate = mark("a compare-and-swap won after its caller gave up")
 	WatchBroke  = mark("a watch broke")

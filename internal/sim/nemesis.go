@@ -9,7 +9,8 @@ import (
 
 // steps are the messages of a handover, and of what races with one.
 var steps = []string{
-	"controller.takeover", "quorum.prepare", "quorum.prepare.reply", "sequencer.snapshot", "sequencer.snapshot.reply",
+	"controller.takeover", "quorum.prepare", "quorum.prepare.reply", "sequencer.table", "sequencer.table.reply", "sequencer.feed.reply",
+	"sequencer.announce", "sequencer.announce", "sequencer.progress", "sequencer.progress.reply",
 	"quorum.seal", "quorum.seal", "quorum.seal.reply", "quorum.seal.reply", "central.seal", "central.seal.reply",
 	"quorum.repair", "quorum.repair.reply", "sequencer.close", "sequencer.close.reply",
 	"store.commit", "store.commit", "store.commit.reply", "metastore.hint",
@@ -43,6 +44,9 @@ func (w *world) startNemesis() *nemesis {
 func (w *world) victim() *machine {
 	open := pick(w.dice, w.audit.chains()...).Open()
 	names := append(open.Placement.Nodes(), open.Sequencer, open.Sequencer, pick(w.dice, w.machines...).name)
+	if open.Standby != "" {
+		names = append(names, open.Standby)
+	}
 	return w.machine(pick(w.dice, names...))
 }
 

@@ -131,6 +131,7 @@ func (from *node) Send(to string, f rpc.Frame) {
 	n := from.w.net
 	n.send(&message{from: from.name, to: to, method: n.methodOf(f), frame: f, arrive: func() {
 		switch m := n.w.machine(to); {
+		case m == nil: // A forged frame has named a node that does not exist.
 		case from.store != n.w.store: // The cluster has been restored since, and has another identity.
 		case m.node != nil:
 			node := m.node

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -142,12 +143,19 @@ func tellOfALateSealer(t *testing.T, trimmer string) {
 	tell(t, setting{nodes: 4}, func(s *story) {
 		s.succeed(s.trim(s.task, s.machine(trimmer), 1, forever))
 		s.soon(time.Second, "n4 has heard of the trim", func() bool { return s.n4.node.engine.Logs.Get(s.name).Chain.Trim == 1 })
-		s.drop(messages("sequencer.snapshot", "n4", "")) // The table would come with a mark.
+		if trimmer != "n4" { // As the standby it follows the sequencer's marks, which it forgets in a restart.
+			s.drop(messages("sequencer.feed", "n4", ""))
+			s.n4.kill()
+			s.n4.start()
+			s.wait(500 * time.Millisecond)
+		}
 		var wake func()
-		s.at(messages("store.probe.reply", "", "n4"), func() bool {
-			wake = s.pause(s.n4) // It is about to seal.
-			s.hold(func(m *message) bool { return m.to == "n4" && (m.from == storeName || m.method == "metastore.hint") })
-			return false
+		s.at(messages("sequencer.close", "n4", "n1"), func() bool {
+			wake = s.pause(s.n4) // Its successor is recorded, and it will seal when the sequencer does not answer.
+			s.hold(func(m *message) bool {
+				return m.to == "n4" && (m.from == storeName || m.method == "metastore.hint" || strings.HasPrefix(m.method, "sequencer."))
+			})
+			return true
 		})
 		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{Nodes: []string{"n4"}}, forever) })
 		s.awaitSegment(1)
@@ -171,12 +179,17 @@ func tellOfALateSealer(t *testing.T, trimmer string) {
 func TestASegmentThatIsSealedEmptyLosesNoToken(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
 		first := s.write(s.n3)
-		s.at(messages("store.commit.reply", storeName, "n1"), func() bool {
-			s.n1.cutPower() // It has won, and will never write the checkpoint.
-			return true
+		// The begin reaches the disks, where a seal finds it. But n2 never hears so, and closes its segment at offset 0.
+		s.drop(func(m *message) bool {
+			return messages("quorum.append.reply", "", "n2")(m) && s.chain().Open().Number == 0 ||
+				m.to == "n2" && (m.method == "sequencer.progress" || m.method == "sequencer.close") && m.from != "n2"
 		})
-		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{}, forever) })
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{Nodes: []string{"n2"}}, forever) })
+		s.wait(50 * time.Millisecond)
+		mend := s.drop(messages("peers.ping", "n1", "n2"))
 		s.awaitSegment(1)
+		s.drop(func(m *message) bool { return m.method == "quorum.seal" && s.chain().Open().Number == 1 })
+		mend()
 		s.succeed(s.trim(s.task, s.n2, s.tail, forever))
 		s.awaitSegment(2)
 		s.expect(s.result.Reached[EmptySegment] == 1, "no segment was sealed empty")
@@ -206,10 +219,10 @@ func TestASequencerLeavesALogletThatHasDied(t *testing.T) {
 		s.swapTo(centralName)
 		s.write(s.n2)
 		s.drop(across(centralName))
-		a := s.send(s.n2)
+		a, closed := s.send(s.n2), s.result.Reached[SelfClosed]
 		s.swapTo("quorum")
 		s.awaitAnswer(a)
-		s.expect(s.result.Reached[SelfClosed] == 1, "the segment was not closed by its sequencer")
+		s.expect(s.result.Reached[SelfClosed] == closed+1, "the segment was not closed by its sequencer")
 	})
 }
 

@@ -122,10 +122,10 @@ func TestASlowReplicaIsStillBetterThanNone(t *testing.T) {
 func TestAStandbyThatFallsFarBehindFetchesTheTable(t *testing.T) {
 	tell(t, setting{large: true}, func(s *story) {
 		fetched := false
-		s.at(messages("sequencer.snapshot.reply", "n1", "n2"), func() bool { fetched = true; return false })
-		release := s.hold(messages("sequencer.mark.reply", "n1", "n2"))
+		s.at(messages("sequencer.table.reply", "n1", "n2"), func() bool { fetched = true; return false })
+		release := s.hold(messages("sequencer.feed.reply", "n1", "n2"))
 		skipped := s.write(s.n1)
-		s.flood(s.n1, 20)
+		s.trickle(s.n1, 1500*time.Millisecond)
 		release()
 		s.soon(time.Second, "the standby has fetched the table", func() bool { return fetched })
 		first, later := skipped.position(), s.write(s.n1)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -35,6 +34,13 @@ type dossier struct {
 	logID   uint64
 	// decided is the length that a rebuild has given it, and filled the length that one was about to, if any has.
 	decided, filled loglet.Offset
+	// written is as much of its checkpoint as has been sent, which is all once it is checkpointed.
+	written      []byte
+	checkpointed bool
+	// forStandby is set for a standby's successor, and answered once some node has learned that it took over.
+	forStandby, answered bool
+	// previous is what its begin says, until a chain has opened it.
+	previous *chain.Link
 }
 
 func (s spy) Prepare(t *loop.Task, p loglet.Placement) error {
@@ -58,7 +64,7 @@ func (s spy) CheckOpen(t *loop.Task, p loglet.Placement) error {
 	w := s.p.w
 	sealed := len(w.audit.dossiers[p.ID].tails) > 0
 	err := s.Loglet.CheckOpen(t, p)
-	if sealed && err == nil {
+	if sealed && err == nil && !w.central.ignoresSeals {
 		w.violate("%s found a segment open after a seal of it had returned", s.p.name)
 	}
 	w.reachIf(DeposedTail, errors.Is(err, loglet.ErrSealed))
@@ -77,6 +83,10 @@ func (s spy) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Exce
 		s.p.w.violate("%s was told that no batch has position %d, which is committed", s.p.name, q.From)
 	}
 	return e, err
+}
+
+func (s spy) Committed(t *loop.Task, p loglet.Placement) loglet.Offset {
+	return loglet.Committed(t, s.Loglet, p)
 }
 
 func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
@@ -111,14 +121,12 @@ func (a *spiedAppender) Choked() bool { return loglet.Choked(a.Appender) }
 func (a *spiedAppender) Append(raw []byte, done func(error)) {
 	a.batches = append(a.batches, raw)
 	a.w.appended(raw)
-	if batch.Batch(raw).Kind() == batch.CheckpointEnd {
-		var table []byte
-		for _, b := range a.batches {
-			table = append(table, b.Body()...)
-		}
-		if !bytes.Equal(table, a.checkpoint) && !a.w.audit.logs[a.logID].forfeited {
-			a.w.violate("a segment of log %s opens with a writers' table that a replay of the whole log does not give", a.log)
-		}
+	if len(a.batches) == 1 {
+		a.w.audit.began(a.dossier, raw)
+	}
+	if b := batch.Batch(raw); b.Kind() != batch.Records {
+		a.written, a.checkpointed = append(a.written, b.Body()...), b.Kind() == batch.CheckpointEnd
+		a.w.audit.checkCheckpoint(a.dossier)
 	}
 	a.Appender.Append(raw, func(err error) {
 		if err == nil {

@@ -134,13 +134,18 @@ func (a sending) position() batch.Position { return batch.Position(a.answer.Valu
 
 // send starts a new writer's append, and gives it a moment to get as far as it can.
 func (s *story) send(m *machine) sending {
+	defer s.wait(20 * time.Millisecond)
+	return s.start(m)
+}
+
+// start is send without that moment.
+func (s *story) start(m *machine) sending {
 	w := s.newWriter(true)
 	a := sending{appending: w.add(history.Batch{Entries: 1}, 0), writer: w}
 	a.task = s.task.Go(func(t *loop.Task) {
 		for !w.flush(t, m, forever) {
 		}
 	})
-	s.wait(20 * time.Millisecond)
 	return a
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
-	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
@@ -86,7 +85,7 @@ func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 	})
 }
 
-// crowd has so many writers append that a checkpoint takes two batches.
+// crowd has so many writers append that a checkpoint takes many batches.
 func (s *story) crowd() {
 	const n = 45_000
 	ids, records := make([]history.AppendID, n), make([]batch.Record, n)
@@ -98,7 +97,8 @@ func (s *story) crowd() {
 		s.record.EndAppend(ids[i], s.now, answer.Value, err)
 	})
 	s.swapTo("quorum", "n1", "n2")
-	s.expect(len(s.open().batches) == 2, "the checkpoint has %d batches", len(s.open().batches))
+	s.soon(time.Second, "the checkpoint has committed", func() bool { return s.open().checkpointed && int(s.open().committed) == len(s.open().batches) })
+	s.expect(len(s.open().batches) > 2, "the checkpoint has %d batches", len(s.open().batches))
 }
 
 // pulsar#23003.
@@ -115,34 +115,52 @@ func TestASlowRebuildOfTheWritersTableIsLeftToFinish(t *testing.T) {
 			}
 			return false
 		})
-		s.awaitSegment(2)
+		s.soon(3*time.Second, "another node is taking over", func() bool { return len(resumes) > 0 })
 		a, b := s.send(s.n4), s.send(s.n5)
+		taking := s.chain().Successor
 		s.wait(2500 * time.Millisecond)
-		s.expect(len(s.open().batches) == 0, "the rebuild was not slow")
+		s.expect(len(s.audit.dossiers[taking.Placement.ID].batches) == 0, "the rebuild was not slow")
 
 		for _, resume := range resumes {
 			resume()
 		}
 		s.awaitAnswer(a)
 		s.awaitAnswer(b)
-		s.expect(s.chain().Open().Number == 2, "the rebuild was started again elsewhere")
+		s.awaitSegment(2)
+		s.expect(s.chain().Segment(2).ID == taking.ID, "the rebuild was started again elsewhere")
 	})
 }
 
-func TestASegmentThatEndsInsideItsCheckpointIsEmpty(t *testing.T) {
+func TestASegmentThatEndsInsideItsCheckpointKeepsItsEntriesAndTheCheckpointBefore(t *testing.T) {
 	tell(t, setting{large: true}, func(s *story) {
 		first := s.write(s.n2)
 		s.crowd()
-		s.drop(func(m *message) bool {
+		var last sending
+		s.at(messages("sequencer.announce", "n1", ""), func() bool {
+			last = sending{writer: s.newWriter(true)}
+			last.appending = last.writer.add(history.Batch{Entries: 1}, 0)
+			last.task = s.task.Go(func(t *loop.Task) { last.writer.flush(t, s.n3, forever) })
+			return false
+		})
+		mend := s.drop(func(m *message) bool {
 			return messages("quorum.append", "n1", "")(m) && batch.Batch(m.frame.Blobs[0]).Kind() == batch.CheckpointEnd
 		})
-		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{}, forever) })
-		s.awaitSegment(2)
-		s.soon(time.Second, "half of the checkpoint has committed", func() bool { return s.open().committed == 1 })
-		s.n1.cutPower()
+		s.swapTo("quorum")
+		s.wait(200 * time.Millisecond)
+		s.expect(last.answered() && s.chain().Open().Number == 2, "the append waited for the checkpoint")
+		s.succeed(s.trim(s.task, s.n2, s.tail, forever))
+		s.wait(200 * time.Millisecond)
 
+		for _, m := range s.machines { // Every table in memory is lost.
+			m.cutPower()
+		}
+		mend()
+		s.n2.start()
+		s.n3.start()
 		s.awaitSegment(3)
-		s.expect(s.chain().Segment(2).Empty(), "the segment kept half of a checkpoint")
-		s.expect(s.retry(first, s.n3).Value == 1, "the retry did not get its first position")
+		cut := s.chain().Segment(2)
+		s.expect(cut == nil || cut.End.Partial, "the segment has a whole checkpoint")
+		position := last.position()
+		s.expect(s.retry(first, s.n3).Value == 1 && s.retry(last, s.n3).Value == uint64(position), "a retry did not get its first position")
 	})
 }

@@ -54,7 +54,7 @@ func TestAPenaltyDoesNotCostALogItsThirdZone(t *testing.T) {
 }
 
 func TestANodeThatIsBackFromACutTakesNothing(t *testing.T) {
-	for name, side := range map[string][]string{"the standby": {"n2"}, "the standby's zone": {"n2", "n5"}, "a bystander": {"n6"}} {
+	for name, side := range map[string][]string{"a replica": {"n2"}, "a replica's zone": {"n2", "n5"}, "the standby": {"n6"}, "the standby and a replica": {"n2", "n6"}, "a bystander": {"n5"}} {
 		t.Run(name, func(t *testing.T) {
 			for _, length := range []time.Duration{300 * time.Millisecond, time.Second, 7 * time.Second} {
 				tell(t, sixInThreeZones, func(s *story) {

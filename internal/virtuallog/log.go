@@ -34,6 +34,10 @@ type Log struct {
 	mark     batch.Edge
 	advanced loop.Signal
 	poll     *loop.Task
+	// heir is a successor that has sent its begin, which is not known to have committed.
+	heir *chain.Segment
+	// asking is the question whether the successor has taken over.
+	asking *loop.Task
 
 	// The open segment's sequencer has been failing this node between these times.
 	troubleFrom, troubleTo time.Time
@@ -71,6 +75,7 @@ func (l *Log) Mark() batch.Edge { return l.mark }
 func (l *Log) Publish(segment uint64, mark batch.Edge) {
 	if segment == l.Chain.Open().ID && mark.Offset > l.mark.Offset {
 		l.mark = mark
+		l.Progress()
 		l.advanced.Broadcast()
 	}
 }
@@ -86,6 +91,7 @@ func (l *Log) Trouble() {
 	l.troubleTo = l.logs.Now()
 	if l.Troubled() > staleAfter {
 		l.doubtChain()
+		l.askSuccessor()
 	}
 }
 
@@ -131,7 +137,7 @@ func (l *Log) awaitMore(t *loop.Task) error {
 func (l *Log) pollMark(t *loop.Task) {
 	defer l.advanced.Broadcast()
 	open := l.Chain.Open().ID
-	mark, err := l.logs.marks(t, l, l.mark.Offset)
+	mark, err := l.logs.source.Mark(t, l, l.mark.Offset)
 	if err != nil {
 		l.Trouble()
 		t.Sleep(min(time.Millisecond+l.Troubled()/2, 200*time.Millisecond))
@@ -166,9 +172,6 @@ func (l *Log) seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
 	last, err := l.logs.ReadSegment(t, s, loglet.Range{From: tail - 1, To: tail, Limit: 1})
 	if err != nil {
 		return batch.Edge{}, fmt.Errorf("reading the last batch: %w", err)
-	}
-	if last[0].Kind() == batch.CheckpointPart {
-		return s.Beginning(), nil // No mark is ever published inside a checkpoint.
 	}
 	return last[0].End(), nil
 }

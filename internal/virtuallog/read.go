@@ -1,6 +1,7 @@
 package virtuallog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -31,6 +32,11 @@ const (
 type Bookmark struct {
 	Segment uint64
 	Offset  loglet.Offset
+}
+
+// Compare orders two bookmarks of a log.
+func (b Bookmark) Compare(other Bookmark) int {
+	return cmp.Or(cmp.Compare(b.Segment, other.Segment), cmp.Compare(b.Offset, other.Offset))
 }
 
 // A Page is consecutive batches of one segment, and the bookmark after them.

@@ -64,13 +64,7 @@ func story(t *testing.T, body func(*stage)) {
 	looptest.Run(t, func(task *loop.Task) {
 		s := &stage{Task: task, t: t, shelf: shelf{batches: map[uint64][][]byte{}}}
 		store := metastore.New(rpctest.New(task.Loop).Join("a"), &metastoretest.Client{Store: new(metastoretest.Store)}, slog.New(slog.DiscardHandler))
-		logs := virtuallog.New(task.Loop, store, virtuallog.Protocols{"shelf": &s.shelf},
-			func(t *loop.Task, _ *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
-				for s.mark.Offset <= after {
-					s.published.Wait(t)
-				}
-				return s.mark, nil
-			})
+		logs := virtuallog.New(task.Loop, store, virtuallog.Protocols{"shelf": &s.shelf}, marks{s})
 		if _, err := store.Create(task, "log", chain.Create(chain.Wish{}, s.newSegment())); err != nil {
 			t.Fatal(err)
 		}
@@ -109,7 +103,7 @@ func (s *stage) change(edit func(*chain.Chain) *chain.Change) {
 func (s *stage) roll() {
 	open, end := s.Chain.Open().ID, s.mark
 	s.end, s.mark = batch.Edge{Position: end.Position}, batch.Edge{Position: end.Position}
-	s.change(func(c *chain.Chain) *chain.Change { return c.Extend(open, end, c.Layout, s.newSegment()) })
+	s.change(func(c *chain.Chain) *chain.Change { return extend(c, open, end, c.Layout, s.newSegment()) })
 }
 
 var (
@@ -307,3 +301,22 @@ func TestALogletThatReturnsTheWrongBytesIsNotBelieved(t *testing.T) {
 		})
 	}
 }
+
+// extend is the change that ends the segment with an ID, if it is open, and opens another.
+func extend(c *chain.Chain, open uint64, end batch.Edge, layout chain.Layout, next chain.Segment) *chain.Change {
+	h := c.HandOver(end, chain.Successor{Segment: next, Layout: layout})
+	h.From = open
+	return c.Extend(h)
+}
+
+// marks is the sequencer of a stage.
+type marks struct{ *stage }
+
+func (m marks) Mark(t *loop.Task, _ *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
+	for m.mark.Offset <= after {
+		m.published.Wait(t)
+	}
+	return m.mark, nil
+}
+
+func (marks) AskSuccessor(*loop.Task, *virtuallog.Log) {}

@@ -42,9 +42,13 @@ func (p Protocols) Loglet(name string) (loglet.Loglet, error) {
 	return nil, api.Errorf(api.Error_INVALID, "protocol %q holds only sealed segments", name)
 }
 
-// A MarkSource asks the open segment's sequencer for a mark beyond an offset. It
-// may return one that is not, after a while.
-type MarkSource func(t *loop.Task, log *Log, after loglet.Offset) (batch.Edge, error)
+// A Source asks a log's sequencers what the chain does not say.
+type Source interface {
+	// Mark asks the open segment's sequencer for a mark beyond an offset. It may return one that is not, after a while.
+	Mark(t *loop.Task, log *Log, after loglet.Offset) (batch.Edge, error)
+	// AskSuccessor finds out whether the successor has taken over, and calls [Log.Hear] if it has.
+	AskSuccessor(t *loop.Task, log *Log)
+}
 
 // Logs is every log, as one node sees it.
 type Logs struct {
@@ -52,7 +56,7 @@ type Logs struct {
 	Store     *metastore.Store
 	Protocols Protocols
 
-	marks    MarkSource
+	source   Source
 	logs     map[string]*Log
 	cache    cache
 	pools    [poolKinds]pool
@@ -60,8 +64,8 @@ type Logs struct {
 }
 
 // New follows the chains of store.
-func New(l *loop.Loop, store *metastore.Store, protocols Protocols, marks MarkSource) *Logs {
-	logs := &Logs{Loop: l, Store: store, Protocols: protocols, marks: marks, logs: map[string]*Log{}}
+func New(l *loop.Loop, store *metastore.Store, protocols Protocols, source Source) *Logs {
+	logs := &Logs{Loop: l, Store: store, Protocols: protocols, source: source, logs: map[string]*Log{}}
 	for kind, size := range poolBytes {
 		logs.pools[kind].loop, logs.pools[kind].quota.Size = l, size
 	}
@@ -122,6 +126,9 @@ func (ls *Logs) changed(name string) {
 		log.poll.Cancel()
 		log.mark, log.Opened = c.Open().Beginning(), ls.Now()
 		log.Progress()
+	}
+	if log.heir != nil && log.heir.Number <= c.Open().Number {
+		log.heir = nil
 	}
 	log.Chain = c
 	if open := c.Open(); open.Restored != nil {

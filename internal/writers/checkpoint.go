@@ -12,7 +12,7 @@ import (
 
 // Checkpoint encodes the table. Equal tables give equal bytes. Numbers are varints:
 //
-//	table:  limits (4 numbers), state (4 numbers), horizon, depth, the named list, the unnamed list
+//	table:  limits (4 numbers), state (4 numbers), horizon, depth, commits (3 numbers), the named list, the unnamed list
 //	list:   count, then each writer, least recently used first
 //	writer: id (16 bytes), past birth, idle milliseconds, first, settled, next sequence, stopped below, count, then each answer
 //	answer: digest (4 bytes), verdict, value less that of the answer before (signed)
@@ -33,6 +33,7 @@ func (t *Table) Checkpoint() []byte {
 	l := t.limits
 	put(uint64(l.Window), uint64(l.Bytes), uint64(l.Answers), uint64(l.Settled))
 	put(uint64(t.Tail), t.Fence, t.Generation, t.Age, t.horizon, uint64(t.depth))
+	put(uint64(t.commits.current), uint64(t.commits.previous), uint64(t.commits.age))
 	for _, list := range []*lru{&t.named, &t.unnamed} {
 		put(uint64(list.count))
 		for w := list.oldest; w != nil; w = w.next {
@@ -49,6 +50,9 @@ func (t *Table) Checkpoint() []byte {
 	return b
 }
 
+// CheckpointSize is about the size of the table's checkpoint.
+func (t *Table) CheckpointSize() int { return t.Bytes()/4 + 8*t.named.settled }
+
 var errCheckpoint = errors.New("malformed checkpoint")
 
 // Restore decodes a [Table.Checkpoint].
@@ -57,6 +61,7 @@ func Restore(checkpoint []byte) (*Table, error) {
 	t := NewTable(Limits{time.Duration(d.number()), d.count(), d.count(), d.count()})
 	t.State = State{batch.Position(d.number()), d.number(), d.number(), d.number()}
 	t.horizon, t.depth = d.number(), d.count()
+	t.commits = recentMax{time.Duration(d.number()), time.Duration(d.number()), time.Duration(d.number())}
 	for _, named := range []bool{true, false} {
 		for n := d.count(); n > 0 && !d.failed; n-- {
 			w := t.add(batch.WriterID(d.bytes(16)))

@@ -36,7 +36,7 @@ func BenchmarkCrowd(b *testing.B) {
 			draft.Decide(&records[i])
 		}
 		encoded := batch.Encode(1, at, time.Now(), records)
-		draft.Commit(encoded)
+		draft.Commit(encoded.Heads())
 		at = encoded.End()
 	}
 	for w := range crowd {

@@ -30,6 +30,9 @@ func NewDraft(t *Table) *Draft {
 	return &Draft{table: t, state: t.State, pending: map[batch.WriterID]pending{}, reserved: map[batch.PrincipalID]int{}}
 }
 
+// State is the state after all the decisions so far.
+func (d *Draft) State() State { return d.state }
+
 // Decide answers an append. If fresh is set it has used up its token: the
 // record now carries its verdict, and must go into the log, in this order.
 func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
@@ -139,7 +142,7 @@ func (d *Draft) hasRoom(r *batch.Record, w *writer, stranger bool) bool {
 }
 
 // Commit moves the oldest batch of decisions into the table.
-func (d *Draft) Commit(b batch.Batch) {
+func (d *Draft) Commit(b batch.Heads) {
 	d.table.Apply(b)
 	for r := range b.Records() {
 		if r.Verdict == batch.Tick {

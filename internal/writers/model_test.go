@@ -181,8 +181,8 @@ func (m *machine) Commit(t *rapid.T) {
 	n := len(m.uncommitted) - rapid.IntRange(0, len(m.uncommitted)).Draw(t, "left in flight")
 	elapsed := time.Duration(rapid.IntRange(0, 3).Draw(t, "seconds")) * time.Second
 	anyTimeOfDay := time.Unix(rapid.Int64Range(0, 1<<32).Draw(t, "time of day"), 0)
-	records := append([]batch.Record{Tick(elapsed, m.model.limits)}, m.uncommitted[:n]...)
-	b := batch.Encode(1, batch.Edge{Position: m.table.Tail}, anyTimeOfDay, records)
+	records := append([]batch.Record{Tick(elapsed, 0, m.model.limits)}, m.uncommitted[:n]...)
+	b := batch.Encode(1, batch.Edge{Position: m.table.Tail}, anyTimeOfDay, records).Heads()
 	m.uncommitted = m.uncommitted[n:]
 	m.draft.Commit(b)
 	m.follower.Apply(b)
@@ -210,9 +210,7 @@ func (m *machine) TakeOver(t *rapid.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, b := range batch.Checkpoint(1, m.table.Tail, time.Time{}, nil, table.Checkpoint()) {
-		m.follower.Apply(b)
-	}
+	m.follower.Apply(batch.Checkpoint(1, batch.Edge{}, time.Time{}, nil, table.Checkpoint(), true).Heads())
 	m.table, m.draft, m.uncommitted = table, NewDraft(table), nil
 	m.model.decisions = m.model.decisions[:m.model.committed]
 }
@@ -269,7 +267,7 @@ func TestAgainstAModel(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	table := NewTable(DefaultLimits)
 	records := []batch.Record{{Born: true}, {Sequence: 1}, {Writer: batch.WriterID{1}, Named: true}}
-	table.Apply(batch.Encode(1, batch.Edge{}, time.Unix(1000, 0), records))
+	table.Apply(batch.Encode(1, batch.Edge{}, time.Unix(1000, 0), records).Heads())
 	f.Add(table.Checkpoint())
 	f.Fuzz(func(t *testing.T, checkpoint []byte) {
 		table, err := Restore(checkpoint)
@@ -281,7 +279,7 @@ func FuzzRestore(f *testing.F) {
 		}
 		draft, record := NewDraft(table), batch.Record{Fence: table.Fence}
 		if _, fresh := draft.Decide(&record); fresh {
-			draft.Commit(batch.Encode(1, batch.Edge{Position: table.Tail}, time.Unix(1000, 0), []batch.Record{record}))
+			draft.Commit(batch.Encode(1, batch.Edge{Position: table.Tail}, time.Unix(1000, 0), []batch.Record{record}).Heads())
 		}
 	})
 }

@@ -43,7 +43,8 @@ type Table struct {
 	// It is zero until a writer has been forgotten.
 	horizon uint64
 	// clock is the sum of all ticks, so no machine's time of day has a part in it.
-	clock time.Duration
+	clock   time.Duration
+	commits recentMax
 
 	writers map[batch.WriterID]*writer
 	// Named writers may come back after a restart, so they outstay the window
@@ -101,12 +102,9 @@ func (t *Table) Bytes() int { return t.named.bytes + t.unnamed.bytes }
 // Limits returns the limits that are in force.
 func (t *Table) Limits() Limits { return t.limits }
 
-// Apply moves the table past the next committed batch.
-func (t *Table) Apply(b batch.Batch) {
-	if b.Start().Position != t.Tail {
-		panic("writers: a batch does not follow the table")
-	}
-	if b.Kind() != batch.Records {
+// Apply moves the table past the next committed batch. One without records changes nothing.
+func (t *Table) Apply(b batch.Heads) {
+	if len(b) == 0 {
 		return
 	}
 	for r := range b.Records() {
@@ -151,10 +149,12 @@ func (t *Table) trim(w *writer) {
 	w.keep(min(keep, t.limits.Answers))
 }
 
-// forget drops the writers that have been idle for the whole window. A writer's
-// last use is stamped up to one tick early, so the window is that much longer.
+// forget drops the writers that have been idle for the whole window. A writer's last use
+// is stamped up to a tick and a commit early, so the window is that much longer.
 func (t *Table) forget() {
-	idle := func(w *writer) bool { return w != nil && t.clock-w.lastUsed > t.limits.Window+TickEvery }
+	idle := func(w *writer) bool {
+		return w != nil && t.clock-w.lastUsed > t.limits.Window+TickEvery+t.commits.get()
+	}
 	for idle(t.unnamed.oldest) {
 		t.drop(t.unnamed.oldest)
 	}

@@ -39,10 +39,10 @@ func (r *rig) send(records ...batch.Record) (last Answer) {
 }
 
 func (r *rig) commit(records ...batch.Record) {
-	r.draft.Commit(batch.Encode(1, batch.Edge{Position: r.Tail}, r.timeOfDay, records))
+	r.draft.Commit(batch.Encode(1, batch.Edge{Position: r.Tail}, r.timeOfDay, records).Heads())
 }
 
-func (r *rig) wait(d time.Duration) { r.commit(Tick(d, r.limits)) }
+func (r *rig) wait(d time.Duration) { r.commit(Tick(d, 0, r.limits)) }
 
 // newWriter returns the first record of a principal's new writer. It has no entries, so the tail stands still.
 func (r *rig) newWriter(principal byte, named bool) batch.Record {
@@ -192,4 +192,16 @@ func TestNoSequenceNumberSpoilsACheckpoint(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+}
+
+func TestAWindowStartsWhenTheAppendCommits(t *testing.T) {
+	r, window := newRig(DefaultLimits), DefaultLimits.Window
+	r.send(r.newWriter(0, false))
+	r.commit(Tick(2*window, 2*window, r.limits)) // Its batch was stalled for all of that time.
+	for range 10 {
+		require.Equal(t, 1, r.Len())
+		r.wait(window / 10)
+	}
+	r.wait(time.Second)
+	require.Zero(t, r.Len())
 }

@@ -134,9 +134,16 @@ func (q *Loglet) byPreference(members []loglet.Member, scan bool, from loglet.Of
 	}
 	lots.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	busiest := slices.MaxFunc(members, func(a, b loglet.Member) int { return q.peers.Get(a.Node).Load - q.peers.Get(b.Node).Load })
+	// A slow disk is not called sick while its cluster has no better one to move to, but a read still has a choice.
+	fastest := maxHedge
+	for _, m := range members {
+		if peer := q.peers.Get(m.Node); peer.Up && peer.Fsync > 0 {
+			fastest = min(fastest, peer.Fsync)
+		}
+	}
 	place := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
-		case peer.Down || peer.Sick != "":
+		case peer.Down || peer.Sick != "" || peer.Fsync > minHedge+hedgeFactor*fastest:
 			return 3
 		case m.Node == q.endpoint.Name && !scan:
 			return 0

@@ -12,6 +12,7 @@ import (
 )
 
 // A file that was prepared for a handover that never happened is removed after this long.
+// A standby's successor may wait longer than that, and its first write then makes the file again.
 const unusedLimit = time.Minute
 
 var (

@@ -41,6 +41,18 @@ func (q *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	return tail, nil
 }
 
+// Committed serves [loglet.Committed]. It seals the members that it asks.
+func (q *Loglet) Committed(t *loop.Task, p loglet.Placement) (commit loglet.Offset) {
+	_ = loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error {
+		r, err := sealMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, askTimeout)
+		if err == nil {
+			commit = max(commit, r.Commit)
+		}
+		return err
+	})
+	return commit
+}
+
 // repair makes sure that a majority has synced everything from floor to tail.
 func (q *Loglet) repair(t *loop.Task, p loglet.Placement, reports tally, floor, tail loglet.Offset) error {
 	var (

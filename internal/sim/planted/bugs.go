@@ -4,6 +4,7 @@ const (
 	replica   = "loglet/quorum/replica.go"
 	seal      = "loglet/quorum/seal.go"
 	tally     = "loglet/quorum/tally.go"
+	handover  = "internal/controller/handover.go"
 	sequencer = "internal/sequencer/sequencer.go"
 	mark      = "internal/sequencer/mark.go"
 )
@@ -91,11 +92,51 @@ var bugs = []bug{
 	{"stripes-end-at-last-batch", "", []edit{
 		{"loglet/striped/striped.go", "slices.Min(gaps)", "max(slices.Min(gaps), slices.Max(gaps)+1-min(slices.Max(gaps)+1, loglet.Offset(len(gaps))))"},
 	}},
-	{"half-a-checkpoint-kept", "BUG_KEEP_HALF_CHECKPOINT", []edit{
-		{"internal/virtuallog/log.go", "if last[0].Kind() == batch.CheckpointPart {", "if false {"},
-	}},
 	{"close-does-not-stop", "BUG_RESUME_AFTER_CLOSE", []edit{
-		{"internal/sequencer/calls.go", "s.stop(ErrClosed)", ""},
+		{"internal/sequencer/handover.go", "s.close(req.Heir, func() { reply(s.feedAfter(req.After), nil) })", "reply(s.feedAfter(req.After), nil)"},
+	}},
+
+	// The successor. Each is a variant that the model refutes.
+	{"successor-replaced-unsealed", "REPLACE_UNSEALED", []edit{
+		{handover, "	before, s := log.Chain, log.Chain.Successor\n	if s == nil {", "before, s := log.Chain, log.Chain.Successor\nif s == nil || s.Sequencer != c.Name {"},
+	}},
+	{"lost-successor-is-empty", "LOST_IS_EMPTY", []edit{
+		{handover, " && replaced.Forfeit != nil\n		if err == nil || forfeited {", " && replaced.Forfeit != nil\nif err == nil || errors.Is(err, errUnended) {"},
+	}},
+	{"begin-is-dropped", "TESTS_FINAL_BEGIN", []edit{
+		{handover, "} else if end.Offset == 0 {", "} else if end.Offset >= 0 {"},
+	}},
+	{"write-ignores-the-successor", "WRITE_IGNORES_SUCCESSORS", []edit{
+		{"internal/chain/successor.go", " || c.SuccessorID() != replaced.Identity()", ""},
+	}},
+	{"record-ignores-the-successor", "RECORD_UNNAMED", []edit{
+		{"internal/chain/successor.go", "if c.SuccessorID() != h.Next.ID {", "if false {"},
+	}},
+	{"handover-shown-before-begin", "RESEND_BEFORE_BEGIN", []edit{
+		{"internal/virtuallog/handover.go", "case committed:", "case committed || true:"},
+	}},
+	{"tail-before-begin", "TAIL_BEFORE_BEGIN", []edit{
+		{mark, " || s.Started.IsZero() {", " || s.protocol == nil {"},
+	}},
+	{"begin-during-seal", "BEGIN_DURING_SEAL", []edit{
+		{seal, "	if err := q.repair(t, p, reports, floor, tail); err != nil {", "q.endpoint.Go(func(t *loop.Task) { _ = q.repair(t, p, reports, floor, tail) })\nif err != nil {"},
+	}},
+	{"table-past-the-end", "TABLE_PAST_END", []edit{
+		{"internal/sequencer/handover.go", "if s.stop(ErrClosed); undecided {", "if s.stop(ErrClosed); false {"},
+		{"internal/sequencer/ledger.go", " && l.at.Compare(end) <= 0", ""},
+	}},
+	{"part-of-a-checkpoint-is-empty", "PART_IS_EMPTY", []edit{
+		{"internal/virtuallog/log.go", "	return last[0].End(), nil", "if last[0].End().Partial { return s.Beginning(), nil }\nreturn last[0].End(), nil"},
+	}},
+	{"part-of-a-checkpoint-is-whole", "", []edit{
+		{"internal/batch/batch.go", "return e.Offset > 0 && !e.Partial", "return e.Offset > 0"},
+	}},
+	{"loss-keeps-what-is-contested", "LOSS_KEEPS_SEALED_TAIL", []edit{
+		{"internal/keeper/loss.go", "} else if contested {", "} else if false {"},
+	}},
+	{"chain-asks-no-successor", "", []edit{
+		{"internal/engine/logs.go", "return log, err == nil, nil", "return log, true, nil"},
+		{"internal/sequencer/handover.go", "if err == nil && progress.Decided != nil {", "if false {"},
 	}},
 
 	// Tail checks and reads.
@@ -146,8 +187,8 @@ var bugs = []bug{
 	// Tokens.
 	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
 		{
-			"internal/sequencer/ledger.go", "	l.at = virtuallog.Bookmark{Segment: open.Number}",
-			"state := l.table.State; l.table = writers.NewTable(limits); l.table.State = state; l.at = virtuallog.Bookmark{Segment: open.Number}",
+			"internal/sequencer/ledger.go", "	l.at = end",
+			"state := l.table.State; l.table = writers.NewTable(limits); l.table.State = state; l.at = end",
 		},
 	}},
 	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
@@ -195,16 +236,16 @@ var bugs = []bug{
 		{"internal/metastore/chains.go", "if s.versions[h.Log] >= h.Since {", "if true {"},
 	}},
 	{"restart-resumes-segment", "BUG_RESTART_RESUMES", []edit{
-		{"internal/sequencer/host.go", " && open.Run == h.run", ""},
+		{"internal/sequencer/host.go", " && s.Run == h.run", ""},
 	}},
 	{"trim-drops-the-last-checkpoint", "", []edit{
-		{"internal/keeper/trim.go", "own != nil && !own.Started.IsZero() {", "own != nil {"},
+		{"internal/keeper/trim.go", "own != nil && own.Mark().Checkpointed() {", "own != nil {"},
 	}},
 	{"late-sealer-panics", "", []edit{
-		{"internal/controller/handover.go", " && end.Position < c.Trim &&", " && false &&"},
+		{"internal/controller/handover.go", "} else if end.Position < c.Trim &&", "} else if false &&"},
 	}},
 	{"deletion-does-not-seal", "", []edit{
-		{"internal/controller/logs.go", "c.seal(t, log, open); err != nil", "c.seal(t, log, open); false && err != nil"},
+		{"internal/controller/logs.go", "		if err != nil && open.Restored == nil {", "if false {"},
 	}},
 
 	// Cursors.

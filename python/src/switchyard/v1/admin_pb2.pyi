@@ -396,6 +396,7 @@ class GetChainResponse(_message.Message):
     CURSORS_FIELD_NUMBER: _builtins.int
     CURSOR_COUNT_FIELD_NUMBER: _builtins.int
     POLICY_FIELD_NUMBER: _builtins.int
+    SUCCESSOR_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
@@ -408,6 +409,10 @@ class GetChainResponse(_message.Message):
 
     @_builtins.property
     def policy(self) -> Global___Policy: ...
+    @_builtins.property
+    def successor(self) -> Global___Segment:
+        """The segment that is ready to follow the open one, usually the standby's. It has no start yet."""
+
     def __init__(
         self,
         *,
@@ -418,10 +423,11 @@ class GetChainResponse(_message.Message):
         cursors: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
         cursor_count: _builtins.int = ...,
         policy: Global___Policy | None = ...,
+        successor: Global___Segment | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy", "successor", b"successor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "policy", b"policy", "segments", b"segments", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -446,6 +452,7 @@ class Segment(_message.Message):
     LOCATION_FIELD_NUMBER: _builtins.int
     MOVING_FIELD_NUMBER: _builtins.int
     MIRROR_FIELD_NUMBER: _builtins.int
+    UNCONFIRMED_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     start: _builtins.int
     end: _builtins.int
@@ -462,6 +469,10 @@ class Segment(_message.Message):
     """Whether it is being copied elsewhere."""
     mirror: _builtins.str
     """The URL of its archive's mirror."""
+    unconfirmed: _builtins.bool
+    """Set on the open segment if the successor's node did not answer. The successor
+    may then have taken over, without the metadata store having heard.
+    """
     @_builtins.property
     def nodes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -470,8 +481,8 @@ class Segment(_message.Message):
 
     @_builtins.property
     def pause(self) -> _duration_pb2.Duration:
-        """How long the handover to this segment took, from the seal to its first
-        commit. It is recorded when the segment is sealed, or sooner.
+        """How long the handover to this segment took, from when appends began to wait
+        to its first commit.
         """
 
     def __init__(
@@ -492,10 +503,11 @@ class Segment(_message.Message):
         location: _builtins.str = ...,
         moving: _builtins.bool = ...,
         mirror: _builtins.str = ...,
+        unconfirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "opened", b"opened", "pause", b"pause"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "by", b"by", "bytes", b"bytes", "end", b"end", "location", b"location", "mirror", b"mirror", "moving", b"moving", "nodes", b"nodes", "number", b"number", "opened", b"opened", "pause", b"pause", "protocol", b"protocol", "reason", b"reason", "sequencer", b"sequencer", "start", b"start", "under_replicated", b"under_replicated"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "by", b"by", "bytes", b"bytes", "end", b"end", "location", b"location", "mirror", b"mirror", "moving", b"moving", "nodes", b"nodes", "number", b"number", "opened", b"opened", "pause", b"pause", "protocol", b"protocol", "reason", b"reason", "sequencer", b"sequencer", "start", b"start", "unconfirmed", b"unconfirmed", "under_replicated", b"under_replicated"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+func (s *story) standby() *machine { return s.machine(s.chain().Open().Standby) }
+
+// readAll requires a node to serve the whole log.
+func (s *story) readAll(m *machine) {
+	var next batch.Position
+	s.succeed(s.read(s.task, m, gateway.Range{}, time.Second, &next))
+	s.expect(next == s.tail, "%s has %d entries of %d", m.name, next, s.tail)
+}
+
+func TestAStandbyTakesOverWhileTheStoreIsDown(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		tell(t, setting{nodes: nodes}, func(s *story) {
+			first := s.write(s.n3)
+			mend := s.drop(across(storeName))
+			s.drop(messages("sequencer.announce", "", "n3")) // It has to ask.
+			s.n1.cutPower()
+			s.expect(s.write(s.n2).position() == 2 && s.write(s.n3).position() == 3, "the appends are not at the tail")
+			s.expect(s.retry(first, s.n2).Value == 1, "the retry did not get its first position")
+			s.readAll(s.n3)
+			s.expect(s.chain().Open().Number == 0, "the store was not down")
+
+			mend()
+			s.awaitSegment(1)
+			s.expect(s.chain().Segment(1).Start == 2, "the chain has another boundary")
+		})
+	}
+}
+
+func TestAHandoverThatOnlyItsBeginKnowsOfIsKept(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		heir := s.standby()
+		s.drop(func(m *message) bool {
+			return m.from == heir.name && (m.to == storeName || m.method == "sequencer.announce")
+		})
+		// One batch is on n2 alone. The standby's seal misses it, and a later seal would find it.
+		s.drop(func(m *message) bool { return messages("quorum.append", "n1", "")(m) && m.to != "n2" })
+		s.drop(messages("quorum.seal", heir.name, "n2"))
+		s.drop(messages("sequencer.close", "", "n1"))
+		s.stallDisk(s.n1)
+		ghost := s.send(s.n1)
+		ghost.task.Cancel()
+		s.drop(func(m *message) bool { return across("n1")(m) && !strings.HasPrefix(m.method, "quorum.") })
+		taken := s.write(heir)
+		s.expect(taken.position() == 1 && s.chain().Open().Number == 0, "the standby did not take over unrecorded")
+
+		heir.cutPower()
+		s.awaitSegment(2)
+		s.expect(s.result.Reached[PromotedByOther] == 1 && s.retry(taken, s.n3).Value == 1, "the successor's entry was lost")
+	})
+}
+
+func TestAStandbyWhoseSuccessorWasReplacedAnswersNothing(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		stale := s.standby()
+		// It hears nothing of the chain, of handovers or of the sequencer, and can reach only replicas.
+		s.drop(func(m *message) bool { return across(stale.name)(m) && !strings.HasPrefix(m.method, "quorum.") })
+		resume := s.pause(stale)
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.write(s.n2)
+		resume()
+		a := s.send(stale)
+		s.wait(2 * time.Second)
+		s.expect(!a.answered(), "it took over from a segment that the log had left")
+		s.heal()
+		s.soon(10*time.Second, "the append has its answer", a.answered)
+	})
+}
+
+func TestAPlannedHandoverDoesNotWaitForTheStore(t *testing.T) {
+	for _, to := range []string{"n1", "n3"} {
+		tell(t, setting{}, func(s *story) {
+			s.at(func(m *message) bool {
+				return messages("quorum.append", to, "")(m) && len(batch.Batch(m.frame.Blobs[0]).Description()) > 0
+			},
+				func() bool { s.hold(across(storeName)); return false })
+			s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n2, chain.Wish{Nodes: []string{to}}, forever) })
+			s.wait(100 * time.Millisecond)
+			s.write(s.n2)
+			s.readAll(s.n2)
+			view := s.n2.node.engine.Logs.Get(s.name).Chain
+			s.expect(s.chain().Open().Number == 0 && view.Open().Number == 1 && view.Open().Sequencer == to, "the swap is not ahead of the store")
+		})
+	}
+}
+
+func TestARollSendsNothingTwice(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		submissions, appends := 0, 0
+		s.mending(s.net.addRule(func(m *message) bool {
+			if m.method == "sequencer.submit" {
+				submissions += len(m.frame.Blobs)
+			}
+			return false
+		}))
+		swapping := s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{}, forever) })
+		var all []sending
+		for ; swapping.Running(); s.wait(200 * time.Microsecond) {
+			all, appends = append(all, s.start(s.n2)), appends+1
+		}
+		for _, a := range all {
+			s.awaitAnswer(a)
+		}
+		s.expect(submissions == appends && s.result.Reached[Ghosts] == 0, "%d appends were submitted %d times", appends, submissions)
+	})
+}
+
+func TestASequencerLeavesReplicasThatAreAllGone(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.n2.kill()
+		s.n3.kill()
+		s.write(s.n4)
+		s.awaitSegment(1)
+		s.expect(!slices.Contains(s.chain().Open().Placement.Nodes(), "n2"), "the log is on %v", s.chain().Open().Placement.Nodes())
+	})
+}
+
+func TestAnAcceptedLossKeepsNothingThatALostSuccessorMayHaveOverwritten(t *testing.T) {
+	tell(t, setting{nodes: 7}, func(s *story) {
+		heir := s.standby()
+		s.write(s.n1)
+		s.drop(func(m *message) bool {
+			return m.from == heir.name && (m.to == storeName || m.method == "sequencer.announce")
+		})
+		mend := s.drop(across("n1"))
+		s.send(s.n1).task.Cancel() // This batch is on n1 alone.
+		s.expect(s.write(heir).position() == 2, "the standby did not take over")
+		for _, m := range []*machine{heir, s.n2, s.n3} {
+			m.cutPower()
+		}
+		mend()
+		s.wait(3 * time.Second)
+
+		from, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (batch.Position, error) {
+			from, _, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, 0, nil)
+			return from, err
+		})
+		s.succeed(err)
+		s.expect(from == 2, "the loss would begin at position %d", from)
+	})
+}
+
+func TestASealThatDoesNothingIsReportedAtTheFirstSwap(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.swapTo(centralName)
+		s.write(s.n2)
+		s.wait(100 * time.Millisecond)
+		s.expect(len(s.n1.node.engine.Controller.Problems()) == 0, "a sound seal was reported")
+		s.world.central.ignoresSeals = true
+		s.swapTo("quorum")
+		s.soon(time.Second, "the seal is reported", func() bool { return len(s.n1.node.engine.Controller.Problems()) == 1 })
+		s.n1.kill()
+	})
+}
