@@ -152,7 +152,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -617,6 +617,104 @@ func (x *AppendStreamResponse) GetStandbyEndpoint() string {
 	return ""
 }
 
+type AwaitTakeoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// As an AppendStreamResponse gave it.
+	SequencerEndpoint string `protobuf:"bytes,2,opt,name=sequencer_endpoint,json=sequencerEndpoint,proto3" json:"sequencer_endpoint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *AwaitTakeoverRequest) Reset() {
+	*x = AwaitTakeoverRequest{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitTakeoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitTakeoverRequest) ProtoMessage() {}
+
+func (x *AwaitTakeoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitTakeoverRequest.ProtoReflect.Descriptor instead.
+func (*AwaitTakeoverRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AwaitTakeoverRequest) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *AwaitTakeoverRequest) GetSequencerEndpoint() string {
+	if x != nil {
+		return x.SequencerEndpoint
+	}
+	return ""
+}
+
+type AwaitTakeoverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where to send whatever is unanswered.
+	SequencerEndpoint string `protobuf:"bytes,1,opt,name=sequencer_endpoint,json=sequencerEndpoint,proto3" json:"sequencer_endpoint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *AwaitTakeoverResponse) Reset() {
+	*x = AwaitTakeoverResponse{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitTakeoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitTakeoverResponse) ProtoMessage() {}
+
+func (x *AwaitTakeoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitTakeoverResponse.ProtoReflect.Descriptor instead.
+func (*AwaitTakeoverResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AwaitTakeoverResponse) GetSequencerEndpoint() string {
+	if x != nil {
+		return x.SequencerEndpoint
+	}
+	return ""
+}
+
 // An Outcome is the answer to one batch.
 type Outcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -629,7 +727,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[6]
+	mi := &file_switchyard_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +739,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[6]
+	mi := &file_switchyard_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +752,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetPosition() uint64 {
@@ -688,7 +786,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[7]
+	mi := &file_switchyard_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +798,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[7]
+	mi := &file_switchyard_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +811,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRequest) GetLog() string {
@@ -769,7 +867,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[8]
+	mi := &file_switchyard_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +879,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[8]
+	mi := &file_switchyard_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +892,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadResponse) GetEntries() [][]byte {
@@ -834,7 +932,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[9]
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +944,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[9]
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +957,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TailRequest) GetLog() string {
@@ -890,7 +988,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[10]
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1000,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[10]
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1013,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TailResponse) GetTail() uint64 {
@@ -982,7 +1080,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1092,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1105,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResetFenceRequest) GetLog() string {
@@ -1048,7 +1146,7 @@ type ResetFenceResponse struct {
 
 func (x *ResetFenceResponse) Reset() {
 	*x = ResetFenceResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1158,7 @@ func (x *ResetFenceResponse) String() string {
 func (*ResetFenceResponse) ProtoMessage() {}
 
 func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1171,7 @@ func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
 func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResetFenceResponse) GetGeneration() uint64 {
@@ -1092,7 +1190,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1202,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1215,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -1138,7 +1236,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1248,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1261,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -1185,7 +1283,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1295,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1308,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -1245,7 +1343,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1355,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1368,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -1294,7 +1392,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1404,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1417,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -1358,7 +1456,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1468,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1481,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 type DeleteCursorRequest struct {
@@ -1398,7 +1496,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1508,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1521,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -1455,7 +1553,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1565,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1578,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -1495,7 +1593,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1605,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1618,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1586,7 +1684,12 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
-	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\"Q\n" +
+	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\"W\n" +
+	"\x14AwaitTakeoverRequest\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
+	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\"F\n" +
+	"\x15AwaitTakeoverResponse\x12-\n" +
+	"\x12sequencer_endpoint\x18\x01 \x01(\tR\x11sequencerEndpoint\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8c\x01\n" +
@@ -1682,10 +1785,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"SUPERSEDED\x10\x14\x12\b\n" +
 	"\x04LOST\x10\x13\x12\x0f\n" +
 	"\vUNCONFIRMED\x10\x1e\x12\v\n" +
-	"\aSTOPPED\x10\x152\xb7\x05\n" +
+	"\aSTOPPED\x10\x152\x93\x06\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
-	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12A\n" +
+	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12Z\n" +
+	"\rAwaitTakeover\x12#.switchyard.v1.AwaitTakeoverRequest\x1a$.switchyard.v1.AwaitTakeoverResponse\x12A\n" +
 	"\x04Read\x12\x1a.switchyard.v1.ReadRequest\x1a\x1b.switchyard.v1.ReadResponse0\x01\x12?\n" +
 	"\x04Tail\x12\x1a.switchyard.v1.TailRequest\x1a\x1b.switchyard.v1.TailResponse\x12K\n" +
 	"\bIdentify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12Q\n" +
@@ -1708,60 +1812,64 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_switchyard_v1_log_proto_goTypes = []any{
-	(Error_Code)(0),              // 0: switchyard.v1.Error.Code
-	(*Writer)(nil),               // 1: switchyard.v1.Writer
-	(*Batch)(nil),                // 2: switchyard.v1.Batch
-	(*AppendRequest)(nil),        // 3: switchyard.v1.AppendRequest
-	(*AppendResponse)(nil),       // 4: switchyard.v1.AppendResponse
-	(*AppendStreamRequest)(nil),  // 5: switchyard.v1.AppendStreamRequest
-	(*AppendStreamResponse)(nil), // 6: switchyard.v1.AppendStreamResponse
-	(*Outcome)(nil),              // 7: switchyard.v1.Outcome
-	(*ReadRequest)(nil),          // 8: switchyard.v1.ReadRequest
-	(*ReadResponse)(nil),         // 9: switchyard.v1.ReadResponse
-	(*TailRequest)(nil),          // 10: switchyard.v1.TailRequest
-	(*TailResponse)(nil),         // 11: switchyard.v1.TailResponse
-	(*ResetFenceRequest)(nil),    // 12: switchyard.v1.ResetFenceRequest
-	(*ResetFenceResponse)(nil),   // 13: switchyard.v1.ResetFenceResponse
-	(*IdentifyRequest)(nil),      // 14: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),     // 15: switchyard.v1.IdentifyResponse
-	(*TrimRequest)(nil),          // 16: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),         // 17: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),     // 18: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),    // 19: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),  // 20: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil), // 21: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                // 22: switchyard.v1.Error
+	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
+	(*Writer)(nil),                // 1: switchyard.v1.Writer
+	(*Batch)(nil),                 // 2: switchyard.v1.Batch
+	(*AppendRequest)(nil),         // 3: switchyard.v1.AppendRequest
+	(*AppendResponse)(nil),        // 4: switchyard.v1.AppendResponse
+	(*AppendStreamRequest)(nil),   // 5: switchyard.v1.AppendStreamRequest
+	(*AppendStreamResponse)(nil),  // 6: switchyard.v1.AppendStreamResponse
+	(*AwaitTakeoverRequest)(nil),  // 7: switchyard.v1.AwaitTakeoverRequest
+	(*AwaitTakeoverResponse)(nil), // 8: switchyard.v1.AwaitTakeoverResponse
+	(*Outcome)(nil),               // 9: switchyard.v1.Outcome
+	(*ReadRequest)(nil),           // 10: switchyard.v1.ReadRequest
+	(*ReadResponse)(nil),          // 11: switchyard.v1.ReadResponse
+	(*TailRequest)(nil),           // 12: switchyard.v1.TailRequest
+	(*TailResponse)(nil),          // 13: switchyard.v1.TailResponse
+	(*ResetFenceRequest)(nil),     // 14: switchyard.v1.ResetFenceRequest
+	(*ResetFenceResponse)(nil),    // 15: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),       // 16: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 17: switchyard.v1.IdentifyResponse
+	(*TrimRequest)(nil),           // 18: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 19: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 20: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 21: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 22: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 23: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 24: switchyard.v1.Error
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
 	2,  // 1: switchyard.v1.AppendRequest.batch:type_name -> switchyard.v1.Batch
 	1,  // 2: switchyard.v1.AppendStreamRequest.writer:type_name -> switchyard.v1.Writer
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
-	7,  // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
-	22, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	9,  // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
+	24, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
 	0,  // 6: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
 	3,  // 7: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
 	5,  // 8: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 9: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	10, // 10: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	14, // 11: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	12, // 12: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	16, // 13: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	18, // 14: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	20, // 15: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 16: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 17: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 18: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	11, // 19: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	15, // 20: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	13, // 21: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	17, // 22: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	19, // 23: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	21, // 24: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	16, // [16:25] is the sub-list for method output_type
-	7,  // [7:16] is the sub-list for method input_type
+	7,  // 9: switchyard.v1.Log.AwaitTakeover:input_type -> switchyard.v1.AwaitTakeoverRequest
+	10, // 10: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	12, // 11: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	16, // 12: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	14, // 13: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	18, // 14: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	20, // 15: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	22, // 16: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	4,  // 17: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 18: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	8,  // 19: switchyard.v1.Log.AwaitTakeover:output_type -> switchyard.v1.AwaitTakeoverResponse
+	11, // 20: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	13, // 21: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	17, // 22: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	15, // 23: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	19, // 24: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	21, // 25: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	23, // 26: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	17, // [17:27] is the sub-list for method output_type
+	7,  // [7:17] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1775,15 +1883,15 @@ func file_switchyard_v1_log_proto_init() {
 	file_switchyard_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[1].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
-	file_switchyard_v1_log_proto_msgTypes[7].OneofWrappers = []any{}
-	file_switchyard_v1_log_proto_msgTypes[8].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[9].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

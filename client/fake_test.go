@@ -79,7 +79,7 @@ type fakeNode struct {
 	onTail    func() // between reading the tail and answering
 	onDelete  func() error
 
-	accepted, conns, streams, landed, tails, swaps atomic.Int64
+	listeners, accepted, conns, streams, landed, tails, swaps atomic.Int64
 }
 
 // A gate blocks those who pass while it is shut.
@@ -253,6 +253,15 @@ func (n *fakeNode) Append(_ context.Context, request *api.AppendRequest) (*api.A
 		return nil, outcome.Error
 	}
 	return &api.AppendResponse{Position: outcome.Position}, nil
+}
+
+func (n *fakeNode) AwaitTakeover(ctx context.Context, request *api.AwaitTakeoverRequest) (*api.AwaitTakeoverResponse, error) {
+	n.listeners.Add(1)
+	response := &api.AwaitTakeoverResponse{SequencerEndpoint: request.SequencerEndpoint}
+	for ; response.SequencerEndpoint == request.SequencerEndpoint && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		n.cluster.locked(func() { response.SequencerEndpoint = n.cluster.sequencer })
+	}
+	return response, ctx.Err()
 }
 
 func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {

@@ -28,9 +28,6 @@ const (
 	answerWeight = 16 << 10
 	// A move sends the backlog again, so it waits this long for there to be none.
 	movePatience = 100 * time.Millisecond
-	// On the sequencer's node it waits half as long for a sign of life, as the standby
-	// does, unless one has been late within lateMemory.
-	lateMemory = 20 * time.Second
 )
 
 // An appendStream is one attempt to get a writer's queue answered, by one node.
@@ -53,8 +50,6 @@ type appendStream struct {
 	sending    bool
 	timeouts   int
 	patient    bool      // what the node was last told
-	heavy      bool      // as of the last full window
-	late       time.Time // when the node last took over a third of the usual patience
 	delivering bool      // the receiver is in the caller's callbacks
 	fromIdle   bool      // the next response is the first since nothing was owed
 	spent      bool      // the log takes nothing more from this identity
@@ -69,7 +64,10 @@ type appendStream struct {
 	standby      string
 	window       time.Time
 	windowBytes  int
-	answered     []*batch
+	// listening is the standby that is to say when it takes over, until stopListening is called.
+	listening     string
+	stopListening context.CancelFunc
+	answered      []*batch
 }
 
 // run returns why the stream ended, with the queue rewound.
@@ -142,8 +140,6 @@ func (s *appendStream) patience() time.Duration {
 	if s.patient {
 		silence = min(silence*patientFactor<<min(2*s.timeouts, 4), maxPatience)
 		silence += rand.N(silence / 2)
-	} else if s.heavy && s.sequencer == s.conn.node.endpoint && time.Since(s.late) > lateMemory {
-		silence /= 2
 	}
 	return ns.patience(silence, s.timeouts)
 }
@@ -200,9 +196,6 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	took := s.dog.stop()
 	if s.fromIdle {
 		s.conn.nodes.observe(took)
-	}
-	if took > s.conn.nodes.silence/3 {
-		s.late = time.Now()
 	}
 	s.fromIdle, s.delivering = false, true
 	err := s.match(response.Outcomes)
@@ -299,9 +292,12 @@ func (s *appendStream) followSequencer() {
 	if s.windowBytes += answerWeight; s.windowBytes < heavyBytes && !behind {
 		return
 	}
-	s.heavy = behind || time.Since(s.window) < heavyWindow
+	heavy := behind || time.Since(s.window) < heavyWindow
 	s.window, s.windowBytes = time.Now(), 0
-	if !s.heavy || s.scouting || s.sequencer == s.conn.node.endpoint {
+	if heavy && s.sequencer == s.conn.node.endpoint {
+		s.listenToStandby()
+	}
+	if !heavy || s.scouting || s.sequencer == s.conn.node.endpoint {
 		return
 	}
 	to := s.conn.nodes.acquireAt(s.sequencer)
@@ -313,16 +309,46 @@ func (s *appendStream) followSequencer() {
 		err := to.probe(s.ctx, 0)
 		s.w.mu.Lock()
 		defer s.w.mu.Unlock()
-		if err == nil {
+		if err == nil && s.better == nil {
 			s.better, s.scouted = to, time.Now()
 			s.moveIfDue()
 			return
 		}
-		if s.ctx.Err() == nil {
+		if err != nil && s.ctx.Err() == nil {
 			to.fail(err)
 		}
 		to.release()
 		s.scouting = false
+	})
+}
+
+// listenToStandby has the standby tell a heavy writer when it takes over from this stream's node. The
+// standby notices a silent sequencer in milliseconds, and the writer's own timeout takes a hundred.
+func (s *appendStream) listenToStandby() {
+	if s.listening == s.standby {
+		return
+	}
+	if s.stopListening != nil {
+		s.stopListening()
+	}
+	ns := s.conn.nodes
+	standby := ns.acquireAt(s.standby)
+	if standby == nil {
+		return
+	}
+	ctx, stop := context.WithCancel(s.ctx)
+	s.listening, s.stopListening = s.standby, stop
+	request := &api.AwaitTakeoverRequest{Log: s.w.log.name, SequencerEndpoint: s.sequencer}
+	s.helpers.Go(func() {
+		defer standby.release()
+		response, err := api.NewLogClient(standby).AwaitTakeover(ctx, request)
+		s.w.mu.Lock()
+		defer s.w.mu.Unlock()
+		if err == nil && s.better == nil {
+			if s.better = ns.acquireAt(response.SequencerEndpoint); s.better != nil {
+				s.cancel(errMoving)
+			}
+		}
 	})
 }
 

@@ -364,19 +364,23 @@ func TestHeavyWriterMovesToTheSequencer(t *testing.T) {
 	}
 }
 
-func TestOnlyAHeavyWriterOnAPromptSequencerHasLessPatience(t *testing.T) {
-	ns := newNodes([]string{"a:1"}, options{timing: defaultTiming})
-	at := &conn{nodes: ns, node: ns.all[0]}
-	for s, want := range map[*appendStream]time.Duration{
-		{conn: at, sequencer: "a:1", heavy: true}:                   ns.silence / 2,
-		{conn: at, sequencer: "a:1", heavy: true, late: time.Now()}: ns.silence,
-		{conn: at, sequencer: "b:1", heavy: true}:                   ns.silence,
-		{conn: at, sequencer: "a:1"}:                                ns.silence,
-	} {
-		if got := s.patience(); got != want {
-			t.Errorf("heavy:%v, late at %v, sequencer %s: waits %v, want %v", s.heavy, s.late, s.sequencer, got, want)
+func TestAHeavyWriterIsToldOfATakeoverAndNeedsNoTimeout(t *testing.T) {
+	f := startFake(t, 3)
+	f.locked(func() { f.sequencer, f.standby = f.nodes[0].endpoint, f.nodes[2].endpoint })
+	l := newLedger(t, f.dial(t)) // Its timeouts are an hour.
+	for f.nodes[2].listeners.Load() == 0 {
+		for range 20 {
+			l.sendBatch(Batch{Entries: [][]byte{append(fmt.Append(nil, len(l.sent)), make([]byte, heavyBytes/16)...)}})
+		}
+		l.flush()
+		if len(l.sent) > 1000 {
+			t.Fatal("a heavy writer does not listen to the standby")
 		}
 	}
+	f.nodes[0].frozen.shut()
+	l.send(100)
+	f.locked(func() { f.sequencer = f.nodes[2].endpoint })
+	l.wantAllLanded(f)
 }
 
 func TestBusyWriterGoesFromALostSequencerToTheStandby(t *testing.T) {

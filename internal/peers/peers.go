@@ -14,23 +14,12 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// Silence is counted in ticks, not read off the clock, so that a node which was
-// itself paused does not wake up to suspect everyone.
 const (
-	tick = 20 * time.Millisecond
-	// minPatience unanswered ticks make a peer down. One that then turns out to
-	// have been merely slow earns more, up to maxPatience, for a while.
-	minPatience    = 5
-	maxPatience    = 64
-	patienceMemory = 20 * time.Second
-	// A peer that is watched closely gets only shortPatience, if it has lately answered every ping within a tick.
-	shortPatience = 2
-
 	// A peer is pinged at every tick while something depends on it, and otherwise rarely.
-	interestTicks = 50
-	idleEvery     = 500 * time.Millisecond
-	downTicks     = 5
-	pingTimeout   = 2 * time.Second
+	watchFor    = time.Second
+	idleEvery   = 500 * time.Millisecond
+	downEvery   = 100 * time.Millisecond
+	pingTimeout = 2 * time.Second
 )
 
 // A Report is what a node says of itself.
@@ -93,13 +82,13 @@ type Peer struct {
 	// a return is the same trouble, such as the last connection of a cut that is being reset.
 	Suspected time.Time
 
-	silent   int // ticks since the oldest unanswered ping, or 0
-	quiet    int // ticks since the last ping
-	interest int // ticks of watching left
-	urgency  int // ticks of close watching left
-	patience int
-	slowAt   time.Time
-	lateAt   time.Time
+	// These are sums of ticks.
+	waiting bool          // for the answer to a ping
+	silent  time.Duration // since the oldest unanswered ping
+	quiet   time.Duration // since the last ping
+	// How much longer it is watched, and watched closely.
+	watched, watchedClosely time.Duration
+	estimator
 }
 
 // A Table is a node's opinion of every node, itself included.
@@ -146,7 +135,7 @@ func (t *Table) SetNodes(names []string) {
 	for _, name := range slices.Compact(names) {
 		p := t.find(name)
 		if p == nil {
-			p = &Peer{Name: name, Since: t.endpoint.Now(), patience: minPatience}
+			p = &Peer{Name: name, Since: t.endpoint.Now()}
 			t.endpoint.Soon(func() { t.ping(p) })
 		}
 		peers = append(peers, p)
@@ -184,7 +173,7 @@ func (t *Table) Acquainted() bool {
 // Watch says that something depends on a node now, so its loss must be noticed quickly.
 func (t *Table) Watch(name string) {
 	if p := t.find(name); p != nil {
-		p.interest = interestTicks
+		p.watched = watchFor
 		t.roused.Broadcast()
 	}
 }
@@ -192,7 +181,7 @@ func (t *Table) Watch(name string) {
 // WatchClosely is Watch for a node whose silence holds up much work. Its loss is worth more risk of a false alarm.
 func (t *Table) WatchClosely(name string) {
 	if p := t.find(name); p != nil {
-		p.urgency = interestTicks
+		p.watchedClosely = watchFor
 		t.Watch(name)
 	}
 }
@@ -270,28 +259,45 @@ func (t *Table) unreachable() (names []string) {
 // run ticks, but sleeps through the ticks in which nothing could happen.
 func (t *Table) run(task *loop.Task) {
 	for {
-		if slices.ContainsFunc(t.peers, (*Peer).eventful) || t.roused.WaitFor(task, task.UntilBeat(idleEvery)) {
-			task.Sleep(tick)
+		length := tick
+		if slices.ContainsFunc(t.peers, (*Peer).close) {
+			length = closeTick
 		}
-		t.tick()
+		if slices.ContainsFunc(t.peers, (*Peer).eventful) || t.roused.WaitFor(task, task.UntilBeat(idleEvery)) {
+			task.Sleep(length)
+		}
+		t.tick(length)
 	}
 }
 
-func (p *Peer) eventful() bool { return p.Down || p.interest > 0 || p.silent > 0 }
+func (p *Peer) eventful() bool { return p.Down || p.watched > 0 || p.waiting }
 
-func (t *Table) tick() {
+func (p *Peer) close() bool { return p.watchedClosely > 0 && !p.Down }
+
+// pace returns how often the peer is pinged while it is eventful, and its shortest timeout.
+func (p *Peer) pace() (every, floor time.Duration) {
+	switch {
+	case p.Down:
+		return downEvery, minTimeout
+	case p.close():
+		return closeTick, minCloseTimeout
+	}
+	return tick, minTimeout
+}
+
+func (t *Table) tick(length time.Duration) {
 	last := t.beat
 	t.beat = t.endpoint.Now().Truncate(idleEvery)
 	for _, p := range t.peers {
-		p.quiet++
-		p.interest, p.urgency = max(0, p.interest-1), max(0, p.urgency-1)
-		if p.silent > 0 {
-			p.silent++
+		p.quiet += length
+		p.watched, p.watchedClosely = max(0, p.watched-length), max(0, p.watchedClosely-length)
+		if p.waiting {
+			p.silent += length
 		}
-		if p.silent > p.patience || p.silent > shortPatience && p.urgency > 0 && t.endpoint.Since(p.lateAt) > patienceMemory {
+		if _, floor := p.pace(); p.silent >= p.timeout(floor) {
 			t.markDown(p)
 		}
-		if p.Down && p.quiet >= downTicks || !p.Down && (p.eventful() || !t.beat.Equal(last)) {
+		if every, _ := p.pace(); p.eventful() && p.quiet >= every || !p.Down && !t.beat.Equal(last) {
 			t.ping(p)
 		}
 	}
@@ -304,7 +310,7 @@ func (t *Table) ping(p *Peer) {
 		t.heard(p, t.ownReport(), now)
 		return
 	}
-	p.silent = max(p.silent, 1)
+	p.waiting = true
 	t.roused.Broadcast()
 	ping.Go(t.endpoint, p.Name, &pingRequest{Unreachable: t.unreachable()}, pingTimeout, func(report *Report, err error) {
 		if err == nil && !now.Before(p.Asked) {
@@ -315,20 +321,18 @@ func (t *Table) ping(p *Peer) {
 
 func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 	now := t.endpoint.Now()
-	late := p.Run == report.Run && p.silent > 1 && p.silent < 3*p.patience
-	if late {
-		p.lateAt = now
-	}
-	if late && p.silent > p.patience {
-		p.patience, p.slowAt = min(2*p.patience, maxPatience), now
-	} else if now.Sub(p.slowAt) > patienceMemory {
-		p.patience, p.slowAt = max(p.patience/2, minPatience), now
+	if floor := minTimeout; p.Run == report.Run {
+		if p.watchedClosely > 0 {
+			floor = minCloseTimeout
+		}
+		p.observe(p.silent, floor, now)
 	}
 	changed := !p.Up || p.Run != report.Run || p.Sick != report.Sick || p.DiskState != report.DiskState || p.Draining != report.Draining
 	if !p.Up || p.Run != report.Run {
 		p.Since, p.Returned = now, p.Run != 0
 	}
-	p.Report, p.Asked, p.Up, p.Down, p.silent = *report, asked, true, false, 0
+	p.Report, p.Asked, p.Up, p.Down = *report, asked, true, false
+	p.waiting, p.silent = false, 0
 	if changed {
 		t.notify()
 	}

@@ -67,7 +67,7 @@ func TestAWatchedNodeIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
 		p.watch()
 		p.Sleep(time.Second)
 		p.Isolate("b")
-		if took := p.until(true); took > (minPatience+2)*tick {
+		if took := p.until(true); took > minTimeout+2*tick {
 			t.Errorf("the silence was noticed after %v", took)
 		}
 		if report := p.a.ownReport(); !slices.Equal(report.Unreachable, []string{"b"}) {
@@ -75,7 +75,7 @@ func TestAWatchedNodeIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
 		}
 		p.Sleep(time.Minute)
 		p.Intercept = nil
-		if took := p.until(false); took > (downTicks+1)*tick {
+		if took := p.until(false); took > downEvery+tick {
 			t.Errorf("the return was noticed after %v", took)
 		}
 		if p.Sleep(time.Second); p.changes != 2 || !p.a.Get("b").Returned {
@@ -102,14 +102,14 @@ func TestASlowNodeEarnsPatienceAndLosesItAgain(t *testing.T) {
 	story(t, func(p *pair) {
 		p.watch()
 		for range 10 {
-			p.hiccup(3 * minPatience * tick / 2)
+			p.hiccup(3 * minTimeout / 2)
 		}
 		if p.changes != 2 {
 			t.Errorf("ten hiccups made %d changes; only the first should count", p.changes)
 		}
-		p.Sleep(2 * patienceMemory)
+		p.Sleep(2 * halfLife)
 		p.Isolate("b")
-		if took := p.until(true); took > (minPatience+2)*tick {
+		if took := p.until(true); took > minTimeout+2*tick {
 			t.Errorf("long afterwards, silence was noticed after %v", took)
 		}
 	})
@@ -119,20 +119,32 @@ func TestACloselyWatchedNodeIsMissedSoonerUnlessItHasBeenLate(t *testing.T) {
 	story(t, func(p *pair) {
 		p.Every(tick, func() { p.a.WatchClosely("b") })
 		p.Sleep(time.Second)
-		p.hiccup((shortPatience + 2) * tick)
-		if p.changes != 2 {
+		if p.hiccup(2 * minCloseTimeout); p.changes != 2 {
 			t.Errorf("the first hiccup made %d changes, want down and up", p.changes)
 		}
-		for range 2 * patienceMemory / time.Second {
-			p.hiccup((shortPatience + 2) * tick)
+		for range 2 * halfLife / time.Second {
+			p.hiccup(2 * minCloseTimeout)
 		}
 		if p.changes != 2 {
 			t.Errorf("later hiccups made %d changes", p.changes-2)
 		}
-		p.Sleep(patienceMemory)
+		p.Sleep(3 * halfLife)
+		p.hiccup(time.Second) // An outage teaches nothing.
 		p.Isolate("b")
-		if took := p.until(true); took > (shortPatience+2)*tick {
+		if took := p.until(true); took > minCloseTimeout+2*closeTick {
 			t.Errorf("long afterwards, silence was noticed after %v", took)
+		}
+	})
+}
+
+func TestDelaysThatGrowRaiseTheTimeoutBeforeTheyReachIt(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(time.Second)
+		for delay := minCloseTimeout - closeTick; delay < maxTimeout/2; delay += delay / 2 {
+			if p.hiccup(delay); p.changes > 0 {
+				t.Fatalf("a delay of %v was taken for a failure", delay)
+			}
 		}
 	})
 }
@@ -204,7 +216,7 @@ func TestANodeIsAloneUntilAnotherAnswersAndAStrangerIsNotAwaitedForLong(t *testi
 		if p.Sleep(tick); c.Alone() || c.Acquainted() {
 			t.Errorf("after one answer, c knows %+v and %+v", c.Get("a"), c.Get("b"))
 		}
-		if p.Sleep((minPatience + 1) * tick); c.Alone() || !c.Acquainted() {
+		if p.Sleep(minTimeout + tick); c.Alone() || !c.Acquainted() {
 			t.Errorf("after a silence, c knows %+v and %+v", c.Get("a"), c.Get("b"))
 		}
 	})

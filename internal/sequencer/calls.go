@@ -115,13 +115,8 @@ func (s Source) AskSuccessor(t *loop.Task, log *virtuallog.Log) {
 // Watch is for the sequencer of a segment that has work. The standby is watched with it, so
 // that if both are lost, the next node in line learns of both at once.
 func Watch(peers *peers.Table, open *chain.Segment) {
-	for _, name := range []string{open.Sequencer, open.Standby} {
-		if open.Placement.Busy {
-			peers.WatchClosely(name)
-		} else {
-			peers.Watch(name)
-		}
-	}
+	peers.Watch(open.Sequencer)
+	peers.Watch(open.Standby)
 }
 
 // Probe succeeds if the sequencer is working, or still replaying in order to.

@@ -89,7 +89,9 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 		f, err := feedMethod.Call(t, h.Endpoint, open.Sequencer, request, markHold+askTimeout)
 		if err == nil {
 			if f.To != request.After {
-				Watch(h.peers, open)
+				if h.peers.Watch(open.Sequencer); open.Placement.Busy && open.Standby == h.Name {
+					h.peers.WatchClosely(open.Sequencer)
+				}
 			}
 			log.Publish(open.ID, f.Mark)
 			err = r.ledger.take(f, t.Now())

@@ -9,6 +9,8 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
@@ -36,6 +38,24 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 		return nil, err
 	}
 	return &api.AppendResponse{Position: position}, nil
+}
+
+// AwaitTakeover implements [api.LogServer].
+func (s *Server) AwaitTakeover(ctx context.Context, req *api.AwaitTakeoverRequest) (*api.AwaitTakeoverResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.AwaitTakeoverResponse, error) {
+		log, err := s.find(t, req.Log)
+		if err != nil {
+			return nil, err
+		}
+		for ; !log.Deleted; log.Changed.Wait(t) {
+			// After a planned handover the old node still answers, and tells its writers itself.
+			to := log.Target()
+			if node, _ := s.Engine.Store.Node(to.Sequencer); to.Origin.Kind == chain.ForTakeover && node.Address != req.SequencerEndpoint {
+				return &api.AwaitTakeoverResponse{SequencerEndpoint: node.Address}, nil
+			}
+		}
+		return nil, metastore.NoSuchLog(req.Log)
+	})
 }
 
 // ResetFence implements [api.LogServer].

@@ -16,15 +16,16 @@ import (
 
 // Rules gives what each method needs. One that is not here needs [access.Cluster].
 var Rules = map[string]access.Need{
-	api.Log_Append_FullMethodName:       access.Append,
-	api.Log_AppendStream_FullMethodName: access.Append,
-	api.Log_Read_FullMethodName:         access.Read,
-	api.Log_Tail_FullMethodName:         access.Look,
-	api.Log_Identify_FullMethodName:     access.Look,
-	api.Log_ResetFence_FullMethodName:   access.Admin,
-	api.Log_Trim_FullMethodName:         access.Admin,
-	api.Log_SetCursor_FullMethodName:    access.Read, // and see ownCursor
-	api.Log_DeleteCursor_FullMethodName: access.Read,
+	api.Log_Append_FullMethodName:        access.Append,
+	api.Log_AppendStream_FullMethodName:  access.Append,
+	api.Log_AwaitTakeover_FullMethodName: access.Append,
+	api.Log_Read_FullMethodName:          access.Read,
+	api.Log_Tail_FullMethodName:          access.Look,
+	api.Log_Identify_FullMethodName:      access.Look,
+	api.Log_ResetFence_FullMethodName:    access.Admin,
+	api.Log_Trim_FullMethodName:          access.Admin,
+	api.Log_SetCursor_FullMethodName:     access.Read, // and see ownCursor
+	api.Log_DeleteCursor_FullMethodName:  access.Read,
 
 	api.Admin_CreateLog_FullMethodName: access.Admin,
 	api.Admin_DeleteLog_FullMethodName: access.Admin,

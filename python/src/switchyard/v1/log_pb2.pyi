@@ -275,6 +275,49 @@ class AppendStreamResponse(_message.Message):
 Global___AppendStreamResponse: _TypeAlias = AppendStreamResponse  # noqa: Y015
 
 @_typing.final
+class AwaitTakeoverRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LOG_FIELD_NUMBER: _builtins.int
+    SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
+    log: _builtins.str
+    sequencer_endpoint: _builtins.str
+    """As an AppendStreamResponse gave it."""
+    def __init__(
+        self,
+        *,
+        log: _builtins.str = ...,
+        sequencer_endpoint: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "sequencer_endpoint", b"sequencer_endpoint"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AwaitTakeoverRequest: _TypeAlias = AwaitTakeoverRequest  # noqa: Y015
+
+@_typing.final
+class AwaitTakeoverResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
+    sequencer_endpoint: _builtins.str
+    """Where to send whatever is unanswered."""
+    def __init__(
+        self,
+        *,
+        sequencer_endpoint: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["sequencer_endpoint", b"sequencer_endpoint"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AwaitTakeoverResponse: _TypeAlias = AwaitTakeoverResponse  # noqa: Y015
+
+@_typing.final
 class Outcome(_message.Message):
     """An Outcome is the answer to one batch."""
 

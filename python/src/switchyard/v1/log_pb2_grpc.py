@@ -48,6 +48,11 @@ class LogStub:
                 request_serializer=switchyard_dot_v1_dot_log__pb2.AppendStreamRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_log__pb2.AppendStreamResponse.FromString,
                 _registered_method=True)
+        self.AwaitTakeover = channel.unary_unary(
+                '/switchyard.v1.Log/AwaitTakeover',
+                request_serializer=switchyard_dot_v1_dot_log__pb2.AwaitTakeoverRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_log__pb2.AwaitTakeoverResponse.FromString,
+                _registered_method=True)
         self.Read = channel.unary_stream(
                 '/switchyard.v1.Log/Read',
                 request_serializer=switchyard_dot_v1_dot_log__pb2.ReadRequest.SerializeToString,
@@ -104,6 +109,15 @@ class LogServicer:
         """AppendStream pipelines appends to one log. They take effect, and are
         answered, in the order sent. When the stream fails, whatever is unanswered
         is unknown: send it again, in order and with the same tokens, to any node.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def AwaitTakeover(self, request, context):
+        """AwaitTakeover returns when the log has been taken over from the sequencer at an
+        endpoint. A heavy writer that sends to that node keeps this call open at the
+        standby's, which tells it in milliseconds what a timeout would in a hundred.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -174,6 +188,11 @@ def add_LogServicer_to_server(servicer, server):
                     servicer.AppendStream,
                     request_deserializer=switchyard_dot_v1_dot_log__pb2.AppendStreamRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_log__pb2.AppendStreamResponse.SerializeToString,
+            ),
+            'AwaitTakeover': grpc.unary_unary_rpc_method_handler(
+                    servicer.AwaitTakeover,
+                    request_deserializer=switchyard_dot_v1_dot_log__pb2.AwaitTakeoverRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_log__pb2.AwaitTakeoverResponse.SerializeToString,
             ),
             'Read': grpc.unary_stream_rpc_method_handler(
                     servicer.Read,
@@ -269,6 +288,33 @@ class Log:
             '/switchyard.v1.Log/AppendStream',
             switchyard_dot_v1_dot_log__pb2.AppendStreamRequest.SerializeToString,
             switchyard_dot_v1_dot_log__pb2.AppendStreamResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def AwaitTakeover(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Log/AwaitTakeover',
+            switchyard_dot_v1_dot_log__pb2.AwaitTakeoverRequest.SerializeToString,
+            switchyard_dot_v1_dot_log__pb2.AwaitTakeoverResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -46,6 +46,11 @@ class LogStub:
     answered, in the order sent. When the stream fails, whatever is unanswered
     is unknown: send it again, in order and with the same tokens, to any node.
     """
+    AwaitTakeover: _grpc.UnaryUnaryMultiCallable[_log_pb2.AwaitTakeoverRequest, _log_pb2.AwaitTakeoverResponse]
+    """AwaitTakeover returns when the log has been taken over from the sequencer at an
+    endpoint. A heavy writer that sends to that node keeps this call open at the
+    standby's, which tells it in milliseconds what a timeout would in a hundred.
+    """
     Read: _grpc.UnaryStreamMultiCallable[_log_pb2.ReadRequest, _log_pb2.ReadResponse]
     """Read streams entries in order, without gaps."""
     Tail: _grpc.UnaryUnaryMultiCallable[_log_pb2.TailRequest, _log_pb2.TailResponse]
@@ -85,6 +90,11 @@ class LogAsyncStub(LogStub):
     """AppendStream pipelines appends to one log. They take effect, and are
     answered, in the order sent. When the stream fails, whatever is unanswered
     is unknown: send it again, in order and with the same tokens, to any node.
+    """
+    AwaitTakeover: _aio.UnaryUnaryMultiCallable[_log_pb2.AwaitTakeoverRequest, _log_pb2.AwaitTakeoverResponse]  # type: ignore[assignment]
+    """AwaitTakeover returns when the log has been taken over from the sequencer at an
+    endpoint. A heavy writer that sends to that node keeps this call open at the
+    standby's, which tells it in milliseconds what a timeout would in a hundred.
     """
     Read: _aio.UnaryStreamMultiCallable[_log_pb2.ReadRequest, _log_pb2.ReadResponse]  # type: ignore[assignment]
     """Read streams entries in order, without gaps."""
@@ -134,6 +144,17 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
         """AppendStream pipelines appends to one log. They take effect, and are
         answered, in the order sent. When the stream fails, whatever is unanswered
         is unknown: send it again, in order and with the same tokens, to any node.
+        """
+
+    @_abc_1.abstractmethod
+    def AwaitTakeover(
+        self,
+        request: _log_pb2.AwaitTakeoverRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_log_pb2.AwaitTakeoverResponse, _abc.Awaitable[_log_pb2.AwaitTakeoverResponse]]:
+        """AwaitTakeover returns when the log has been taken over from the sequencer at an
+        endpoint. A heavy writer that sends to that node keeps this call open at the
+        standby's, which tells it in milliseconds what a timeout would in a hundred.
         """
 
     @_abc_1.abstractmethod
