@@ -94,7 +94,7 @@ func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 		requireAppend(t, log, "last", 12)
 		c.command(t).finishes("archive", "orders", "--to", location)
 		c.awaitTidy(t, log)
-		require.Len(t, copies(t, c.Node("n1")), 1)
+		require.Len(t, copies(t, c.Node("n1")), 2, "the open segment and its prepared successor")
 		c.Kill()
 		c.restart(t, c.Processes()...)
 		c.requireAgreement(t, "orders", want)
