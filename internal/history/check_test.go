@@ -215,6 +215,10 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 			s.read(0, s.entries(s.acked(one, 0)))
 			s.chain(&api.Segment{Number: 1, End: new(uint64(1))})
 		}},
+		{"an unconfirmed segment starts elsewhere than the one before it ends", NoGaps, func(s *story) {
+			s.read(0, s.entries(s.acked(one, 0)))
+			s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 2, Unconfirmed: true})
+		}},
 		{"a restore moves a boundary that the next segment had gone on from", NoGhost, func(s *story) {
 			s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2})
 			s.read(0, s.entries(s.acked(one, 0)))

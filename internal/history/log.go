@@ -151,6 +151,8 @@ type segment struct {
 	Began, Ended       time.Duration
 	Number, Start, End uint64
 	Sealed             bool
+	// Unconfirmed is set if a successor may have taken over already. Its start holds all the same.
+	Unconfirmed bool
 }
 
 // BeginAppend records an append, whose entries must be those from Entries.
@@ -281,9 +283,8 @@ func (l *Log) SawChain(began, ended time.Duration, segments []*api.Segment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range segments {
-		if s.Unconfirmed {
-			continue // It is not said to be open.
-		}
-		l.Segments = append(l.Segments, segment{Began: began, Ended: ended, Number: s.GetNumber(), Start: s.GetStart(), End: s.GetEnd(), Sealed: s.End != nil})
+		l.Segments = append(l.Segments, segment{
+			Began: began, Ended: ended, Number: s.GetNumber(), Start: s.GetStart(), End: s.GetEnd(), Sealed: s.End != nil, Unconfirmed: s.Unconfirmed,
+		})
 	}
 }

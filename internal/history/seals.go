@@ -31,9 +31,9 @@ func (c *checker) checkSeals() {
 		if s.Sealed {
 			c.checkBoundary("a seal", s.Ended, s.End)
 		}
-		// The chain is read from the metadata store, so while it shows a segment
-		// open no later one exists, and all that clients know of came from this one.
-		if end, found := ends[s.Number]; found && !s.Sealed && c.knownBeyond(end) < s.Began {
+		// While a chain shows a segment open, and its successor has confirmed that,
+		// no later one exists, and all that clients know of came from this one.
+		if end, found := ends[s.Number]; found && !s.Sealed && !s.Unconfirmed && c.knownBeyond(end) < s.Began {
 			c.fail(NoGhost, s.Began, "segment %d ends at position %d, which it had shown to a client at %v", s.Number, end, c.knownBeyond(end))
 		}
 	}
