@@ -250,14 +250,23 @@ func TestASequencerThatHasClosedItsSegmentNeverResumes(t *testing.T) {
 
 // restate#5033.
 func TestASwapWhoseDriverDiesIsFinishedAsWished(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
-		s.at(messages("store.commit", "n1", storeName), func() bool {
-			s.n1.kill() // It has sealed.
-			return true
+	recorded := func(s *story) bool { return s.chain().Successor != nil && s.chain().Successor.Sequencer == "n1" }
+	for step, last := range map[string]func(*story, *message) bool{
+		"before it records its successor": func(_ *story, m *message) bool { return m.method == "store.commit" },
+		"before its begin":                func(s *story, m *message) bool { return m.method == "central.append" && recorded(s) },
+		"before it records the handover":  func(s *story, m *message) bool { return m.method == "store.commit" && recorded(s) },
+	} {
+		t.Run(step, func(t *testing.T) {
+			tell(t, setting{}, func(s *story) {
+				s.at(func(m *message) bool { return m.from == "n1" && last(s, m) }, func() bool {
+					s.n1.kill()
+					return true
+				})
+				s.succeed(s.swap(s.task, s.n3, chain.Wish{Layout: chain.Layout{Protocol: centralName}}, 3*time.Second))
+				s.expect(s.n1.node == nil && s.chain().Open().Placement.Protocol == centralName && s.chain().Wish == nil, "the swap was not finished as wished")
+			})
 		})
-		s.succeed(s.swap(s.task, s.n3, chain.Wish{Layout: chain.Layout{Protocol: centralName}}, 3*time.Second))
-		s.expect(s.n1.node == nil && s.chain().Open().Placement.Protocol == centralName && s.chain().Wish == nil, "the swap was not finished as wished")
-	})
+	}
 }
 
 // restate#5033.

@@ -41,6 +41,23 @@ func TestAStandbyTakesOverWhileTheStoreIsDown(t *testing.T) {
 	}
 }
 
+// The history's check of an open segment rests on this: a chain that was never confirmed would always pass.
+func TestAChainIsConfirmedUnlessItsSuccessorIsSilent(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		confirmed := func() bool {
+			confirmed, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (bool, error) {
+				_, confirmed, err := n.engine.Chain(t, s.name)
+				return confirmed, err
+			})
+			s.succeed(err)
+			return confirmed
+		}
+		s.expect(s.chain().Successor != nil && confirmed(), "a sound log has no successor, or its chain is unconfirmed")
+		s.drop(messages("sequencer.progress", "n3", ""))
+		s.expect(!confirmed(), "the chain is confirmed, though its successor was not heard")
+	})
+}
+
 func TestAHandoverThatOnlyItsBeginKnowsOfIsKept(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *story) {
 		heir := s.standby()

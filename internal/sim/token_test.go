@@ -127,7 +127,7 @@ func TestASlowRebuildOfTheWritersTableIsLeftToFinish(t *testing.T) {
 		s.awaitAnswer(a)
 		s.awaitAnswer(b)
 		s.awaitSegment(2)
-		s.expect(s.chain().Segment(2).ID == taking.ID, "the rebuild was started again elsewhere")
+		s.expect(s.chain().Open().ID == taking.ID, "the rebuild was started again elsewhere")
 	})
 }
 
@@ -150,6 +150,7 @@ func TestASegmentThatEndsInsideItsCheckpointKeepsItsEntriesAndTheCheckpointBefor
 		s.expect(last.answered() && s.chain().Open().Number == 2, "the append waited for the checkpoint")
 		s.succeed(s.trim(s.task, s.n2, s.tail, forever))
 		s.wait(200 * time.Millisecond)
+		cut := s.open() // The chain may drop it as soon as the next segment has a checkpoint.
 
 		for _, m := range s.machines { // Every table in memory is lost.
 			m.cutPower()
@@ -158,8 +159,7 @@ func TestASegmentThatEndsInsideItsCheckpointKeepsItsEntriesAndTheCheckpointBefor
 		s.n2.start()
 		s.n3.start()
 		s.awaitSegment(3)
-		cut := s.chain().Segment(2)
-		s.expect(cut == nil || cut.End.Partial, "the segment has a whole checkpoint")
+		s.expect(cut.segment.End.Partial, "the segment has a whole checkpoint")
 		position := last.position()
 		s.expect(s.retry(first, s.n3).Value == 1 && s.retry(last, s.n3).Value == uint64(position), "a retry did not get its first position")
 	})

@@ -54,21 +54,36 @@ func TestAPenaltyDoesNotCostALogItsThirdZone(t *testing.T) {
 }
 
 func TestANodeThatIsBackFromACutTakesNothing(t *testing.T) {
-	for name, side := range map[string][]string{"a replica": {"n2"}, "a replica's zone": {"n2", "n5"}, "the standby": {"n6"}, "the standby and a replica": {"n2", "n6"}, "a bystander": {"n5"}} {
+	// Either of two nodes may be chosen as the standby, and the other is then a bystander.
+	sides := map[string]map[string][]string{
+		"the standby":        {"n5": {"n5"}, "n6": {"n6"}},
+		"the standby's zone": {"n5": {"n2", "n5"}, "n6": {"n3", "n6"}},
+		"a replica":          {"n5": {"n2"}, "n6": {"n2"}},
+		"a replica's zone":   {"n5": {"n3", "n6"}, "n6": {"n2", "n5"}},
+		"a bystander":        {"n5": {"n6"}, "n6": {"n5"}},
+
+		"the standby and another zone's replica": {"n5": {"n3", "n5"}, "n6": {"n2", "n6"}},
+	}
+	for name, byStandby := range sides {
 		t.Run(name, func(t *testing.T) {
 			for _, length := range []time.Duration{300 * time.Millisecond, time.Second, 7 * time.Second} {
 				tell(t, sixInThreeZones, func(s *story) {
+					side, gateway := byStandby[s.standby().name], s.n3
+					s.expect(side != nil, "the standby is %s", s.standby().name)
+					if slices.Contains(side, "n3") {
+						gateway = s.n2
+					}
 					for _, name := range side {
 						defer s.follow(s.machine(name)).task.Cancel() // A follower makes its node watch the sequencer.
 					}
 					// The connections come back one by one, and those to the store and the replicas first.
 					mendSequencer := s.drop(func(m *message) bool { return across(side...)(m) && (m.from == "n1" || m.to == "n1") })
 					mendRest := s.drop(across(side...))
-					s.trickle(s.n3, length)
+					s.trickle(gateway, length)
 					mendRest()
 					s.wait(500 * time.Millisecond)
 					mendSequencer()
-					s.trickle(s.n3, 4*time.Second)
+					s.trickle(gateway, 4*time.Second)
 					s.expect(s.handovers(chain.ForTakeover) == 0, "%s has taken the log", s.chain().Open().Sequencer)
 				})
 			}
