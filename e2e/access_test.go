@@ -237,8 +237,8 @@ func (p *pouring) stop(t *testing.T) []error {
 
 func TestAccessOutlastsTheMetadataStoreAndRestarts(t *testing.T) {
 	t.Parallel()
-	c := startSecure(t, local.Config{Nodes: 5})
-	c.createLog(t, "a", &api.Layout{Nodes: []string{"n4", "n5", "n3"}})
+	c := startSecure(t, local.Config{Nodes: 6})
+	c.createLog(t, "a", &api.Layout{Nodes: []string{"n4", "n5", "n6"}})
 	good, revoked := c.issue(t, "p", "append:a"), c.issue(t, "p", "append:a")
 	c.Node("n5").Kill()
 	assert.Contains(t, c.revoke(t, revoked), "n5")
@@ -251,9 +251,10 @@ func TestAccessOutlastsTheMetadataStoreAndRestarts(t *testing.T) {
 	}
 	check("n5", 0)
 
-	must(c.client.Log("a").Swap(bounded(t), &api.Layout{Nodes: []string{"n4", "n5", "n3"}}))(t)
-	c.Node("n1").Kill()
-	c.Node("n2").Kill()
+	must(c.client.Log("a").Swap(bounded(t), &api.Layout{Nodes: []string{"n4", "n5", "n6"}}))(t)
+	for _, founder := range c.Nodes()[:3] { // a majority of the store, even once it has grown to five voters
+		founder.Kill()
+	}
 	check("n4", 1)
 
 	c.Kill()

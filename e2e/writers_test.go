@@ -191,6 +191,26 @@ func TestOnlyASharedWriterGoesOnToALogThatWasMadeAgain(t *testing.T) {
 	}
 }
 
+// Here no node is made to hear of the new log first. An append may then be left in doubt, but no more than that.
+func TestASharedWriterFindsALogThatHasJustBeenMadeAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	log := c.createLog(t, "orders", nil)
+	service := dial(t, c.Endpoints()).Log("orders")
+	requireAppend(t, service, "of the first log", 0)
+	for range 20 {
+		require.NoError(t, c.client.DeleteLog(bounded(t), "orders"))
+		require.NoError(t, c.client.CreateLog(bounded(t), "orders", nil))
+		want := []string{"first", "second"}
+		if _, err := service.Append(bounded(t), []byte("first")); err != nil {
+			requireError(t, api.Error_UNKNOWN, err)
+			want = want[1:] // It may have reached the deleted log, so it must not be in this one.
+		}
+		requireAppend(t, service, "second", len(want)-1)
+		require.Equal(t, want, readAll(t, log))
+	}
+}
+
 func TestAStoppedPipelineStaysStoppedEverywhere(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)

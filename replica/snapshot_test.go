@@ -161,10 +161,13 @@ func TestOvertakenReplicaRestoresBeforeItAnswers(t *testing.T) {
 	soon, cancel := context.WithTimeout(db.ctx, 100*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, behind.Read(soon, func() { t.Error("a read ran on a stale state") }), context.DeadlineExceeded)
+	before := db.tail() // The replicas' reports take positions too.
 	deaf.Store(false)
 	require.Equal(t, 30, behind.count())
 	require.ErrorIs(t, <-proposed, replica.ErrResultLost)
 	status := behind.Status()
+	require.GreaterOrEqual(t, status.Position, before)
+	require.LessOrEqual(t, status.Position, db.tail())
 	require.Equal(t, replica.Status{Position: status.Position, Checksum: ahead.Status().Checksum, Restores: 1}, status)
 }
 

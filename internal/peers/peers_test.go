@@ -137,6 +137,20 @@ func TestACloselyWatchedNodeIsMissedSoonerUnlessItHasBeenLate(t *testing.T) {
 	})
 }
 
+// Each false alarm multiplies the timeout by timeoutFactor at most, so a long hiccup is learned in steps.
+func TestLongHiccupsOfACloselyWatchedNodeSoonStopRaisingAlarms(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(time.Second)
+		for range 2 * halfLife / time.Second {
+			p.hiccup(80 * time.Millisecond)
+		}
+		if alarms := p.changes / 2; alarms > 3 {
+			t.Errorf("the hiccups raised %d false alarms", alarms)
+		}
+	})
+}
+
 func TestDelaysThatGrowRaiseTheTimeoutBeforeTheyReachIt(t *testing.T) {
 	story(t, func(p *pair) {
 		p.Every(tick, func() { p.a.WatchClosely("b") })
