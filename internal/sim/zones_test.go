@@ -91,6 +91,22 @@ func TestANodeThatIsBackFromACutTakesNothing(t *testing.T) {
 	}
 }
 
+// While the store is down nobody can replace the standby's successor, so the standby comes back with the means to take over.
+func TestAStandbyThatIsBackFromACutLeavesItsSuccessorUnused(t *testing.T) {
+	tell(t, sixInThreeZones, func(s *story) {
+		standby, successor := s.standby().name, s.audit.dossiers[s.chain().Successor.Placement.ID]
+		s.drop(across(storeName))
+		mendSequencer := s.drop(func(m *message) bool { return across(standby)(m) && (m.from == "n1" || m.to == "n1") })
+		mendRest := s.drop(across(standby))
+		s.trickle(s.n3, time.Second)
+		mendRest()
+		s.trickle(s.n3, 2*time.Second)
+		mendSequencer()
+		s.trickle(s.n3, time.Second)
+		s.expect(len(successor.batches) == 0, "%s has taken the log", standby)
+	})
+}
+
 func TestTwoNodesThatReachEverythingButEachOtherDoNotDuel(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
 		s.drop(messages("", "n1", "n2"))
