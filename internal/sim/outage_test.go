@@ -50,6 +50,19 @@ func TestAReplicaOfThreeMayRestartOnceTheSegmentDoesWithoutADeadOne(t *testing.T
 	})
 }
 
+func TestAReplicaThatIsToldToStopMayRestartWithItsSequencerWhileAThirdIsDead(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.n3.cutPower()
+		s.wait(noticedAfter)
+		_, _ = ask(s.task, s.n2, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainPatience); return nil, nil })
+		for _, m := range []*machine{s.n2, s.n1} {
+			m.kill()
+			m.start()
+		}
+		s.write(s.n2)
+	})
+}
+
 func TestASequencerThatIsToldToStopFirstHasTheSegmentDoWithoutADeadOne(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
 		s.n3.cutPower()
