@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -116,6 +117,25 @@ func TestACleanStopFirstDoesWithoutAMachineThatIsDead(t *testing.T) {
 			requireService(t, log, 1)
 		})
 	}
+}
+
+// On a busy machine n2 is silent for a moment just as n1 is told to stop. If n1 took that for the loss of
+// the majority, it would leave n3 in its seat, and could not be vouched for after its restart.
+func TestACleanStopOutlastsAPauseOfTheOtherVoter(t *testing.T) {
+	t.Parallel()
+	c := start(t, patient(3))
+	c.awaitAllHealthy(t)
+	n1, n2 := c.Node("n1"), c.Node("n2")
+	c.Node("n3").Kill()
+	awaitProblem(t, at(t, n1), "n3 has been down")
+	const pause = 400 * time.Millisecond
+	freeze(t, n2)
+	time.Sleep(pause)
+	defer time.AfterFunc(pause/2, func() { _ = n2.Signal(syscall.SIGCONT) }).Stop()
+	n1.Stop()
+	require.False(t, remembers(t, n1, "n3"))
+	c.restart(t, n1)
+	c.createLog(t, "orders", &api.Layout{Replicas: 1}, "first")
 }
 
 // A count left behind at a clean stop would let n3, which heard it, vouch for that disk after it has run again with n2.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -23,17 +22,12 @@ func (h *Host) Leave(t *loop.Task, patience time.Duration) {
 	if h == nil || h.member == nil {
 		return
 	}
-	var absent []uint64
-	for _, s := range h.State.Seats {
-		if !s.Learner && h.Peers.Get(s.Name).Down {
-			absent = append(absent, s.ID)
-		}
-	}
-	seated := func(s etcd.Seat) bool { return slices.Contains(absent, s.ID) }
-	for began := t.Now(); t.Since(began) < patience && h.member != nil && (h.saving || slices.ContainsFunc(h.State.Seats, seated)); {
-		voters := votersBut(h.State.Seats, 0)
-		if down := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return !h.Peers.Get(name).Down }); 2*len(down) >= len(voters) {
-			break // There is no majority to remove them.
+	absent := h.votersDown()
+	for began := t.Now(); t.Since(began) < patience && h.member != nil; {
+		down := h.votersDown() // Those that have answered meanwhile keep their seats.
+		absent = slices.DeleteFunc(absent, func(id uint64) bool { return !slices.Contains(down, id) })
+		if len(absent) == 0 && !h.saving || h.majorityGone(patience) {
+			break
 		}
 		if leader := h.member.Leader(); leader != "" {
 			h.Kind.hurryMethod().Go(h.Witness.Endpoint, leader, &absent, reviewEvery, func(*rpc.Nothing, error) {})
@@ -41,6 +35,27 @@ func (h *Host) Leave(t *loop.Task, patience time.Duration) {
 		t.Sleep(reviewEvery / 5)
 	}
 	h.HandOver(t)
+}
+
+// votersDown lists the IDs of the voters whose nodes do not answer.
+func (h *Host) votersDown() (ids []uint64) {
+	for _, s := range h.State.Seats {
+		if !s.Learner && h.Peers.Get(s.Name).Down {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// majorityGone reports whether it is pointless to wait for a majority. A node on a busy machine is down
+// for a moment now and then, so a voter is gone only if it was stopping, or has outlasted the patience.
+func (h *Host) majorityGone(patience time.Duration) bool {
+	gone, voters := 0, votersBut(h.State.Seats, 0)
+	for _, name := range voters {
+		peer := h.Peers.Get(name)
+		gone += count(peer.Down && (peer.Draining || h.loop.Since(peer.Since) > patience))
+	}
+	return 2*gone >= len(voters)
 }
 
 // hurry ends the leader's patience with some seats, if it finds them empty too.
