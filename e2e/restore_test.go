@@ -315,6 +315,37 @@ func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {
 	require.Contains(t, cmd.fails("metadata", "restore", file, "--store-lost", "--name", "n4", "--dir", rest[0].Dir), "has served")
 }
 
+// A standby takes over without the store, and so it may after the backup, for example while the nodes are stopped in turn.
+func TestALogThatFailsOverAfterItsLastBackupIsStillRestoredWhole(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 7})
+	c.awaitAllHealthy(t)
+	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n5", "n6", "n7"}}, "first")
+	var standby string
+	await(t, "a node without a copy has prepared a successor", func() bool {
+		standby = must(log.Chain(bounded(t)))(t).Successor.GetSequencer()
+		return standby != "" && standby < "n5"
+	})
+	gone := slices.DeleteFunc(c.Nodes()[:4], func(p *local.Process) bool { return p.Name == standby })
+	rest := append(c.Nodes()[4:], c.Node(standby))
+	for _, p := range rest {
+		must(at(t, p).Log("orders").Chain(bounded(t)))(t) // Now it knows of the successor too.
+	}
+	freeze(t, gone...)
+	for _, p := range gone {
+		p.Kill()
+	}
+	cmd, file := command{t: t, endpoints: c.Endpoints()[5:]}, filepath.Join(t.TempDir(), "backup")
+	require.EqualValues(t, 1, cmd.json("metadata", "backup", file, "--store-lost")["whole"])
+	c.Node("n5").Kill()
+	log = dial(t, cmd.endpoints).Log("orders")
+	requireAppend(t, log, "second", 1)
+
+	c.restore(t, rest, file, "--store-lost")
+	requireAppend(t, log, "third", 2)
+	c.requireAgreement(t, "orders", []string{"first", "second", "third"})
+}
+
 func TestTheLastMemberIsBackedUpAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)

@@ -75,7 +75,7 @@ func (w *walk) findLast() *chain.Segment {
 		}
 	}
 	for _, s := range w.described {
-		if last == nil || later(&s.description.Segment, last) {
+		if !w.prepared(s) && (last == nil || later(&s.description.Segment, last)) {
 			last = &s.description.Segment
 		}
 	}
@@ -91,6 +91,13 @@ func (w *walk) findLast() *chain.Segment {
 		last = w.inKnown(last.Number, last.ID)
 	}
 	return new(*last)
+}
+
+// prepared reports whether a segment is the successor that the lost store had ready for the one that is last by an operator's
+// word. It may have taken over since, but no other can have. The chain keeps it, and an ordinary handover finds out.
+func (w *walk) prepared(s *traces) bool {
+	c := w.known
+	return c != nil && c.Open().ID == c.Hold.Last && c.SuccessorID() == s.description.Segment.ID && !w.deleted()
 }
 
 // inKnown returns the segment with a number and an ID, if the chain in the store has it.
@@ -367,6 +374,9 @@ func (w *walk) leftovers() (all []loglet.Placement) {
 		}
 	}
 	for _, found := range w.described {
+		if w.prepared(found) && w.segments[0].Restored == nil {
+			continue
+		}
 		s := kept[found.description.Segment.ID]
 		rest := loglet.Placement{Protocol: replicated, ID: w.NewID()}
 		for _, c := range found.copies {
