@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -29,42 +30,50 @@ func (m *Member) Synced(ctx context.Context) (index uint64, err error) {
 	return index, err
 }
 
-// CheckLog fails for a member's directory whose write-ahead log ends before an index. etcd
-// would take a missing log for a new member's, and would vote from an older copy of one.
-func CheckLog(dir string, synced uint64) error {
+// CheckLog fails unless a directory has the write-ahead log of the member with an ID, up to an index. etcd would
+// take a missing log for a new member's, vote from an older copy of one, and run as whichever member wrote it.
+func CheckLog(dir string, id, synced uint64) error {
 	logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal"))
 	if len(logs) == 0 {
 		return errors.New("its data is gone")
 	}
-	last, err := lastIndex(logs[len(logs)-1])
-	if err == nil && last < synced {
-		err = fmt.Errorf("its data is an older copy, which ends at entry %d of at least %d", last, synced)
+	switch owner, last, err := scanLog(logs[len(logs)-1]); {
+	case err != nil:
+		return err
+	case owner != 0 && owner != id:
+		return fmt.Errorf("its data is that of another member, %x", owner)
+	case last < synced:
+		return fmt.Errorf("its data is an older copy, which ends at entry %d of at least %d", last, synced)
 	}
-	return err
+	return nil
 }
 
-// lastIndex returns the highest index in the log, of which path is the last file.
-func lastIndex(path string) (last uint64, err error) {
+// scanLog returns the ID of the member that wrote a log, if that can be read, and its highest index. The path is that of its last file.
+func scanLog(path string) (owner, last uint64, err error) {
 	var sequence, first uint64
 	if _, err := fmt.Sscanf(filepath.Base(path), "%016x-%016x.wal", &sequence, &first); err != nil {
-		return 0, fmt.Errorf("the name of %s: %w", path, err)
+		return 0, 0, fmt.Errorf("the name of %s: %w", path, err)
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer file.Close()
 	last = max(first, 1) - 1
 	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
 	for record := new(walpb.Record); ; {
 		if err := decoder.Decode(record); errors.As(err, new(*fs.PathError)) {
-			return 0, err
+			return 0, 0, err
 		} else if err != nil {
-			return last, nil // The log ends here, perhaps with a torn record.
+			return owner, last, nil // The log ends here, perhaps with a torn record.
 		}
 		switch snapshot := new(walpb.Snapshot); record.GetType() {
 		case wal.CrcType:
 			decoder.UpdateCRC(record.GetCrc())
+		case wal.MetadataType:
+			if metadata := new(pb.Metadata); proto.Unmarshal(record.Data, metadata) == nil {
+				owner = metadata.GetNodeID()
+			}
 		case wal.EntryType:
 			last = max(last, wal.MustUnmarshalEntry(record.Data).GetIndex())
 		case wal.SnapshotType:

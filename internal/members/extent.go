@@ -28,8 +28,8 @@ func (h *Host) measureLog(t *loop.Task) {
 	}
 }
 
-// checkLog fails if the member's data is gone, or falls short of what was recorded.
+// checkLog fails if the member's data is gone, is another member's, or falls short of what was recorded.
 func (h *Host) checkLog(t *loop.Task) error {
-	synced := h.synced[h.State.Own]
-	return t.Block(diskTimeout, func(context.Context) error { return etcd.CheckLog(h.Member.Dir, synced) })
+	own, synced := h.State.Own, h.synced[h.State.Own]
+	return t.Block(diskTimeout, func(context.Context) error { return etcd.CheckLog(h.Member.Dir, own, synced) })
 }
