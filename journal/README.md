@@ -83,6 +83,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
 | [The review](review.md) | Reading what the checks reach least |
+| [Mix-ups](mix-ups.md) | Another node's data, and another cluster's backup, are refused |
 | [The suite](suite.md) | Few clusters at once, and what a starved machine exposed |
 | [The documents](documents.md) | Their commands are run by the tests |
 | [First use](first-use.md) | Where a newcomer stumbled, on one machine and on five |

@@ -35,6 +35,8 @@ const (
 	// labelFile has the identity under which the segments are held. They may be on a
 	// volume of their own, whose loss leaves the rest of the folder as it was.
 	labelFile = segmentsDir + "/identity"
+	// ownerFile names their node, since that volume may also be attached to the wrong machine.
+	ownerFile = segmentsDir + "/owner"
 )
 
 // A folder is a node's data folder, locked against other processes. It is safe for concurrent use.
@@ -122,6 +124,9 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	case m.Founders != founders && m.Founders != "" && founders != "":
 		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q; if only their addresses have changed, use --join instead", dir, m.Founders)
 	}
+	if err := f.claimSegments(node); err != nil {
+		return nil, err
+	}
 	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
 		return nil, err
 	}
@@ -176,10 +181,27 @@ func (f *folder) renew() error {
 	if err != nil {
 		return err
 	}
+	return f.markSegments(labelFile, f.get().label())
+}
+
+// claimSegments fails if the segments are another node's. This one would take
+// them for an older copy of its own, find that no chain names them here, and delete them.
+func (f *folder) claimSegments(node string) error {
+	text, err := os.ReadFile(f.path(ownerFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.markSegments(ownerFile, fmt.Appendln(nil, node))
+	}
+	if owner := string(bytes.TrimSpace(text)); err == nil && owner != node {
+		return fmt.Errorf("the segments in %s belong to node %s, not to %s: give that node its volume back, or empty it", f.path(segmentsDir), owner, node)
+	}
+	return err
+}
+
+func (f *folder) markSegments(file string, text []byte) error {
 	if err := os.MkdirAll(f.path(segmentsDir), 0o700); err != nil {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(f.path(labelFile), f.get().label(), 0o600), disk.SyncDir(f.path(segmentsDir)))
+	return errors.Join(renameio.WriteFile(f.path(file), text, 0o600), disk.SyncDir(f.path(segmentsDir)))
 }
 
 func (m *memory) parse(text []byte) error {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/controller"
@@ -74,6 +75,9 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 		return err
 	}
 	defer f.close()
+	if f.foreignTo(backup) {
+		return fmt.Errorf("the backup is of another cluster than the folder %s, and has none of its logs: give this cluster's own backup, or none", dir)
+	}
 	if trusted && f.servedBeyond(backup) {
 		return fmt.Errorf("the folder %s has served another cluster than the backup's, where its logs may have gone on: "+
 			"take a new backup, or leave out --store-lost", dir)
@@ -100,6 +104,22 @@ func (f *folder) servedBeyond(b *metastore.Backup) bool {
 	return cluster != "" && cluster != b.Cluster && err != nil
 }
 
+// foreignTo reports whether the folder and the backup are of unrelated clusters. A restore gives a cluster
+// a new ID, and its earlier backups stay good. So the two must also have logs, and none in common.
+func (f *folder) foreignTo(b *metastore.Backup) bool {
+	file, _ := f.notes()
+	notes, _ := rebuild.ReadNotes(file.Found) // A folder that remembers nothing takes any backup.
+	known := map[uint64]bool{}
+	for _, log := range notes.Logs {
+		known[log.ID] = true
+	}
+	for _, deletion := range notes.Deletions {
+		known[deletion.Log] = true
+	}
+	return f.get().Cluster != b.Cluster && len(notes.Logs) > 0 && len(b.Logs) > 0 &&
+		!slices.ContainsFunc(b.Logs, func(log metastore.BackedUpLog) bool { return known[log.Chain.ID] })
+}
+
 // backupID covers the operator's choice too, so that all nodes have to make the same.
 func backupID(b *metastore.Backup) string {
 	sum := sha256.New()
@@ -123,18 +143,48 @@ func (g *gatedKV) Range(t *loop.Task, prefix string, since metastore.Revision) (
 	return g.KV.Range(t, prefix, since)
 }
 
+// stagedBackup returns what [Restore] has left for the node's next start, or nil.
+func (f *folder) stagedBackup() (*metastore.Backup, error) {
+	staged, err := os.ReadFile(f.path(backupFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return metastore.ReadBackup(bytes.NewReader(staged))
+}
+
+// checkOldCluster keeps a restored node from starting while it can see the backup's cluster run, as it
+// may in a rehearsal. Both would own the same archives, and a deletion or a trim in one would empty them for the other.
+func (r *run) checkOldCluster() error {
+	backup, err := r.folder.stagedBackup()
+	if err != nil || backup == nil || backup.Cluster == "" || r.folder.get().Cluster != "" {
+		return err
+	}
+	var asking errgroup.Group
+	for _, n := range backup.Nodes {
+		if n.State == metastore.Retired {
+			continue
+		}
+		asking.Go(func() error {
+			if c, err := r.fetchCard(r.ctx, n.Address); err != nil || c.Cluster != backup.Cluster {
+				return nil
+			}
+			return fmt.Errorf("the backup's cluster is still running, at %s: stop every node of it first; if this is a rehearsal, "+
+				"keep it away from that cluster and from its archives, in which it would delete what that cluster needs", n.Address)
+		})
+	}
+	return asking.Wait()
+}
+
 // finishRestore waits until a store that began as a backup holds all of it.
 func (r *run) finishRestore() error {
 	id := r.folder.get().Backup
 	if id == "" {
 		return nil
 	}
-	var backup *metastore.Backup
-	staged, err := os.ReadFile(r.folder.path(backupFile))
-	if err == nil {
-		backup, err = metastore.ReadBackup(bytes.NewReader(staged))
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	backup, err := r.folder.stagedBackup()
+	if err != nil {
 		return err
 	}
 	if backup != nil && backupID(backup) != id {

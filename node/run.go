@@ -87,7 +87,7 @@ func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
 // before the metadata store is up, since its members need their word to start.
 func (r *run) join() error {
 	for _, step := range []func() error{
-		r.meet, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
+		r.checkOldCluster, r.meet, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
 		r.finishRestore, r.register, r.rememberSecurity, r.attachHTTP,
 	} {
 		if err := step(); err != nil {

@@ -1,0 +1,19 @@
+# Sound data in the wrong place
+
+**The question.** The guards notice a disk that is empty or older. What if an operator puts data that is sound where it does not belong?
+**The answer.** Four such mix-ups did harm, and each is now refused before anything is written.
+**The commits.** `members: a member does not run on another member's data`; `node: refuse another node's segments, another cluster's backup, and a restore beside the live cluster`.
+
+Each was first tried on real processes. The tests are in `e2e/mixups_test.go`.
+
+| The mix-up | What it did | What happens now |
+|---|---|---|
+| Three machines get each other's volumes of segments | Each took its volume for an older copy of its own, found that no chain named those copies there, and deleted them. All three copies of a segment were gone 10 s later | The volume names its node, and any other refuses to start |
+| A member is "repaired" with a copy of another's data | Nothing compared the data with the seat. The store did not have three members again within a minute | The write-ahead log names its member. Another's counts as lost, so the node gets a new seat |
+| Another cluster's backup is restored | It was accepted, with that cluster's logs, archives and retirements | It is refused if the cluster's ID differs and the node's notes have none of its logs |
+| A restore is rehearsed on spare machines, and its log is deleted afterwards | All four objects in the live cluster's archive were deleted | A restored node does not start while a node of the backup's cluster answers |
+
+**Why not the cluster's ID alone?** A restore gives a cluster a new ID, and its earlier backups stay good. The logs' IDs outlive restores, and the notes already have them.
+
+**What is left.** A rehearsal that cannot see the live cluster, but can write to its archives, still deletes there. To end that, an archive would have to record which cluster
+owns each log, and a takeover would need an operator's word. A volume from another cluster's node of the same name is still taken for an older copy.
