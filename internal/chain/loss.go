@@ -39,6 +39,10 @@ func (c *Chain) Forfeit(end batch.Edge, successorEnded bool) *Change {
 	return change
 }
 
+// GaveUp reports whether a handover from the open segment is that of a successor which was
+// forfeited and replaced. It does not count then, even if its begin has committed.
+func (c *Chain) GaveUp(h *Handover) bool { return c.Open().Contested && c.SuccessorID() != h.Next.ID }
+
 // Resumption is where the log goes on after its open segment is forfeited at end.
 func (c *Chain) Resumption(end batch.Edge) batch.Position {
 	reached := max(end.Position, c.Trim, c.LostTo)

@@ -54,7 +54,7 @@ func (s *Store) show(name string, stored *chain.Chain) {
 	switch {
 	case stored == nil:
 		delete(s.chains, name)
-	case h != nil && stored.Open().ID == h.From && !stored.Open().Contested:
+	case h != nil && stored.Open().ID == h.From && !stored.GaveUp(h):
 		s.unrecorded[name], s.chains[name] = unrecorded{h, stored}, stored.After(h)
 	default:
 		s.chains[name] = stored

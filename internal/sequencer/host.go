@@ -113,6 +113,11 @@ func (h *Host) arrange(log *virtuallog.Log) {
 			r.open = first
 			r.following = h.Go(func(t *loop.Task) { _ = first.start(t, r, log) })
 		}
+		// A node that was cut off may have followed a successor that an operator has given up since, and
+		// the segment that replaced it has the same number. So no follower takes its table across a gap.
+		if r.open == nil && r.ledger.table != nil && r.ledger.table.Tail < c.LostTo {
+			r.ledger = new(ledger)
+		}
 	}
 	if r.successor != nil && (r.successor.Segment.ID != c.SuccessorID() || log.Deleted) {
 		r.successor.retire()

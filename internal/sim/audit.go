@@ -126,7 +126,10 @@ func (a *auditor) chainChanged(name string) {
 		}
 	}
 	if c.Open().ID != old.Open().ID {
-		a.sealed(log, c.Segment(old.Open().Number))
+		was := c.Segment(old.Open().Number)
+		if log.forfeited = was.Forfeit != nil && *was.End == *was.Forfeit; !log.forfeited {
+			a.sealed(log, was)
+		}
 		a.opened(log)
 	}
 }
