@@ -31,11 +31,12 @@ type holding struct {
 }
 
 // holdings lists those of this node's copies, under any identity, that keep accepts.
+// A successor's count too: it takes appends before the chain shows it as open.
 func (k *Keeper) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
 	var found []holding
 	seen := 0
 	for _, w := range k.allWards() {
-		for s := range w.Chain.Segments.All() {
+		for s := range w.Chain.All() {
 			seen++
 			t.Breathe(seen)
 			for _, p := range s.Placements() {

@@ -10,6 +10,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -181,5 +184,102 @@ func TestASealThatDoesNothingIsReportedAtTheFirstSwap(t *testing.T) {
 		s.swapTo("quorum")
 		s.soon(time.Second, "the seal is reported", func() bool { return len(s.n1.node.engine.Controller.Problems()) == 1 })
 		s.n1.kill()
+	})
+}
+
+func TestANodeThatClearsItsFolderKeepsASuccessorsCopy(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		// It has had a new identity, and the store has not heard that it cleared its folder then.
+		_, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (any, error) {
+			return nil, n.engine.Store.UpdateNode(t, "n3", func(n *metastore.Node) error { n.Swept = 1; return nil })
+		})
+		s.succeed(err)
+		members := s.chain().Successor.Placement.Members
+		own := members[slices.IndexFunc(members, func(m loglet.Member) bool { return m.Node == "n3" })]
+		s.drop(func(m *message) bool {
+			return m.from == "n2" && (m.to == storeName || m.method == "sequencer.announce")
+		})
+		s.drop(messages("sequencer.progress", "", "n2"))
+		s.n1.cutPower()
+		s.write(s.n2)
+
+		s.n3.kill()
+		s.n3.start()
+		s.soon(10*time.Second, "n3 has cleared its folder", func() bool {
+			n, _ := s.audit.truth.Node("n3")
+			return n.Swept == n.Disk
+		})
+		s.expect(len(s.n3.durable(own.Copy)) > 0, "n3 has deleted its copy of an acknowledged entry")
+	})
+}
+
+func TestAStandbyTakesOverLongAfterItsSuccessorWasPrepared(t *testing.T) {
+	tell(t, setting{large: true}, func(s *story) {
+		s.wait(70 * time.Second) // The replicas have removed its empty files by now.
+		s.drop(across(storeName))
+		s.n1.cutPower()
+		s.expect(s.write(s.n2).position() == 1, "the append is not at the tail")
+	})
+}
+
+// onlyHandsOver keeps all nodes but one from writing to the store, and from hearing how far that one has got.
+func (s *story) onlyHandsOver(heir *machine) (release func()) {
+	s.drop(func(m *message) bool { return m.method == "sequencer.progress" || m.method == "sequencer.announce" })
+	return s.hold(func(m *message) bool { return m.to == storeName && m.from != heir.name })
+}
+
+func TestABeginThatIsFoundAfterItsSuccessorWasReplacedIsNotRecorded(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		heir, first := s.standby(), s.chain().Successor
+		release := s.onlyHandsOver(heir)
+		s.drop(func(m *message) bool { return m.method == "sequencer.close" && m.from != heir.name })
+		s.drop(messages("quorum.seal", heir.name, "n1"))
+		commit := s.hold(messages("quorum.append.reply", "", heir.name))
+		s.n1.cutPower()
+		a := s.send(heir)
+		s.soon(time.Second, "the begin is out", func() bool { return len(s.audit.dossiers[first.Placement.ID].batches) > 0 })
+		s.wait(20 * time.Millisecond)
+
+		// n2's seal finds the begin. The heir, for which it never committed, closes that successor as empty and records another.
+		sealer := s.inBackground(func(t *loop.Task) error {
+			_, err := askLog(t, s.client, s.n2, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (bool, error) {
+				return n.engine.Controller.EndSuccessor(t, log)
+			})
+			return err
+		})
+		s.drop(func(m *message) bool { return m.method == "metastore.hint" })
+		s.soon(10*time.Second, "the successor is replaced", func() bool { return s.chain().SuccessorID() != first.ID })
+		s.soon(time.Second, "the heir has heard", func() bool { return heir.node.engine.Store.Chain(s.name).SuccessorID() != first.ID })
+		s.drop(messages("", heir.name, storeName))
+		commit()
+		s.awaitAnswer(a)
+		s.expect(sealer.Running(), "n2 is not waiting to record what it found")
+
+		release()
+		s.awaitSegment(1)
+		s.expect(s.chain().Segment(1).ID != first.ID, "the chain has the successor that was replaced")
+	})
+}
+
+func TestAFailedTakeoverForgetsTheBatchesThatOnlyItsSealFound(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		heir, first := s.standby(), s.chain().Successor
+		s.onlyHandsOver(heir)
+		s.drop(messages("quorum.append.reply", "", "n1"))
+		ghost := s.send(s.n1) // It is on every replica, and n1 never hears so.
+		ghost.task.Cancel()
+		closes := func(m *message) bool { return strings.HasPrefix(m.method, "sequencer.close") }
+		s.drop(func(m *message) bool { return across("n1")(m) && !closes(m) })
+		allowClose, allowAppends := s.drop(func(m *message) bool { return across("n1")(m) && closes(m) }), s.drop(messages("quorum.append", heir.name, ""))
+		a := s.send(heir)
+		s.soon(time.Second, "the begin is out", func() bool { return len(s.audit.dossiers[first.Placement.ID].batches) > 0 })
+
+		// The second attempt has n1's word in place of a seal, and that leaves the batch out.
+		s.drop(messages("quorum.seal", heir.name, ""))
+		allowClose()
+		s.soon(10*time.Second, "the successor is replaced", func() bool { return s.chain().SuccessorID() != first.ID })
+		allowAppends()
+		s.soon(10*time.Second, "the append has its answer", a.answered)
+		s.expect(a.position() == 1, "the append is at position %d", a.position())
 	})
 }
