@@ -144,6 +144,8 @@ type checker struct {
 	// contents has every position below it.
 	tail     uint64
 	complete bool
+	// tailIsCut is set if only reads that asked to stop at tail got that far. Such a read may end inside a batch.
+	tailIsCut bool
 	// trims has those that asked for more than any before them, in order.
 	trims []trim
 }

@@ -103,7 +103,7 @@ func (c *checker) checkContents() {
 	for id, a := range c.appends.all() {
 		start := c.starts[id]
 		for i := uint64(0); start != nowhere && i < uint64(a.Entries); i++ {
-			if there := c.at(start + i); start+i >= c.tail || there != noEntry && there != entryOf(AppendID(id), i) {
+			if there := c.at(start + i); start+i >= c.tail && !c.tailIsCut || there != noEntry && there != entryOf(AppendID(id), i) {
 				c.fail(WholeEntries, a.Began, "append %d is at position %d without its entry %d", id, start, i)
 				break
 			}

@@ -33,12 +33,17 @@ func (c *checker) traceTail() {
 			heard(t.Ended, t.Tail)
 		}
 	}
-	for _, got := range c.chunks.all() {
-		heard(got.At, got.Position+got.Count)
-	}
 	for _, s := range c.Segments {
 		heard(s.Ended, max(s.Start, s.End))
 	}
+	uncut := c.tail
+	for _, got := range c.chunks.all() {
+		end := got.Position + got.Count
+		if heard(got.At, end); end != c.Reads[got.Read].To {
+			uncut = max(uncut, end)
+		}
+	}
+	c.tailIsCut = c.tail > uncut
 	for p := c.tail; p > 0; p-- {
 		c.reached[p-1] = min(c.reached[p-1], c.reached[p])
 	}
