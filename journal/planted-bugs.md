@@ -74,6 +74,35 @@ These were run after the deduplication table was replaced, without the model. Th
 At first the stories and `verify` missed `forgotten-writer-is-new`, and `verify` missed `full-table-evicts-writers`. The story's writer was born at zero,
 which expires in any case, and `verify` never paused before a retry. Those two rows are from after both were fixed.
 
+## The prepared successor
+
+These had 200 seeds and no `verify`. The last four are bugs that a review found in the handover and the rebuild, put back. They and the two
+marked rows were run against the new stories alone.
+
+| Bug | Model | Seeds | Stories |
+|---|---|---|---|
+| `close-does-not-stop` | fixed position | seed 4, audit | 3 |
+| `successor-replaced-unsealed` | fixed position | seed 12, service resumes | 7 |
+| `lost-successor-is-empty` | fixed position | missed | 1 |
+| `begin-is-dropped` | fixed position | seed 12, audit | 4 |
+| `write-ignores-the-successor` | fixed position | seed 42, audit | 1 |
+| `record-ignores-the-successor` * | fixed position | missed | 1 |
+| `handover-shown-before-begin` | fixed position | seed 1, audit | 92 |
+| `tail-before-begin` | fixed position | seed 188, audit | missed |
+| `begin-during-seal` | durable | seed 12, audit | 2 |
+| `table-past-the-end` * | no silent drop | missed | 2 |
+| `part-of-a-checkpoint-is-empty` | fixed position | missed | 1 |
+| `part-of-a-checkpoint-is-whole` | – | missed | 1 |
+| `loss-keeps-what-is-contested` | fixed position | missed | 1 |
+| `chain-asks-no-successor` | – | seed 42, no ghost after a seal | 1 |
+| `loss-hides-the-next-handover` | – | – | 3 |
+| `table-crosses-a-gap` | – | – | 1 |
+| `sweep-deletes-a-successor` | – | – | 1 |
+| `edition-outlives-a-rebuild` | – | – | 1 |
+
+The two marked bugs at first got through the seeds and the stories. Each needs a takeover whose begin stalls, and then a second attempt that ends
+the same segment differently. They have stories now. The seeds accept a loss only after a restore, so they never give up a successor.
+
 ## Holes that this closed
 
 The first round had 32 bugs, and four got through both 2,000 seeds and the stories.

@@ -41,3 +41,9 @@ a standby that was cut off or stalled does not act on an old silence. Heavy writ
 - An accepted loss at first dropped a successor that could not be reached, so a loss accepted on a node that was cut off gave up entries that were safe. The successor is now only marked, and is dropped when a handover cannot end it.
 - I let a node act on its own word if the standby had only just been lost. A node that was back from a cut then took a healthy log. Gateways now watch the standby together with the sequencer instead.
 - A prepared file leaked when its log was deleted during the compare-and-swap.
+
+A review then compared the code with the model, and found three faults in what the model leaves out. Each has a story.
+
+- After an operator had given up a successor, nodes ignored every handover from that segment, the next successor's too. That one took over, was never recorded, and the log stayed down. No test had accepted such a loss and then appended.
+- A node that had run the successor that was given up kept its writers' table, and could follow the replacement, which has the same number. It panicked when it next took over.
+- A node that clears its folder of unnamed copies took a successor's copy for one, and deleted acknowledged entries of a handover that was not yet recorded.

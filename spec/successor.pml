@@ -1,6 +1,6 @@
 /*
  * A log whose next segment is recorded ahead of time, so that a handover does not
- * wait for the metadata store. The code does not follow this model yet.
+ * wait for the metadata store. The code is the variant with ONE_SUCCESSOR and DRAIN.
  *
  * The chain names an open segment and up to two successors: a planned one and the
  * standby's. Each has a placement and one run (an incarnation of a node) that may write

@@ -97,42 +97,54 @@ var bugs = []bug{
 	}},
 
 	// The successor. Each is a variant that the model refutes.
-	{"successor-replaced-unsealed", "REPLACE_UNSEALED", []edit{
+	{"successor-replaced-unsealed", "BUG=REPLACE_UNSEALED", []edit{
 		{handover, "	before, s := log.Chain, log.Chain.Successor\n	if s == nil {", "before, s := log.Chain, log.Chain.Successor\nif s == nil || s.Sequencer != c.Name {"},
 	}},
-	{"lost-successor-is-empty", "LOST_IS_EMPTY", []edit{
+	{"lost-successor-is-empty", "BUG=LOST_IS_EMPTY", []edit{
 		{handover, " && replaced.Forfeit != nil\n		if err == nil || forfeited {", " && replaced.Forfeit != nil\nif err == nil || errors.Is(err, errUnended) {"},
 	}},
-	{"begin-is-dropped", "TESTS_FINAL_BEGIN", []edit{
+	{"begin-is-dropped", "BUG=TESTS_FINAL_BEGIN", []edit{
 		{handover, "} else if end.Offset == 0 {", "} else if end.Offset >= 0 {"},
 	}},
-	{"write-ignores-the-successor", "WRITE_IGNORES_SUCCESSORS", []edit{
+	{"write-ignores-the-successor", "BUG=WRITE_IGNORES_SUCCESSORS", []edit{
 		{"internal/chain/successor.go", " || c.SuccessorID() != replaced.Identity()", ""},
 	}},
-	{"record-ignores-the-successor", "RECORD_UNNAMED", []edit{
+	{"record-ignores-the-successor", "BUG=RECORD_UNNAMED", []edit{
 		{"internal/chain/successor.go", "if c.SuccessorID() != h.Next.ID {", "if false {"},
 	}},
-	{"handover-shown-before-begin", "RESEND_BEFORE_BEGIN", []edit{
+	{"handover-shown-before-begin", "BUG=RESEND_BEFORE_BEGIN", []edit{
 		{"internal/virtuallog/handover.go", "case committed:", "case committed || true:"},
 	}},
-	{"tail-before-begin", "TAIL_BEFORE_BEGIN", []edit{
+	{"tail-before-begin", "BUG=TAIL_BEFORE_BEGIN", []edit{
 		{mark, " || s.Started.IsZero() {", " || s.protocol == nil {"},
 	}},
-	{"begin-during-seal", "BEGIN_DURING_SEAL", []edit{
+	{"begin-during-seal", "BUG=BEGIN_DURING_SEAL", []edit{
 		{seal, "	if err := q.repair(t, p, reports, floor, tail); err != nil {", "q.endpoint.Go(func(t *loop.Task) { _ = q.repair(t, p, reports, floor, tail) })\nif err != nil {"},
 	}},
-	{"table-past-the-end", "TABLE_PAST_END", []edit{
+	{"table-past-the-end", "BUG=TABLE_PAST_END", []edit{
 		{"internal/sequencer/handover.go", "if s.stop(ErrClosed); undecided {", "if s.stop(ErrClosed); false {"},
 		{"internal/sequencer/ledger.go", " && l.at.Compare(end) <= 0", ""},
 	}},
-	{"part-of-a-checkpoint-is-empty", "PART_IS_EMPTY", []edit{
+	{"part-of-a-checkpoint-is-empty", "BUG=PART_IS_EMPTY", []edit{
 		{"internal/virtuallog/log.go", "	return last[0].End(), nil", "if last[0].End().Partial { return s.Beginning(), nil }\nreturn last[0].End(), nil"},
 	}},
 	{"part-of-a-checkpoint-is-whole", "", []edit{
 		{"internal/batch/batch.go", "return e.Offset > 0 && !e.Partial", "return e.Offset > 0"},
 	}},
-	{"loss-keeps-what-is-contested", "LOSS_KEEPS_SEALED_TAIL", []edit{
+	{"loss-keeps-what-is-contested", "BUG=LOSS_KEEPS_SEALED_TAIL", []edit{
 		{"internal/keeper/loss.go", "} else if contested {", "} else if false {"},
+	}},
+	{"loss-hides-the-next-handover", "", []edit{
+		{"internal/chain/loss.go", " && c.SuccessorID() != h.Next.ID", ""},
+	}},
+	{"table-crosses-a-gap", "", []edit{
+		{"internal/sequencer/host.go", "r.ledger.table.Tail < c.LostTo", "false"},
+	}},
+	{"sweep-deletes-a-successor", "", []edit{
+		{"internal/keeper/scrub.go", "w.Chain.All()", "w.Chain.Segments.All()"},
+	}},
+	{"edition-outlives-a-rebuild", "", []edit{
+		{"internal/metastore/rebuilt.go", "segment.End != nil && len(segment.Placements()) > 0", "false"},
 	}},
 	{"chain-asks-no-successor", "", []edit{
 		{"internal/engine/logs.go", "return log, err == nil, nil", "return log, true, nil"},
