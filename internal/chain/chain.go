@@ -46,6 +46,8 @@ type Head struct {
 	Trim     batch.Position `json:"trim"`
 	TrimWish batch.Position `json:"trim_wish"`
 	Overrule batch.Position `json:"overrule,omitempty"`
+	// TrimAsked is the part of TrimWish that a client has asked for, which outlasts a change of policy.
+	TrimAsked batch.Position `json:"trim_asked,omitempty"`
 
 	Policy Policy `json:"policy,omitzero"`
 	// Goal is where an operator last asked the older segments to go.

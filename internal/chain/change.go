@@ -107,11 +107,11 @@ func (c *Chain) Amend(s *Segment, edit func(*Segment)) *Change {
 
 // WishTrim asks for the log to be trimmed to p, which must not be beyond the tail, as soon as its cursors allow.
 func (c *Chain) WishTrim(p batch.Position) *Change {
-	if p <= c.TrimWish {
+	if p <= max(c.Trim, c.TrimAsked) {
 		return nil
 	}
 	change := &Change{Head: c.Head}
-	change.Head.TrimWish = p
+	change.Head.TrimWish, change.Head.TrimAsked = max(c.TrimWish, p), p
 	return change
 }
 

@@ -44,12 +44,19 @@ func (p Policy) Check() error {
 }
 
 // SetPolicy replaces the policy.
+//
+// An operator sets too low a limit, and raises it again while a cursor still holds the
+// entries. They must not go when the cursor moves. So what the old limits wished away and
+// have not yet trimmed is withdrawn, and [Chain.Retain] starts again from the new ones.
 func (c *Chain) SetPolicy(p Policy) *Change {
 	if c.Policy == p {
 		return nil
 	}
 	change := &Change{Head: c.Head}
 	change.Head.Policy = p
+	if p.Retain != c.Policy.Retain || p.Cursors != c.Policy.Cursors {
+		change.Head.TrimWish, change.Head.Overrule = max(c.Trim, c.TrimAsked), 0
+	}
 	return change
 }
 

@@ -25,7 +25,8 @@ The policy acts on whole segments, so a log keeps somewhat more than it says.
 Cursors hold back all trimming, the policy's too, unless they are given a limit.
 
 If the log is already beyond a new limit, the command says what would be trimmed,
-and changes nothing without --yes.`,
+and changes nothing without --yes. Raising a limit again saves whatever a cursor
+has held back meanwhile.`,
 		Example: `  switchyard log policy orders --retain-bytes 2TB --retain-age 168h
   switchyard log policy orders --cursor-age 48h
   switchyard log policy orders --archive-to s3://bucket/orders --archive-after 24h`,

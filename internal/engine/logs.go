@@ -83,7 +83,7 @@ func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Posit
 		floor, err = e.Keeper.Release(t, log)
 	}
 	if err == nil {
-		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(floor), nil })
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(min(floor, c.TrimWish)), nil })
 	}
 	if err != nil {
 		return 0, err

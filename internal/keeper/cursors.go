@@ -160,7 +160,7 @@ func (k *Keeper) followCursors(t *loop.Task, w *ward) error {
 	if err != nil {
 		return err
 	}
-	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.TrimBefore(floor) })
+	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.TrimBefore(min(floor, c.TrimWish)) }) // The policy may have changed meanwhile.
 }
 
 // forgetCursors removes the cursors of the logs that have been deleted.

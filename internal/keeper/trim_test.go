@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/keeper"
 )
@@ -63,6 +64,29 @@ func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing
 		require.Equal(t, 28, trimPoint(chain.Policy{Retain: retain}))
 		r.awaitTidy()
 	})
+}
+
+// An operator types the wrong limit, and puts it right while a cursor still holds the entries.
+func TestWhatACursorSavedFromAWrongPolicyIsKeptOnceThatIsUndone(t *testing.T) {
+	for _, asked := range []int{0, 9} {
+		t.Run(fmt.Sprint("with a trim to ", asked), func(t *testing.T) {
+			story(t, keeper.Options{}, nodes(3), func(r *rig) {
+				r.create(chain.Layout{})
+				require.NoError(t, r.home().SetCursor(r.Task, theLog, "slow", 5))
+				r.grow(10, 4)
+				require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: 1}}))
+				r.Sleep(5 * time.Second)
+				_, err := r.home().Trim(r.Task, theLog, batch.Position(asked))
+				require.NoError(t, err)
+
+				require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{}))
+				require.NoError(t, r.home().SetCursor(r.Task, theLog, "slow", 40))
+				r.Sleep(5 * time.Second)
+				require.EqualValues(t, max(5, asked), r.chain().Trim)
+				r.requireReadable()
+			})
+		})
+	}
 }
 
 // A disk pads each write to whole blocks, and here every append is a write of its own.

@@ -133,7 +133,7 @@ func (w *walk) makeHead(last *chain.Segment) {
 	for _, note := range w.notes {
 		h.Trim, h.LostTo = max(h.Trim, note.Trim), max(h.LostTo, note.LostTo)
 	}
-	h.ID, h.TrimWish, h.Overrule = w.id, h.Trim, 0
+	h.ID, h.TrimWish, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
 	if w.known == nil || !w.known.Hold.Surveyed {
 		h.Wish, h.TrimPaused = nil, true
 	}
