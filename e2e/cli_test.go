@@ -102,6 +102,16 @@ func TestTheAppendCommand(t *testing.T) {
 		require.Equal(t, "a\nb\nother\nc\n", sy.ok("read", log))
 	})
 
+	run("a-name-used-for-another-input", func(t *testing.T, sy command, log string) {
+		require.Equal(t, "0\n1\n", sy.with("a\nb\n").ok("append", log, "--writer", "w"))
+		require.Contains(t, sy.with("A\nB\nC\nD\n").fails("append", log, "--writer", "w"), "line 1")
+		require.Equal(t, "2\n", sy.with("end").ok("append", log))
+	})
+
+	run("an-empty-name", func(t *testing.T, sy command, log string) {
+		require.Contains(t, sy.with("a").fails("append", log, "--writer", ""), "--writer")
+	})
+
 	run("a-long-input-twice", func(t *testing.T, sy command, log string) {
 		var lines strings.Builder
 		for i := range 3 * api.MaxUnanswered {

@@ -47,6 +47,8 @@ With --expect-tail, each line must land right after the one before.`,
 		var options []client.WriterOption
 		if *name != "" {
 			options = append(options, client.Named(*name, *sequence))
+		} else if cmd.Flags().Changed("writer") { // A script with an unset variable would run again, and land twice.
+			return withHelpHint(cmd, errors.New("--writer needs a name"))
 		} else if cmd.Flags().Changed("sequence") {
 			return withHelpHint(cmd, errors.New("--sequence needs --writer"))
 		} else if cmd.Flags().Changed("birth") {

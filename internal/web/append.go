@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/switchyard-log/switchyard/api"
 )
 
@@ -29,12 +31,18 @@ func appendEntries(c *call) (any, error) {
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, malformed(errors.New("more follows the first object"))
 	}
+	// The decoder has taken the last of two fields with one name, and U+FFFD for half of a surrogate pair.
+	if err := jsontext.NewDecoder(bytes.NewBuffer(c.body)).SkipValue(); err != nil {
+		return nil, malformed(err)
+	}
 	req := &api.AppendRequest{Log: c.log(), Settled: body.Settled, Batch: &api.Batch{
 		Entries: body.Entries, ExpectTail: body.ExpectTail, Fence: body.Fence, Generation: body.Generation,
 	}}
 	switch key, named := c.Header.Get("Idempotency-Key"), body.Writer != ""; {
 	case body.Entries == nil:
 		return nil, api.Errorf(api.Error_INVALID, `an append needs "entries"`)
+	case key == "" && c.Header.Values("Idempotency-Key") != nil: // Its sender would retry, and land twice.
+		return nil, api.Errorf(api.Error_INVALID, "the Idempotency-Key is empty")
 	case named != (body.Sequence != nil) || (body.Birth != nil || body.Settled > 0) && !named:
 		return nil, api.Errorf(api.Error_INVALID, `a token needs both "writer" and "sequence"`)
 	case named && key != "":
