@@ -27,6 +27,8 @@ At first the bookmark moved only with commands, and an idle replica restored a s
 - **Collection needs no lock.** A piece's name has the position of the snapshot that wrote it, and only pieces from before the oldest kept snapshot are deleted. A writer that is overtaken during its upload gives up,
   since the pieces that it reused may be gone.
 - **The last writer gets a head start of a second** at the next turn. With turns taken at random, each LSM tree's snapshot would be compared with another replica's tables, and share almost nothing.
+  At first a replica that had waited claimed whichever turn was due by then, so on a busy log the writer changed every few turns. The wait now belongs to one turn, and includes
+  twenty tail checks, because on a starved machine the last writer needed more than a second to come to its claim.
 
 ## The adapter for hashicorp/raft
 

@@ -19,6 +19,8 @@ var ErrWrongState = errors.New("the state machine's own state does not fit the l
 // A point says how far a state has come. It is the same on all replicas that are
 // at one position.
 type point struct {
+	// LogID tells the log from all others, and from an earlier one with its name.
+	LogID uint64
 	// Position is the first that has not been applied.
 	Position uint64
 	// History is a rolling hash of the commands and corrections before it.
@@ -79,11 +81,14 @@ func (r *Replica[R]) reopen(ctx context.Context) (bool, error) {
 	return true, nil
 }
 
-// checkOrigin refuses a state of another log, or of an earlier one with the same
-// name, provided that the log still has the last entry that the state covers.
+// checkOrigin refuses a state of another log. It also refuses one that ends with
+// another entry than the log has there, if the log still has any.
 func (r *Replica[R]) checkOrigin(ctx context.Context, p point, refusal error) error {
 	if p.Position == 0 {
 		return nil
+	}
+	if p.LogID != r.logID {
+		return fmt.Errorf("%w: it comes from another log", refusal)
 	}
 	for e, err := range r.config.Log.Read(ctx, client.From(p.Position-1), client.To(p.Position)) {
 		switch {

@@ -96,9 +96,9 @@ type Replica[R any] struct {
 	saved atomic.Uint64
 	// snapshotting holds a value while the replica tries to take a snapshot.
 	snapshotting chan struct{}
-	// incumbent says that the last turn was this replica's, and gave a snapshot.
-	incumbent atomic.Bool
-	hashed    hashedFiles
+	// ownTurn is where the last turn began in which this replica wrote the snapshot.
+	ownTurn atomic.Uint64
+	hashed  hashedFiles
 
 	ctx     context.Context // ends, with the reason, when the replica stops
 	stop    context.CancelCauseFunc
@@ -170,7 +170,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 }
 
 func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) error {
-	r.born, r.logID = bounds.Tail, bounds.LogId
+	r.born, r.logID, r.LogID = bounds.Tail, bounds.LogId, bounds.LogId
 	if err := r.resume(ctx, bounds.TrimPoint); err != nil {
 		return err
 	}

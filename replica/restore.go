@@ -80,7 +80,7 @@ func (r *Replica[R]) restoreOrReset(ctx context.Context, least uint64) error {
 		r.spoiled = err
 		return fmt.Errorf("reset the state machine: %w", err)
 	}
-	r.startFrom(point{})
+	r.startFrom(point{LogID: r.logID})
 	return nil
 }
 

@@ -21,7 +21,7 @@ var errNotMyTurn = errors.New("another replica is taking the snapshot")
 // beyond the ReportInterval that it may have to wait in any case.
 const confirmTimeout = 10 * time.Second
 
-const snapshotFormat = 3
+const snapshotFormat = 4
 
 // A snapshot is a header, the list of its files in JSON, and then the state machine's
 // bytes, all in frames.
@@ -85,10 +85,11 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 	}
 	// Two wrong replicas may agree before two right ones have spoken, so it takes a
 	// majority of the most replicas that have reported lately. If some of those have
-	// gone, they get a ReportInterval, and then those that did report decide.
+	// gone, they get a ReportInterval, and then those that did report decide. That holds
+	// for a SingleReplica too, whose operator may have added others and forgotten the setting.
 	err = r.awaitReports(ctx, trust, func(waited bool) bool {
 		c := a.check
-		return c.reported && (r.config.SingleReplica || c.For > 1 && (waited || 2*c.For > r.Checks.turnout()))
+		return c.reported && (c.For > 1 || r.config.SingleReplica) && (waited || 2*c.For > r.Checks.turnout())
 	})
 	if err != nil {
 		return 0, err
@@ -100,7 +101,7 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 		r.saved.Store(before)
 		return 0, err
 	}
-	r.incumbent.Store(true)
+	r.ownTurn.Store(a.Point.Position)
 	if err := stillSound(); err != nil {
 		return 0, err
 	}
@@ -140,7 +141,11 @@ func (r *Replica[R]) mayWrite(trust context.Context) error {
 // awaitReports waits until the replica may write and the reports are enough, and
 // fails if it may not. A tie is no failure while the reports to break it may yet come.
 func (r *Replica[R]) awaitReports(ctx, trust context.Context, enough func(waited bool) bool) error {
-	patience, timeout := time.NewTimer(r.config.ReportInterval), (<-chan time.Time)(nil)
+	interval := r.config.ReportInterval
+	if r.config.SingleReplica { // It may be set to check seldom, having nobody to compare with.
+		interval = min(interval, DefaultReportInterval)
+	}
+	patience, timeout := time.NewTimer(interval), (<-chan time.Time)(nil)
 	defer patience.Stop()
 	for waited := false; ; {
 		r.mu.RLock()
@@ -170,6 +175,9 @@ func (r *Replica[R]) awaitReports(ctx, trust context.Context, enough func(waited
 func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) error {
 	if c.err != nil {
 		return c.err
+	}
+	if _, err := r.ownSnapshots(ctx); err != nil {
+		return err
 	}
 	began := time.Now()
 	u, err := r.upload(ctx, c.image.Dir, c.Point.Position)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -216,6 +217,44 @@ func TestSnapshotOfAnotherLogIsRefused(t *testing.T) {
 	}
 }
 
+// Both start while the store is empty, so neither finds the other's snapshots at its start.
+func TestTwoDatabasesThatAreGivenOneStoreLoseNothing(t *testing.T) {
+	t.Parallel()
+	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SingleReplica: true, Trim: true}
+	first, second := newDatabase(t, cluster, config), newDatabase(t, cluster, config)
+	a, b := first.start(new(tally)), second.start(new(tally))
+	for range 2 {
+		a.add(3)
+		a.snapshot()
+	}
+	for range 2 {
+		b.add(50)
+		_, err := b.Snapshot(second.ctx)
+		assert.ErrorIs(t, err, replica.ErrWrongSnapshot)
+	}
+	require.Equal(t, 6, first.start(new(tally)).count())
+	require.Zero(t, second.trimAll())
+}
+
+func TestSnapshotOfAnotherLogIsRefusedWhereTheLogIsTrimmedToIt(t *testing.T) {
+	t.Parallel()
+	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SingleReplica: true}
+	m := newDatabase(t, cluster, config).start(new(tally))
+	m.add(3)
+	position := m.snapshot()
+
+	other := newDatabase(t, cluster, replica.Config{})
+	other.start(new(tally)).add(int(position))
+	_, err := other.config.Log.Trim(other.ctx, position)
+	require.NoError(t, err)
+	other.config.Snapshots = config.Snapshots
+	r, err := replica.Start(other.ctx, new(tally), other.config)
+	if err == nil {
+		r.Close()
+	}
+	require.ErrorIs(t, err, replica.ErrWrongSnapshot)
+}
+
 func TestReplicasTakeTurnsToSnapshot(t *testing.T) {
 	t.Parallel()
 	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SnapshotBytes: 1000})
@@ -251,4 +290,26 @@ func TestAReplicaOfADeletedLogDoesNotReadByItsSuccessorsTail(t *testing.T) {
 	require.NoError(t, db.cluster.DeleteLog(db.ctx, name))
 	require.NoError(t, db.cluster.CreateLog(db.ctx, name, nil))
 	require.ErrorIs(t, m.Read(db.ctx, func() { t.Error("a read ran on the deleted database") }), client.ErrNoSuchLog)
+}
+
+// The turns here go on for several head starts, so the others' waits end in the middle of later turns.
+func TestAHeadStartHoldsForEachTurn(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
+	writers := make(chan string, 100)
+	var members []member
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		members = append(members, db.startDisk(name, &disk{tally: &tally{onWriting: func() { writers <- name }}}))
+	}
+	last := ""
+	for began := time.Now(); time.Since(began) < 4*time.Second; {
+		due := time.Now()
+		_, err := members[0].Propose(db.ctx, make([]byte, 1000))
+		require.NoError(t, err)
+		writer := <-writers
+		if writer != last {
+			require.GreaterOrEqual(t, time.Since(due), time.Second, "%s took the turn without waiting for %q", writer, last)
+		}
+		last = writer
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -21,7 +22,7 @@ const (
 
 // release lets go of the snapshots, and of the log, before the oldest snapshot kept.
 func (r *Replica[R]) release(ctx context.Context) error {
-	positions, err := r.snapshots(ctx)
+	positions, err := r.ownSnapshots(ctx)
 	if err != nil {
 		return err
 	}
@@ -55,6 +56,29 @@ func oldestKept(positions []uint64) uint64 {
 		return 0
 	}
 	return positions[min(len(positions), kept)-1]
+}
+
+// ownSnapshots is snapshots for a replica that is about to change the store, or to trim.
+//
+// Two databases that are given one empty store both start. Each would then delete the
+// other's snapshots, and trim its log behind snapshots that it cannot restore. So a
+// store that has any snapshot of another log is left alone.
+func (r *Replica[R]) ownSnapshots(ctx context.Context) ([]uint64, error) {
+	positions, err := r.snapshots(ctx)
+	for _, position := range positions {
+		name := fmt.Sprintf(snapshotName, position)
+		h, source, err := r.open(ctx, name)
+		switch {
+		case errors.Is(err, errDamaged), errors.Is(err, blob.ErrNotFound), errors.Is(err, ErrWrongSnapshot):
+			continue // No database can restore it.
+		case err != nil:
+			return nil, fmt.Errorf("look at %s: %w", name, err)
+		}
+		if source.body.Close(); h.Point.LogID != r.logID {
+			return nil, fmt.Errorf("%w: %s comes from another log: give each database a store of its own", ErrWrongSnapshot, name)
+		}
+	}
+	return positions, err
 }
 
 // snapshots lists the positions of the snapshots, newest first.

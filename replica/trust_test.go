@@ -109,11 +109,10 @@ func TestInATieNobodySnapshotsUntilAnotherReplicaBreaksIt(t *testing.T) {
 				right, wrong = append(right, db.start(new(tally))), append(wrong, db.start(fullAt(5)))
 			}
 			right[0].add(1)
-			db.await("all have reported on one check", func() bool {
-				before := db.tail()
-				right[0].snapshot()
-				return db.tail() > before+uint64(2*side)
-			})
+			right[0].snapshot()
+			for _, m := range []member{right[0], wrong[0]} {
+				db.await("all have reported on one check", func() bool { return m.Supporters() == 2*side })
+			}
 			confirmed := db.snapshotCount()
 			right[0].add(19)
 
@@ -122,6 +121,8 @@ func TestInATieNobodySnapshotsUntilAnotherReplicaBreaksIt(t *testing.T) {
 				require.Error(t, err)
 				db.await("a tie", func() bool { return m.Status().Disputed && m.Trust().Err() == nil })
 			}
+			// Reports land one by one, and a replica that has heard two opponents and not yet its ally must be silent.
+			db.await("its ally has reported", func() bool { return right[0].Supporters() == side })
 			require.Equal(t, 20, right[0].count())
 			for _, m := range wrong {
 				m.Close()
@@ -157,6 +158,28 @@ func TestALoneReplicaSnapshotsOnlyIfSetTo(t *testing.T) {
 
 	db.config.SingleReplica = true
 	require.Equal(t, db.startAs("alone", new(tally)).snapshot(), db.trimAll())
+}
+
+// An operator has added replicas to a single one, and has not changed its setting.
+func TestASingleReplicaThatHasHeardOthersWaitsForTheirReports(t *testing.T) {
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), ReportInterval: time.Hour})
+	gate := make(chan struct{})
+	defer close(gate)
+	for range 2 {
+		db.start(&tally{onApply: func() { <-gate }})
+	}
+	db.config.SingleReplica = true
+	wrong := db.start(fullAt(5))
+	wrong.snapshot()
+	db.await("all have reported on one check", func() bool { return wrong.Supporters() == 3 })
+
+	wrong.add(20)
+	soon, cancel := context.WithTimeout(db.ctx, time.Second)
+	defer cancel()
+	_, err := wrong.Snapshot(soon)
+	require.Error(t, err)
+	require.Equal(t, 1, db.snapshotCount())
 }
 
 func TestADigestOfAnotherVersionIsNotCompared(t *testing.T) {

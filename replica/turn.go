@@ -54,32 +54,53 @@ func (t *turn) claimed(position, madeAt uint64) (won bool) {
 func (r *Replica[R]) hearClaim(c claim) {
 	check := r.openCheck()
 	won := c.Cursor == r.config.Cursor && r.turn.claimed(r.Position-1, c.MadeAt)
-	if won {
-		r.incumbent.Store(false)
-	}
 	if a := r.attempt; won && c.Incarnation == r.proposals.proposer && a != nil && a.check == nil {
 		a.capture, a.check = r.capture(), check
 	}
 }
 
 func (r *Replica[R]) takeTurns() {
-	due := func() bool { return r.turn.due(&r.config, r.SnapshotSize) && r.mayWrite(r.Trust()) == nil }
 	for sleep.For(r.ctx, pollInterval) {
 		r.mu.RLock()
-		now := due()
+		began := r.turn.began
 		r.mu.RUnlock()
-		if !now {
-			continue
+		// A later turn does not count, since it has a head start of its own.
+		due := func() bool {
+			return r.turn.began == began && r.turn.due(&r.config, r.SnapshotSize) && r.mayWrite(r.Trust()) == nil
 		}
-		// Two replicas' files seldom have the same bytes, so snapshots of them are
-		// incremental only while one replica writes them all. It gets a head start.
-		if _, durable := r.machine.(Durable); durable && !r.incumbent.Load() {
-			sleep.For(r.ctx, min(r.config.ReportInterval, time.Second))
+		if !r.awaitHeadStart(began, due) {
+			continue
 		}
 		_, err := r.snapshot(r.ctx, due)
 		if err != nil && !errors.Is(err, errNotMyTurn) && r.ctx.Err() == nil {
 			r.config.Logger.Error("cannot take a snapshot; the log grows until one succeeds", "error", err)
 			sleep.For(r.ctx, time.Second)
+		}
+	}
+}
+
+// headStartRounds divides the head start. Each round includes a tail check, so a slow
+// log, which holds the last writer up, holds the others up too.
+const headStartRounds = 20
+
+// awaitHeadStart reports whether a snapshot is due, and still is once the last one's writer has had its chance.
+//
+// Two replicas' files seldom have the same bytes, so snapshots of them are
+// incremental only while one replica writes them all. It gets a head start.
+func (r *Replica[R]) awaitHeadStart(began uint64, due func() bool) bool {
+	rounds := 0
+	if _, durable := r.machine.(Durable); durable && (began == 0 || began != r.ownTurn.Load()) {
+		rounds = headStartRounds
+	}
+	for ; ; rounds-- {
+		r.mu.RLock()
+		still := due()
+		r.mu.RUnlock()
+		if !still || rounds == 0 {
+			return still
+		}
+		if !sleep.For(r.ctx, min(r.config.ReportInterval, time.Second)/headStartRounds) || r.Sync(r.ctx) != nil {
+			return false
 		}
 	}
 }

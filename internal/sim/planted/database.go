@@ -19,7 +19,7 @@ func init() {
 			{"replica/snapshot.go", "return c.reported && (", "return true || ("},
 		}},
 		{"silence-confirms-a-snapshot", "", []edit{
-			{"replica/snapshot.go", "c.For > 1 && (waited", "(waited"},
+			{"replica/snapshot.go", "(c.For > 1 || r.config.SingleReplica) && (waited", "(waited"},
 		}},
 		{"restart-clears-the-outvoted", "", []edit{
 			{"replica/bookmark.go", "b.Checks.essential()", "nil"},
