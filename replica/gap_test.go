@@ -50,6 +50,11 @@ func (db *fragile) secure() {
 	db.swap(&api.Layout{SegmentBytes: db.segmentBytes, Replicas: 3, Nodes: []string{"n1", "n2", "n3"}})
 }
 
+// moveOn seals what is on n4, and leaves it there alone. After secure, the cluster would soon make three copies of it.
+func (db *fragile) moveOn() {
+	db.swap(&api.Layout{Replicas: 1, Nodes: []string{"n1"}})
+}
+
 // lose kills n4, and accepts the loss of each segment that was there alone. There may
 // be several, since a segment can roll while it is exposed.
 func (db *fragile) lose() (lost [][2]uint64) {
@@ -167,10 +172,11 @@ func TestALossThatTheReplicasHavePassedCostsNothing(t *testing.T) {
 	a.add(3)
 	db.expose()
 	a.add(2)
-	db.secure()
+	db.moveOn()
 	b.add(2)
 	require.Equal(t, 7, a.count())
-	db.lose()
+	require.NotEmpty(t, db.lose())
+	db.secure()
 	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
 
 	trust := a.Trust()
@@ -185,10 +191,11 @@ func TestWhatFollowsALossIsKept(t *testing.T) {
 	m.add(3)
 	db.expose()
 	m.add(2)
-	db.secure()
+	db.moveOn()
 	m.add(4)
 	m.Close()
-	db.lose()
+	require.NotEmpty(t, db.lose())
+	db.secure()
 	db.nodes.Restart("n1", "n2", "n3")
 	db.requireAlike(7, db.start(new(tally)), db.start(new(tally)))
 }
