@@ -323,7 +323,7 @@ func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 	now := t.endpoint.Now()
 	if floor := minTimeout; p.Run == report.Run {
 		if p.watchedClosely > 0 {
-			floor = minCloseTimeout
+			floor = minTimeout / timeoutFactor // One long hiccup earns the ordinary timeout.
 		}
 		p.observe(p.silent, floor, now)
 	}

@@ -137,15 +137,14 @@ func TestACloselyWatchedNodeIsMissedSoonerUnlessItHasBeenLate(t *testing.T) {
 	})
 }
 
-// Each false alarm multiplies the timeout by timeoutFactor at most, so a long hiccup is learned in steps.
-func TestLongHiccupsOfACloselyWatchedNodeSoonStopRaisingAlarms(t *testing.T) {
+func TestLongHiccupsOfACloselyWatchedNodeRaiseOneAlarm(t *testing.T) {
 	story(t, func(p *pair) {
 		p.Every(tick, func() { p.a.WatchClosely("b") })
 		p.Sleep(time.Second)
 		for range 2 * halfLife / time.Second {
 			p.hiccup(80 * time.Millisecond)
 		}
-		if alarms := p.changes / 2; alarms > 3 {
+		if alarms := p.changes / 2; alarms > 1 {
 			t.Errorf("the hiccups raised %d false alarms", alarms)
 		}
 	})

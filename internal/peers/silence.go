@@ -32,7 +32,7 @@ func (e *estimator) timeout(floor time.Duration) time.Duration {
 }
 
 // observe takes note of a silence that an answer has ended. One that was far too long was an outage,
-// and says nothing of the next. Any other raises the timeout by timeoutFactor at most.
+// and says nothing of the next. Any other counts for no more than the timeout with this floor.
 func (e *estimator) observe(silence, floor time.Duration, now time.Time) {
 	if now.Sub(e.since) > halfLife {
 		e.longest, e.since = e.longest/2, now
