@@ -16,6 +16,7 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
+	"path"
 	"strings"
 )
 
@@ -65,6 +66,19 @@ func Open(ctx context.Context, location string) (Store, error) {
 func Check(location string) error {
 	_, err := parse(location)
 	return err
+}
+
+// Same reports whether two valid URLs are spellings of one store. It knows nothing of links or mounts.
+func Same(a, b string) bool {
+	var places [2][4]string
+	for i, location := range []string{a, b} {
+		u, err := parse(location)
+		if err != nil {
+			return false
+		}
+		places[i] = [...]string{u.Scheme, u.Host, path.Clean("/" + u.Path), strings.TrimRight(u.Query().Get("endpoint"), "/")}
+	}
+	return places[0] == places[1]
 }
 
 func parse(location string) (*url.URL, error) {

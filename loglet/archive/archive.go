@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -76,7 +75,7 @@ func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "%v", err)
 		}
 	}
-	if strings.TrimRight(p.Mirror, "/") == strings.TrimRight(p.Location, "/") {
+	if blob.Same(p.Location, p.Mirror) {
 		return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive cannot be its own mirror")
 	}
 	return p, nil

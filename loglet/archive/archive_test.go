@@ -70,3 +70,31 @@ func TestDamagedPart(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveIsNotItsOwnMirrorHoweverItIsSpelt(t *testing.T) {
+	n := startNode(t)
+	for _, c := range []struct {
+		location, mirror string
+		same             bool
+	}{
+		{"file:///mnt/a", "file:///mnt/a/", true},
+		{"file:///mnt/a", "file:/mnt//a", true},
+		{"file:///mnt/a", "file:///mnt/b/../a", true},
+		{"s3://bucket/a?region=r", "s3://bucket/a/?region=r", true},
+		{"s3://bucket?region=r&endpoint=http://e", "s3://bucket/?endpoint=http://e/&region=r", true},
+		{"s3://bucket/a", "s3://bucket/a?region=r", true},
+		{"s3://bucket/a", "s3://bucket/a?endpoint=http://e", false},
+		{"s3://bucket/a", "s3://other/a", false},
+		{"file:///mnt/a", "file:///mnt/b", false},
+		{"file:///", "", false},
+	} {
+		_, err := loop.Run(t.Context(), n.Loop, func(*loop.Task) (loglet.Placement, error) {
+			return n.Store.Place(loglet.Request{Location: c.location, Mirror: c.mirror})
+		})
+		if c.same {
+			require.ErrorContains(t, err, "its own mirror", "%+v", c)
+		} else {
+			require.NoError(t, err, "%+v", c)
+		}
+	}
+}
