@@ -42,8 +42,9 @@ a standby that was cut off or stalled does not act on an old silence. Heavy writ
 - I let a node act on its own word if the standby had only just been lost. A node that was back from a cut then took a healthy log. Gateways now watch the standby together with the sequencer instead.
 - A prepared file leaked when its log was deleted during the compare-and-swap.
 
-A review then compared the code with the model, and found three faults in what the model leaves out. Each has a story.
+A review then compared the code with the model, and found four faults in what the model leaves out. Each has a story.
 
 - After an operator had given up a successor, nodes ignored every handover from that segment, the next successor's too. That one took over, was never recorded, and the log stayed down. No test had accepted such a loss and then appended.
 - A node that had run the successor that was given up kept its writers' table, and could follow the replacement, which has the same number. It panicked when it next took over.
+- A reader of that successor likewise went on at its old offset in the replacement, and its node panicked. It now finds its place again, and is told of the gap.
 - A node that clears its folder of unnamed copies took a successor's copy for one, and deleted acknowledged entries of a handover that was not yet recorded.

@@ -97,6 +97,7 @@ func admit(log *virtuallog.Log, r Range) error {
 
 // errRebuilt means that a reader must find its place again. While a restored log is held, a segment that it
 // has passed may turn out to be longer, once the node with the successor's description has answered.
+// And after an accepted loss, its place may be in a successor that was given up, whose number another segment now has.
 var errRebuilt = errors.New("the chain has been rebuilt")
 
 // stream yields the entries up to the reading's end, and moves from past them.
@@ -105,6 +106,7 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 		ended   bool
 		trimmed error
 		rebuild = log.Chain.Rebuild
+		lostTo  = log.Chain.LostTo
 	)
 	send := func(c Chunk) bool {
 		if c.Position < log.Chain.Trim {
@@ -123,7 +125,7 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 	}
 	chunk := Chunk{Position: *from}
 	for page, err := range log.Read(t, bookmark, *from, r) {
-		if log.Chain.Rebuild != rebuild {
+		if log.Chain.Rebuild != rebuild || log.Chain.LostTo != lostTo {
 			return errRebuilt
 		} else if err != nil {
 			return err

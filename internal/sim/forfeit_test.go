@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
@@ -138,5 +140,39 @@ func TestASequencerWhoseRollWasGivenUpRejoinsTheLog(t *testing.T) {
 		s.soon(10*time.Second, "n1 has heard", func() bool { return s.n1.node.engine.Store.Recorded(s.name) })
 		begin()
 		s.expect(s.land(s.n1, 1) == uint64(s.chain().LostTo), "the log does not go on after the gap")
+	})
+}
+
+func TestAReaderOfASuccessorThatWasGivenUpIsToldOfTheGap(t *testing.T) {
+	tell(t, setting{nodes: 7}, func(s *story) {
+		s.readAll(s.n1)
+		heir := s.standby()
+		mend := s.cutOff(heir, s.n2, s.n3)
+		s.land(heir, 1)
+		var (
+			next batch.Position
+			err  error
+		)
+		reader := s.task.Go(func(t *loop.Task) {
+			_, err = askLog(t, s.client, heir, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+				for c, err := range n.engine.Gateway.Read(t, log, gateway.Range{Follow: true}) {
+					if err != nil {
+						return nil, err
+					}
+					next = c.Position + batch.Position(c.Count)
+				}
+				return nil, nil
+			})
+		})
+		s.soon(time.Second, "the reader has the successor's entry", func() bool { return next == 2 })
+		s.wait(3 * time.Second)
+		s.acceptLoss(s.n1, new(batch.Position))
+		for token := 2; token < 6; token++ {
+			s.land(s.n1, token)
+		}
+
+		mend()
+		s.soon(20*time.Second, "the reader has got further", func() bool { return next != 2 || !reader.Running() })
+		s.expect(next == 2 && api.AsError(err).GetCode() == api.Error_LOST, "the reader went on to position %d, with error %v", next, err)
 	})
 }
