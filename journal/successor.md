@@ -26,6 +26,10 @@ It has not been built, so the two have not been compared.
 and would wait for an operator where it used to move on. A successor of five replicas would fix that, but doubles the sequencer's traffic after a failover. So the successor is on the open segment's nodes and its writer is not: it can be
 ended whenever the open segment can be sealed, or the standby answers.
 
+**A log on `etcd` has no prepared successor.** That protocol's members are chosen apart from the log, and may come to include its standby. When the standby was lost with their majority, nobody could end
+its successor, and a live sequencer could not leave: two of three runs of the test for that failed. Such a log fails over by way of the store. Moving the standby off the members would keep the
+faster failover, but leaves a window at each change of members, and has no node to use in a cluster of five. It was not built.
+
 **The standby follows heads, not entries.** A standby without a copy would have had to read the whole log over a link. It asks the sequencer for the records' heads instead. That also removed its 25 ms pace and its rules for falling behind.
 
 **The checkpoint follows the first appends.** It is as of the boundary. The table is frozen while another thread encodes it, and the sequencer's draft keeps deciding meanwhile. The parts are 64 KiB, one in flight at a time. A table written ahead

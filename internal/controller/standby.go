@@ -90,6 +90,10 @@ func (s *steward) lacksSuccessor() bool {
 		return false
 	case slices.Equal(open.Placement.Nodes(), []string{open.Sequencer}):
 		return false // The only copy would be lost with the sequencer.
+	case open.Placement.Generation != 0:
+		// Any node may become a member of the etcd protocol, the standby too. If it were then lost
+		// with that cluster's majority, nobody could end its successor, and the log could not leave.
+		return false
 	case own != nil && own.Waiting():
 		return false
 	}
