@@ -207,6 +207,31 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 	c.awaitHealthy(t)
 }
 
+// The last node is put back from a snapshot, which lacks the log's latest segment. The rebuild and its witnesses both ask it at once.
+func TestARestoreDoesNotGoOnByTheWordOfAnOlderDisk(t *testing.T) {
+	t.Parallel()
+	c := start(t, patient(5))
+	c.awaitAllHealthy(t)
+	log, n5 := c.createLog(t, "orders", on("n1", "n2", "n3"), "first"), c.Node("n5")
+	alone := &api.Layout{Replicas: 1, Nodes: []string{"n4"}}
+	must(log.Swap(bounded(t), alone, client.Confirmed))(t)
+	c.awaitNotes(t, `"orders"`, `"n5"`)
+	rollBack := must(n5.Snapshot())(t)
+	alone.Nodes = []string{"n5"}
+	must(log.Swap(bounded(t), alone, client.Confirmed))(t)
+	requireAppend(t, log, "only on n5", 1)
+	outliveTheWindow()
+
+	c.Kill()
+	require.NoError(t, rollBack())
+	c.prepareRestore(t, c.Nodes())
+	c.restart(t, c.Nodes()[:4]...)
+	c.awaitProblem(t, "because n5 may hold a later part of it")
+	c.restart(t, n5)
+	requireNoAppend(t, log)
+	c.awaitProblem(t, "n5 may have held a later part of it")
+}
+
 func TestALogThatMayHaveBeenDeletedStaysDisabled(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)

@@ -40,6 +40,8 @@ type Config struct {
 	Offload func(work, done func())
 	// Notes is where the node keeps what it must know if the metadata store is lost.
 	Notes rebuild.File
+	// Compared, if set, reports whether the nodes in reach have all had their chance to refute the disk, and none has.
+	Compared func() bool
 	// Protocols makes the loglets. It may use the engine's Run and Peers.
 	Protocols func(*Engine) virtuallog.Protocols
 }
@@ -89,7 +91,7 @@ func New(config Config) *Engine {
 	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
 	e.Notebook = rebuild.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
 	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush
-	e.AddProblems(rebuild.Start(e.Notebook, config.Disk).Problems)
+	e.AddProblems(rebuild.Start(e.Notebook, config.Disk, config.Compared).Problems)
 
 	e.Store.OnNodes(func() {
 		var names []string

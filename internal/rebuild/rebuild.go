@@ -45,6 +45,8 @@ const (
 type Rebuilder struct {
 	*Notebook
 	copies *disk.Store
+	// compared is nil for a node without witnesses.
+	compared func() bool
 
 	// What the nodes and the places have said is kept between rounds, since a held log's copies do not change.
 	nodes  map[string]*source[*inventory]
@@ -69,10 +71,14 @@ type source[T any] struct {
 	stale bool
 }
 
-// Start starts a node's rebuilder, on the store that holds the node's copies.
-func Start(notebook *Notebook, copies *disk.Store) *Rebuilder {
-	r := &Rebuilder{Notebook: notebook, copies: copies, nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{}}
-	accountMethod.Handle(r.Endpoint, r.serveAccount)
+// Start starts a node's rebuilder, on the store that holds the node's copies. The node
+// says what it holds only once compared, unless that is nil, reports that its witnesses have not refuted its disk.
+func Start(notebook *Notebook, copies *disk.Store, compared func() bool) *Rebuilder {
+	r := &Rebuilder{
+		Notebook: notebook, copies: copies, compared: compared,
+		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{},
+	}
+	accountMethod.Serve(r.Endpoint, r.serveAccount)
 	copiesMethod.Serve(r.Endpoint, r.serveCopies)
 	r.peers.OnChange(r.wake)
 	r.logs.Store.OnNodes(r.wake)

@@ -101,6 +101,8 @@ type scenario struct {
 	archive archive
 	notes   rebuild.Notes
 	engine  *engine.Engine
+	// unheard is set while the node's witnesses have not answered.
+	unheard bool
 }
 
 // A segment is one that has been made up.
@@ -153,6 +155,7 @@ func (s *scenario) restore() {
 	s.engine = engine.New(engine.Config{
 		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
 		Limits: writers.DefaultLimits, Notes: rebuild.File{Found: notes}, Logger: slog.New(slog.DiscardHandler),
+		Compared: func() bool { return !s.unheard },
 		Protocols: func(*engine.Engine) virtuallog.Protocols {
 			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
 		},
@@ -234,6 +237,18 @@ func TestWhileANodeIsSilentTheLogEndsAtItsCommitPointAndNothingIsCollected(t *te
 
 		require.NoError(t, s.engine.Keeper.Retire(s.Task, "b"))
 		s.expect("4-8", "b may hold a later part") // Retiring a node is not its answer.
+	})
+}
+
+func TestADiskIsNoAnswerUntilItsWitnessesHaveHadTheirSay(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.write(chain.Description{}, 9)
+		s.unheard = true
+		s.restore()
+		s.Sleep(time.Minute)
+		require.Nil(t, s.engine.Store.Chain("log"))
+		s.unheard = false
+		s.expect("0-9", "")
 	})
 }
 

@@ -62,6 +62,11 @@ func (l *Ledger) Verdict(g Group) Verdict {
 // It does not outweigh a refutation.
 func (l *Ledger) VouchByHand() { l.byHand = true }
 
+// Compared reports whether all those nodes have answered this run, and nobody has refuted the disk.
+func (l *Ledger) Compared(names []string) bool {
+	return l.refutedBy == "" && !slices.ContainsFunc(names, func(name string) bool { return name != l.name && !l.answered(name) })
+}
+
 // Ran reports whether the disk remembers a run.
 func (l *Ledger) Ran(run uint64) bool {
 	return slices.ContainsFunc(l.own, func(m Mark) bool { return m.Run == run })

@@ -132,6 +132,9 @@ func (w *Witness) Vouched(run uint64, members []string, majority int) bool {
 	return w.ledger.Ran(run) && w.Verdict(Group{members, majority}).Vouched || w.ledger.Proven(run)
 }
 
+// Compared is [Ledger.Compared].
+func (w *Witness) Compared(names []string) bool { return w.ledger.Compared(names) }
+
 // Err says why the count is not advancing, if it is not.
 func (w *Witness) Err() error { return w.err }
 
