@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func (a *auditor) checkAges(old, c *chain.Chain) {
 			continue
 		}
 		if was.End == nil && s.End != nil {
-			a.sealTimes[s.ID] = w.now
+			a.noteSeal(s)
 		}
 		if !s.Date.Equal(was.Date) {
 			w.reachIf(Dated, slices.ContainsFunc(w.machines, func(m *machine) bool { return m.clockError != 0 }))
@@ -73,4 +74,9 @@ func (a *auditor) checkAges(old, c *chain.Chain) {
 			w.violate("segment %d of log %s is being archived for its age, which is under %v", s.Number, c.Name, w.now)
 		}
 	}
+}
+
+// noteSeal is called when the store or a node shows a segment as ended. A node may do so long before the store.
+func (a *auditor) noteSeal(s *chain.Segment) {
+	a.sealTimes[s.ID] = cmp.Or(a.sealTimes[s.ID], a.w.now)
 }

@@ -29,7 +29,7 @@ type auditor struct {
 
 	// cursors are those that a client has been told are set, and has not begun to change.
 	cursors []*heldCursor
-	// sealTimes say when each segment's end was recorded, by the ID of the segment.
+	// sealTimes say when each segment's end was first shown, by the ID of the segment.
 	sealTimes map[uint64]time.Duration
 
 	dossiers map[uint64]*dossier // by the ID of the placement
@@ -232,6 +232,7 @@ func (a *auditor) watchMirror(n *node) {
 		}
 		want := a.versions[version{name, c.Version}]
 		if !n.engine.Store.Recorded(name) { // It is one handover ahead, whose begin must have committed.
+			a.noteSeal(c.Segment(c.Open().Number - 1))
 			if a.dossiers[c.Open().Placement.ID].answered = true; a.dossiers[c.Open().Placement.ID].committed == 0 {
 				a.w.violate("%s shows a handover of log %s whose begin has not committed", n.name, name)
 			}
