@@ -30,6 +30,8 @@ type writer struct {
 	pipelined bool
 	// remembered is a time after which the log must not forget the writer for a whole window.
 	remembered time.Duration
+	// lapsedBelow is the last append to land after a whole window in which none did. The log may have forgotten the earlier ones.
+	lapsedBelow uint64
 }
 
 // An appending is one append, through all its attempts.
@@ -105,6 +107,9 @@ func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends 
 		w.tracef(Calls, w.name, "append %d (writer %d, sequence %d) at %s: %d, error %v", a.id, w.number, a.record.Sequence, m.name, answer.Value, err)
 		switch api.AsError(err).GetCode() {
 		case api.Error_CODE_UNSPECIFIED:
+			if w.now-w.remembered >= w.plan.Limits.Window {
+				w.lapsedBelow = max(w.lapsedBelow, a.record.Sequence)
+			}
 			w.remembered = max(w.remembered, a.began)
 			w.reachIf(RetryAnswered, a.answer == nil && batch.Position(answer.Value) < tailBefore)
 			w.tail = max(w.tail, batch.Position(answer.Value)+batch.Position(a.record.Count))
@@ -122,7 +127,7 @@ func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends 
 			}
 		case api.Error_EXPIRED:
 			w.reach(Expired)
-			if idle := w.now - w.remembered; idle < w.plan.Limits.Window && w.chain().LostTo == 0 {
+			if idle := w.now - w.remembered; idle < w.plan.Limits.Window && a.record.Sequence >= w.lapsedBelow && w.chain().LostTo == 0 {
 				w.violate("writer %d was forgotten after %v, and the window is %v", w.number, idle, w.plan.Limits.Window)
 			}
 			w.expired = true
