@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,6 +68,26 @@ func (w *workload) liveOneLife(rng *rand.Rand) {
 		w.lives.Deleted(w.now())
 	}
 	sleep.For(w.loading, between(rng, time.Millisecond, 100*time.Millisecond))
+}
+
+// deleteRevived returns once the log, which was deleted before a restore, is known to be absent. If some copy of it had not
+// been collected, the restore brings it back disabled, and the operator deletes it. In any other state it is left to be noticed.
+func (w *workload) deleteRevived(ctx context.Context) error {
+	for c := w.gateways[0].client; ; {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		_, err := c.Log(remade).Bounds(attempt)
+		if cancel(); api.AsError(err).GetCode() == api.Error_NO_SUCH_LOG {
+			return nil
+		}
+		status, _ := c.Status(ctx)
+		if strings.Contains(strings.Join(status.GetProblems(), "\n"), fmt.Sprintf("log %q is disabled", remade)) {
+			w.sayf("  the restore has brought back log %s, disabled", remade)
+			return c.DeleteLog(ctx, remade)
+		}
+		if !sleep.For(ctx, 10*time.Millisecond) {
+			return fmt.Errorf("log %s had been deleted, and is neither absent nor disabled", remade)
+		}
+	}
 }
 
 // appendToAnyLife appends in bursts, so that some deletions find it busy and others idle.

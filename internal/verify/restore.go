@@ -109,7 +109,7 @@ func (n *nemesis) finishRestore() bool {
 				return fmt.Errorf("confirming %s: %w", t.name, err)
 			}
 		}
-		return nil
+		return n.workload.deleteRevived(ctx)
 	})
 }
 
