@@ -17,8 +17,9 @@ import (
 //	| first (4) | from (4) | to (4) | rest (4) | CRC (4)   count times, then zeros up to length
 //	+-----------+----------+--------+----------+--------+
 //
-// The checksums are seeded as the batch's is. A directory is only a shortcut: if it is
-// damaged, the batch is read whole.
+// The checksums are seeded as the batch's is. None covers directoryBit, so the directory's own is
+// inverted: otherwise one flipped bit would make it pass for the batch. A directory is only a
+// shortcut: if it is damaged, the batch is read whole.
 const (
 	directoryBit = 1 << 31
 	sectionSize  = 20
@@ -54,7 +55,7 @@ func (i identity) encodeDirectory(buf []byte, offset loglet.Offset, b batch.Batc
 	}
 	clear(d[len(d):cap(d)])
 	le.PutUint32(buf, directoryBit|uint32(cap(d)))
-	le.PutUint32(buf[4:], i.batchCRC(offset, d[:cap(d)]))
+	le.PutUint32(buf[4:], ^i.batchCRC(offset, d[:cap(d)]))
 }
 
 // skipDirectory returns how much of a frame's body is a directory.
@@ -68,7 +69,7 @@ func skipDirectory(body []byte) int {
 // decodeDirectory returns the directory with which a frame's body begins, if there is an intact one.
 func (i identity) decodeDirectory(body []byte, offset loglet.Offset) directory {
 	size := skipDirectory(body)
-	if size < batchOverhead+batch.HeaderSize+4 || le.Uint32(body[4:]) != i.batchCRC(offset, body[batchOverhead:size]) {
+	if size < batchOverhead+batch.HeaderSize+4 || le.Uint32(body[4:]) != ^i.batchCRC(offset, body[batchOverhead:size]) {
 		return nil
 	}
 	return body[batchOverhead:size]

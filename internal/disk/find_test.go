@@ -194,3 +194,19 @@ func TestALookupNeverReturnsDamagedBytesAndRecordsTheDamage(t *testing.T) {
 	}
 	require.Positive(t, failures)
 }
+
+func TestNoFlippedBitMakesADirectoryPassForItsBatch(t *testing.T) {
+	c, intact := segment([][]int{slices.Repeat([]int{500}, 12)}), memfs.New()
+	r := start(t, intact)
+	r.store1(c)
+	r.rest()
+	name := r.file(".copy").Name
+	r.store.Close()
+	for bit := range int64(8 * 128) { // The frame's header, and what follows it.
+		fs := intact.Clone()
+		require.True(t, fs.FlipBit(name, bit))
+		if got, err := r.next(fs).read(1, 0, 1, 1); err == nil {
+			require.True(t, slices.Equal(c.batches[0], got[0]), "with bit %d flipped, a read returns other bytes", bit)
+		}
+	}
+}
