@@ -42,12 +42,17 @@ func (c *copyFile) remove(t *loop.Task) error {
 	}
 	s.deletes.wait(t)
 	defer s.deletes.leave()
-	file, large := c.detach(), c.size > s.opts.FreeStep
+	file, written, large := c.detach(), c.size > 0, c.size > s.opts.FreeStep
 	err := s.block(t, func() error {
 		if file != nil {
 			_ = file.Close() // what it might lose is not wanted
 		}
 		err := errors.Join(ifExists(s.fs.Remove(c.name(newSuffix))), ifExists(s.fs.Remove(c.name(sidecarSuffix))))
+		// A power cut may keep a later change to the folder and lose an earlier one. A sidecar that outlived its
+		// file would say that batches were lost, and a restore would then wait for an operator, so it goes first.
+		if err == nil && written {
+			err = s.fs.SyncDir()
+		}
 		if err != nil {
 			return err
 		}

@@ -252,6 +252,26 @@ func TestFailedDeleteCanBeRepeated(t *testing.T) {
 	}
 }
 
+func TestAPowerCutDuringADeleteLeavesNoDamage(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.writeEach(1, 0, 2)
+	r.rest() // It has a sidecar now.
+	var moments []*memfs.FS
+	fs.Intercept(func(memfs.Op, string) error {
+		moments = append(moments, fs.Clone())
+		return nil
+	})
+	r.must(r.delete(1))
+	for _, moment := range moments {
+		for range 32 {
+			if after := r.next(moment.Crash(r.rand)); len(after.store.Copies()) > 0 {
+				after.wantHeld(1, false, 0, 2)
+			}
+		}
+	}
+}
+
 func TestFullDiskKeepsItsReserveAndRecoversByDeleting(t *testing.T) {
 	fs := memfs.New()
 	fs.SetCapacity(1 << 20)
