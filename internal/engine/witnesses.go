@@ -19,7 +19,8 @@ func (e *Engine) Witnesses() vouch.Witnesses {
 	if !e.Store.Loaded() {
 		return nil
 	}
-	nodes, seated := e.Store.Nodes(), 0
+	// After a restore, the store names nodes that have not joined it. No disk would ever answer for such a witness.
+	nodes, seated := slices.DeleteFunc(e.Store.Nodes(), func(n metastore.Node) bool { return n.Disk == 0 }), 0
 	for _, n := range nodes {
 		if n.Metadata {
 			seated++

@@ -96,3 +96,16 @@ func TestSegmentsThatWereGivenUpDoNotReturnInASecondRestore(t *testing.T) {
 		s.over = true
 	})
 }
+
+func TestNodesThatComeLateToARestoreCostTheOthersNoRestart(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		late := []*machine{s.n3, s.n4, s.n5}
+		s.restore(nil, late...)
+		s.wait(time.Second)
+		first, second := s.n1.node, s.n2.node
+		s.bringBack(late)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		s.wait(5 * time.Second)
+		s.expect(s.n1.node == first && s.n2.node == second, "a node has lost its witnesses")
+	})
+}
