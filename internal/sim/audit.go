@@ -37,6 +37,8 @@ type auditor struct {
 	bySegment map[uint64]*dossier
 	// lost has the chains of the last store that was lost, by name.
 	lost map[string]*chain.Chain
+	// named has the ID of the log that has each name. A restore that has yet to find that log does not change it.
+	named map[string]uint64
 	// proposals are the placements that have been prepared, oldest first.
 	proposals []*dossier
 	// handingOver is broadcast when a handover begins, for those who want to be in its way.
@@ -59,7 +61,7 @@ type auditedLog struct {
 
 func newAuditor(w *world) *auditor {
 	a := &auditor{w: w, versions: map[version]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
-	a.sealTimes = map[uint64]time.Duration{}
+	a.sealTimes, a.named = map[uint64]time.Duration{}, map[string]uint64{}
 	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
 	a.watchStore()
 	w.net.addRule(func(m *message) bool {
@@ -81,7 +83,11 @@ func (a *auditor) watchStore() {
 func (a *auditor) chainChanged(name string) {
 	w, c := a.w, a.truth.Chain(name)
 	if c == nil {
+		delete(a.named, name)
 		return
+	}
+	if c.Hold == nil {
+		a.named[name] = c.ID
 	}
 	a.versions[version{name, c.Version}] = c
 	log := a.logs[c.ID]

@@ -144,8 +144,7 @@ func (o *ordeal) canLose(machines ...*machine) bool {
 	if len(o.except(o.away, o.broken, o.slow, machines)) == 0 || len(left) <= slices.Max(o.plan.Replicas)/2 {
 		return false
 	}
-	// The store here is like an operator's own etcd, with which five nodes or more need three to serve.
-	if o.plan.Vouching && len(o.staying()) >= 5 && len(left) < 3 {
+	if o.lacksWitnesses(left) {
 		return false
 	}
 	return !slices.ContainsFunc(o.segments(), func(s *chain.Segment) bool {
@@ -159,9 +158,15 @@ func (o *ordeal) canLose(machines ...*machine) bool {
 	})
 }
 
+// lacksWitnesses reports whether some machines are too few to serve alone. The store here
+// is like an operator's own etcd, with which five nodes or more need three to serve.
+func (o *ordeal) lacksWitnesses(left []*machine) bool {
+	return o.plan.Vouching && len(o.staying()) >= 5 && len(left) < 3
+}
+
 // canLoseZone is canLose, but it is the cluster's own fault if a whole one cannot lose a zone.
 func (o *ordeal) canLoseZone(zone []*machine) bool {
-	return o.whole() && o.canSpread() || o.canLose(zone...)
+	return o.whole() && o.canSpread() && !o.lacksWitnesses(o.except(zone)) || o.canLose(zone...)
 }
 
 // canSpread reports whether the machines allow every segment to survive the loss of any zone.

@@ -28,7 +28,7 @@ func (x *tenant) step(t *loop.Task) {
 		x.takeBirth(t)
 		return
 	}
-	deletedBefore, ref, record := x.deleted() && !x.beingRestored(), x.ref, x.next
+	deletedBefore, ref, record := x.deleted(), x.ref, x.next
 	answer, err := ask(t, x.anyMachine(), x.patience(), func(t *loop.Task, n *node) (none writers.Answer, _ error) {
 		log, err := n.engine.Logs.Find(t, ref.Name)
 		if err == nil && ref.Check(log) != nil {
@@ -96,13 +96,4 @@ func (x *tenant) takeBirth(t *loop.Task) {
 	x.next.Sign()
 }
 
-func (x *tenant) deleted() bool {
-	current := x.audit.truth.Chain(x.ref.Name)
-	return current == nil || current.ID != x.ref.ID
-}
-
-// beingRestored reports whether the tenant's log was alive when the store was lost, and a rebuild may yet find it.
-func (x *tenant) beingRestored() bool {
-	truth, lost := x.audit.truth, x.audit.lost[x.ref.Name]
-	return truth.Restoring() && !truth.Deleted(x.ref.Name) && lost != nil && lost.ID == x.ref.ID
-}
+func (x *tenant) deleted() bool { return x.audit.named[x.ref.Name] != x.ref.ID }

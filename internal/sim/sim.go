@@ -39,9 +39,14 @@ type Result struct {
 }
 
 // Run simulates one seed, and writes its trace to out.
-func Run(seed uint64, out io.Writer, detail Detail) Result {
+func Run(seed uint64, out io.Writer, detail Detail) Result { return run(seed, 0, out, detail) }
+
+// run is Run with a plan that loses the metadata store at least so many times.
+func run(seed uint64, restores int, out io.Writer, detail Detail) Result {
 	random := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(drawPlan(random), random, tracer{out, detail})
+	p := drawPlan(random)
+	p.Restores = max(p.Restores, restores)
+	w := newWorld(p, random, tracer{out, detail})
 	w.tracef(Story, "plan", "%+v", w.plan)
 	return w.play(func() { w.await(w.outside.loop.Go(w.direct)) })
 }

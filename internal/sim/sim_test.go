@@ -18,6 +18,7 @@ var (
 	firstFlag  = flag.Uint64("first-seed", 1, "the first seed of a sweep")
 	seedsFlag  = flag.Uint64("seeds", 20, "how many seeds to sweep")
 	detailFlag = flag.Int("trace-level", int(Story), "how much a trace tells, from 0 to 4")
+	lossesFlag = flag.Int("restores", 0, "lose the metadata store at least so many times in each seed")
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 
 func TestSeeds(t *testing.T) {
 	if *seedFlag != 0 {
-		for _, v := range Run(*seedFlag, os.Stdout, Detail(*detailFlag)).Violations {
+		for _, v := range run(*seedFlag, *lossesFlag, os.Stdout, Detail(*detailFlag)).Violations {
 			t.Error(v)
 		}
 		return
@@ -50,11 +51,11 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= *seedsFlag && failed.Load() < maxFailures; n = taken.Add(1) {
 				seed := *firstFlag + n - 1
-				result := Run(seed, io.Discard, Silent)
+				result := run(seed, *lossesFlag, io.Discard, Silent)
 				mu.Lock()
 				if len(result.Violations) > 0 {
 					failed.Add(1)
-					t.Errorf("seed %d: %s\nreplay it with: go test ./internal/sim -run TestSeeds -seed %[1]d", seed, result.Violations[0])
+					t.Errorf("seed %d: %s\nreplay it with: go test ./internal/sim -run TestSeeds -seed %[1]d -restores %[3]d", seed, result.Violations[0], *lossesFlag)
 				}
 				for m, n := range result.Reached {
 					times[m] += n
