@@ -285,6 +285,27 @@ func TestMissingSegmentsAreNotTakenForTrimmedOnesAndAreFoundLater(t *testing.T) 
 	})
 }
 
+func TestACommitPointIsNotTakenForAnEndAfterARoundThatSawLess(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Nodes = append(s.notes.Nodes, rebuild.NodeNote{Name: "b"})
+		first := s.write(chain.Description{}, 2) // While it is missing, the archive is listed again.
+		second := s.write(first.next(2), 2)
+		second.commit = 3 // Beyond that it has one batch, with no entries.
+		second.batches = append(second.batches, batch.Encode(second.description.Segment.ID, second.batches[2].End(), s.Now(), nil))
+		third := s.write(second.next(3), 0)
+		last := s.write(third.next(0), 2)
+		first.location, third.location = "not mounted", "not mounted"
+		s.restore()
+		s.expect("0?2 2-4 4-5", "b may hold a later part")
+		last.location = "not mounted"
+		s.expect("0?2 2-4 4-5", "b may hold a later part")
+
+		first.location, third.location, last.location = here, here, here
+		c := s.expect("0-2 2-4 4-4 4-5", "b may hold a later part")
+		require.EqualValues(t, 4, c.Segment(1).End.Offset)
+	})
+}
+
 func TestAcceptingTheLossOfMissingSegmentsLeavesNoGapAtTheTail(t *testing.T) {
 	tell(t, func(s *scenario) {
 		first := s.write(chain.Description{}, 6)

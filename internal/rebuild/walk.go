@@ -164,6 +164,9 @@ func (w *walk) walkBack() {
 			w.bridge(*link)
 			continue
 		}
+		if known := w.inKnown(s.Number, s.ID); known != nil && w.e.segment(next.ID).description == nil {
+			s.Restored = known.Restored // An end that an earlier round took from a commit point is no more exact now.
+		}
 		if w.prepend(s); !whole {
 			w.hold.Missing = &s.Start
 		}
