@@ -219,8 +219,8 @@ func TestASuccessorThatWasDroppedIsIgnored(t *testing.T) {
 func TestTwoSuccessorsOfWhichNeitherDropsTheOtherDecideNothing(t *testing.T) {
 	tell(t, func(s *scenario) {
 		first := s.write(chain.Description{}, 9)
-		s.write(first.next(6), 0)
-		s.write(first.next(6), 0)
+		s.write(first.next(6), 0).commit = 1
+		s.write(first.next(6), 0).commit = 1
 		s.restore()
 		s.expect("0-6 6-6", "two segments claim")
 	})
@@ -249,6 +249,59 @@ func TestADiskIsNoAnswerUntilItsWitnessesHaveHadTheirSay(t *testing.T) {
 		require.Nil(t, s.engine.Store.Chain("log"))
 		s.unheard = false
 		s.expect("0-9", "")
+	})
+}
+
+func TestWhileANodeIsSilentABeginThatMayNotHaveCommittedEndsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		entries int
+		noted   bool
+		ranges  string
+	}{
+		"it may have been dropped":   {ranges: "0-3"},
+		"it has committed":           {entries: 1, ranges: "0-8 8-8"},
+		"a node saw it in the chain": {noted: true, ranges: "0-8 8-8"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				s.notes.Nodes = append(s.notes.Nodes, rebuild.NodeNote{Name: "b"})
+				first := s.write(chain.Description{}, 9)
+				first.commit = 4
+				if last := s.write(first.next(8), c.entries).description.Segment; c.noted {
+					s.notes.Logs[0].Open = chain.Link{Number: last.Number, ID: last.ID, End: last.Beginning()}
+				}
+				s.restore()
+				s.expect(c.ranges, "b may hold a later part")
+			})
+		})
+	}
+}
+
+func TestAnEarlierRoundsGuessDoesNotProveABegin(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Nodes = append(s.notes.Nodes, rebuild.NodeNote{Name: "b"})
+		first := s.write(chain.Description{}, 9)
+		first.commit, first.location = 4, "not mounted"
+		s.write(first.next(8), 0)
+		s.restore()
+		s.expect("0?8 8-8", "b may hold a later part")
+
+		first.location = here
+		s.expect("0-3", "b may hold a later part")
+	})
+}
+
+func TestALogGoesOnBeyondABeginThatWasSetAside(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Nodes = append(s.notes.Nodes, rebuild.NodeNote{Name: "b"})
+		first := s.write(chain.Description{}, 9)
+		first.commit = 4
+		resumed := first.next(8)
+		resumed.Segment.Start = gap
+		s.write(resumed, 0)
+		s.restore()
+		c := s.expect("0-3", "b may hold a later part")
+		require.Greater(t, c.Resumption(*c.Open().Restored), batch.Position(gap))
 	})
 }
 
@@ -362,7 +415,7 @@ func TestADeletionCountsUnlessTheLogWentOn(t *testing.T) {
 	for number, hold := range map[uint64]string{0: "", 1: "is disabled"} {
 		t.Run(fmt.Sprint("at segment ", number), func(t *testing.T) {
 			tell(t, func(s *scenario) {
-				s.write(s.write(chain.Description{}, 3).next(3), 0)
+				s.write(s.write(chain.Description{}, 3).next(3), 0).commit = 1
 				s.notes.Deletions = []rebuild.Deletion{{Log: 1, Number: number}}
 				s.restore()
 				s.expect("0-3 3-3", hold)

@@ -24,6 +24,7 @@ import (
 //
 // Suppose that such a successor cannot be ruled out. Then whatever lies beyond the
 // highest recorded commit point may be a ghost, at a position that the successor gave to another entry.
+// That goes for the segment's own begin too: see [walk.setAsideUnproven].
 
 // doubt keeps the tail from being decided. The first reason stands.
 func (w *walk) doubt(format string, args ...any) {
@@ -110,6 +111,38 @@ func (w *walk) endLast(last *chain.Segment) {
 		return
 	}
 	last.Restored = &tail
+}
+
+// setAsideUnproven ends a log that is in doubt one segment earlier, unless the last is known to have taken over.
+//
+// A successor seals the open segment, finds a batch that is on one replica, and writes its begin, which reaches
+// one replica too. Another node seals both, finds neither batch, and drops the successor. Its own successor, on
+// nodes that are now silent, gives that batch's positions to other entries. So a begin that is not known to have
+// committed says nothing of where its predecessor ends, and that one is read only up to its commit point.
+func (w *walk) setAsideUnproven() {
+	last := w.segments[0]
+	noted := func(note LogNote) bool { return note.Open.ID == last.ID }
+	if w.hold.Doubt == "" || last.Restored.Offset > 0 || slices.ContainsFunc(w.notes, noted) {
+		return
+	}
+	// A link to an earlier segment only repeats the chain, and what is below the trim point is not shown.
+	link := w.previous(last)
+	if link == nil || link.Number+1 != last.Number || link.End.Position <= w.head.Trim {
+		return
+	}
+	before := w.linked(*link)
+	if before == nil || before.End != nil && w.inKnown(last.Number, last.ID) != nil {
+		return // Nothing of it is shown, or a chain has had both.
+	}
+	end := w.committed(before)
+	if last.Start > link.End.Position && end.Offset >= link.End.Offset {
+		return // An operator has given up what follows the link, which must not come back.
+	}
+	before.End, before.Restored, before.Sealed, before.Forfeit, before.Contested = nil, &end, time.Time{}, nil, false
+	w.locate(before, endless)
+	w.segments[0] = before
+	// The begin may have committed after all, so the log must go on beyond the positions that followed it.
+	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(last.Start, w.Since(cmp.Or(last.Origin.Time, w.Now()))))
 }
 
 // moved reports whether a segment has a copy outside its first placement. Only a sealed

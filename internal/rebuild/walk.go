@@ -33,6 +33,7 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	last := w.findLast()
 	w.makeHead(last)
 	w.endLast(last)
+	w.setAsideUnproven()
 	w.walkBack()
 	w.judge()
 	next, err := w.chain()
@@ -200,16 +201,24 @@ func (w *walk) previous(s *chain.Segment) *chain.Link {
 	return described
 }
 
-// sealed returns the segment that a link names, or nil if nothing is known of it. It also says
+// linked returns a copy of the segment that a link names, or nil if nothing is known of it.
+func (w *walk) linked(link chain.Link) *chain.Segment {
+	if s := w.inKnown(link.Number, link.ID); s != nil {
+		return new(*s)
+	}
+	if d := w.e.segment(link.ID).description; d != nil {
+		return new(d.Segment)
+	}
+	return nil
+}
+
+// sealed is [walk.linked] with the link's end and the best placement. It also says
 // whether all of the segment has been found, or may yet be on a node that has not answered.
 func (w *walk) sealed(link chain.Link) (_ *chain.Segment, whole bool) {
-	s := w.inKnown(link.Number, link.ID)
-	if d := w.e.segment(link.ID).description; s == nil && d != nil {
-		s = &d.Segment
-	} else if s == nil {
+	s := w.linked(link)
+	if s == nil {
 		return nil, false
 	}
-	s = new(*s)
 	s.End, s.Restored, s.Forfeit = &link.End, nil, nil
 	found := w.locate(s, link.End.Offset)
 	return s, found.tail(1) >= link.End.Offset || w.awaited(s.Placement)

@@ -188,9 +188,6 @@ func (a *auditor) began(d *dossier, first batch.Batch) {
 		return
 	}
 	d.segment, d.previous, a.bySegment[description.Segment.ID] = &description.Segment, description.Previous, d
-	if link := description.Previous; link != nil {
-		a.bySegment[link.ID].filled = max(a.bySegment[link.ID].filled, link.End.Offset)
-	}
 }
 
 // checkCheckpoint is called when a segment has written its checkpoint, and when the chain has opened it, in either order.
@@ -264,6 +261,7 @@ func (a *auditor) checkSeals(d *dossier) {
 }
 
 func (a *auditor) checkCommit(d *dossier) {
+	a.tookOver(d)
 	a.checkSeals(d)
 	if c := a.truth.Chain(d.log); c != nil && c.Open().Placement.ID == d.placement.ID && a.w.chance(a.w.plan.Scrutiny) {
 		a.checkDurable(c.Open(), d.committed)

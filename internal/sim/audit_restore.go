@@ -73,6 +73,12 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 	if (lost == nil || lost.ID != c.ID) && c.Readable() == nil && (c.Hold == nil || !c.Hold.Confirmed && len(c.Hold.Unanswered) == 0 && !slices.ContainsFunc(w.machines, w.excusesHold)) {
 		w.violate("log %s had been deleted, and a restore has enabled it", c.Name)
 	}
+	decided := c.Hold == nil || c.Hold.Doubt == ""
+	for s := range c.Segments.All() {
+		if d := a.bySegment[s.ID]; d != nil && (decided || d.filled > 0) {
+			a.tookOver(d)
+		}
+	}
 	for s := range c.Segments.All() {
 		d := a.bySegment[s.ID]
 		if s.Empty() || s.Unplaced() {
@@ -89,7 +95,7 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 		if s.End == nil {
 			end = s.Restored
 		}
-		switch decided := c.Hold == nil || c.Hold.Doubt == ""; {
+		switch {
 		case s.End == nil && decided:
 			a.checkLast(c, d, truth)
 		case end.Offset > max(truth, d.decided, d.filled):
@@ -103,6 +109,14 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 	}
 	if c.Hold == nil && c.Segments.At(0).Start > c.Trim || lost != nil && lost.ID == c.ID && c.Trim > lost.Trim {
 		w.violate("a rebuild has trimmed log %s to %d, and it starts at %d", c.Name, c.Trim, c.Segments.At(0).Start)
+	}
+}
+
+// tookOver takes note of a handover that the store may never have. Its boundary counts once the begin
+// has committed, or a rebuild has settled on it. Until then the successor may yet be dropped.
+func (a *auditor) tookOver(d *dossier) {
+	if link := d.previous; link != nil {
+		a.bySegment[link.ID].filled = max(a.bySegment[link.ID].filled, link.End.Offset)
 	}
 }
 

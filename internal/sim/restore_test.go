@@ -80,6 +80,31 @@ func TestAReaderOfAHeldLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
 	})
 }
 
+func TestAHeldLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		heir := s.standby()
+		// One batch is on n2 alone, and the standby's seal finds it. So is the standby's begin.
+		s.drop(func(m *message) bool { return messages("quorum.append", "", "")(m) && m.to != "n2" })
+		s.drop(messages("quorum.seal", "", "n3"))
+		s.stallDisk(s.n1)
+		ghost := s.send(s.n1)
+		successor := s.audit.dossiers[s.chain().Successor.Placement.ID]
+		s.n1.cutPower()
+		s.n1.start()
+		s.soon(3*time.Second, heir.name+" has sent its begin", func() bool { return len(successor.batches) > 0 })
+		s.wait(10 * time.Millisecond)
+		s.expect(successor.committed == 0 && successor.segment.Start == 2, "the begin is at %d", successor.segment.Start)
+
+		s.restore(nil, s.n3)
+		s.heal()
+		s.wait(5 * time.Second)
+		s.expect(s.chain().Held() && s.chain().Open().Restored.Position <= 1, "the log shows an entry that never committed: %v", s.chain().Refusal())
+		s.bringBack([]*machine{s.n3})
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		s.awaitAnswer(ghost)
+	})
+}
+
 func TestSegmentsThatWereGivenUpDoNotReturnInASecondRestore(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *story) {
 		for range 4 { // Their numbers are higher than any that the log will have reached again.

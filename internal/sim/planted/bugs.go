@@ -343,6 +343,9 @@ var bugs = []bug{
 	{"held-log-shows-what-is-not-committed", "", []edit{
 		{"internal/rebuild/tail.go", "commit := min(a.commit(), a.tail(1))", "commit := a.tail(1)"},
 	}},
+	{"held-log-believes-a-dropped-successor", "", []edit{
+		{"internal/rebuild/walk.go", "	w.setAsideUnproven()\n", ""},
+	}},
 	{"rebuilt-segment-ends-where-its-bytes-stop", "", []edit{
 		{
 			"internal/rebuild/walk.go", "	found := w.locate(s, link.End.Offset)\n",
