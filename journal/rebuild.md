@@ -66,6 +66,21 @@ A fifth of the seeds lose the store once or twice under load, with the nemesis s
 
 Eleven bugs are planted in the rebuild. The first 150 seeds caught seven. The other four need a rare order of events, such as a restore just after a trim, and each has a story.
 
+## After the prepared successor
+
+A begin on one replica looks like any other description, but its successor may have been dropped, and the segment before it ended lower. A held log then showed a batch that had never committed.
+The auditor did not object, because it believed every begin that had been sent. Now a log that is in doubt believes a begin only if a commit point, a node's notes or a chain vouches for it,
+and otherwise ends at the previous segment's commit point. Counting copies would not do: a sealer that then loses the compare-and-swap may have copied the begin to a majority.
+
+In return a boundary that a chain has shown can no longer move, since the begin is on a majority by then. No seed of 3,500 moved one, so the history checker now forbids it.
+The simulator used to drop three promises after an accepted loss. It now reads back all that lies below the loss, and excuses only the entries from there on.
+
+`-restores 1` makes every seed lose the store. That and the ordinary seeds found three more mistakes:
+
+- A log stayed held for "a damaged copy". The first guess was the successors' empty files. They were trimmed copies, whose sidecars had outlived them in a power cut, so a deletion now syncs the folder between the two.
+- A round that could not see a segment's description took an earlier round's commit point for the exact end of the segment before it.
+- Nodes that had not yet joined the restored store were chosen as witnesses, with no disk. The others could never finish the next change of witnesses, and restarted.
+
 ## Left out
 
 Once a loss is accepted, the log is not rebuilt again. A node that returns then with missing history needs another restore. Copies of segments that no description names

@@ -225,6 +225,18 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 			s.Restored(s.now(), s.now())
 			s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 1})
 		}},
+		{"a restore lengthens a segment whose successor had no entries", NoGhost, func(s *story) {
+			inFlight := s.lost(one)
+			s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2})
+			s.Restored(s.now(), s.now())
+			s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 1})
+			s.read(0, s.entries(inFlight))
+		}},
+		{"an entry below an accepted loss is gone too", StaysReadable, func(s *story) {
+			s.acked(one, 0)
+			s.acked(one, 1)
+			s.GaveUp(1)
+		}},
 		{"a reader sees what the seal then cuts off", NoGhost, func(s *story) {
 			s.read(0, s.entries(s.lost(one)))
 			s.chain(&api.Segment{Number: 1})
@@ -390,13 +402,15 @@ func TestASearchThatRanOutOfTimeIsNotOK(t *testing.T) {
 	}
 }
 
-func TestARestoreMayLengthenASegmentWhoseSuccessorWasNeverWrittenTo(t *testing.T) {
+func TestARestoreExcusesItsOwnChainsAndWhatWasGivenUp(t *testing.T) {
 	s := newStory()
-	inFlight := s.lost(one)
-	s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2})
-	s.Restored(s.now(), s.now())
+	s.read(0, s.entries(s.acked(one, 0)))
+	s.acked(one, 1)
+	s.chain(&api.Segment{Number: 1, End: new(uint64(2))}, &api.Segment{Number: 2, Start: 2})
+	began := s.now()
 	s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 1})
-	s.read(0, s.entries(inFlight))
+	s.Restored(began, s.now())
+	s.GaveUp(1)
 	if report := s.history.Check(); report.Violations > 0 {
 		t.Error(report.Examples)
 	}

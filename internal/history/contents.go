@@ -85,13 +85,13 @@ func (c *checker) at(p uint64) entryID {
 }
 
 // checkContents checks that the log is dense, that its batches are whole, and
-// that all of it that was not trimmed has been read.
+// that all of it that was not trimmed or given up has been read.
 func (c *checker) checkContents() {
 	c.complete = true
 	for p := range c.tail {
 		e := c.contents[p]
 		c.complete = c.complete && e != noEntry
-		if wasRead := p < c.firstSeen.len() && *c.firstSeen.at(p) != noEntry; wasRead || p < c.trimAsked(never) {
+		if wasRead := p < c.firstSeen.len() && *c.firstSeen.at(p) != noEntry; wasRead || p < c.trimAsked(never) || c.givenUp(p) {
 			continue
 		}
 		if e == noEntry {

@@ -36,6 +36,8 @@ type sparse struct {
 	Trims       []trim
 	Segments    []segment
 	Restores    []restore
+	// Losses are the positions from which an operator has given entries up.
+	Losses []uint64
 }
 
 // The numbers by which the end of a call names its beginning.

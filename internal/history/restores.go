@@ -1,6 +1,9 @@
 package history
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A restore is the time from the loss of the metadata store until the log had been rebuilt.
 type restore struct{ Began, Ended time.Duration }
@@ -12,25 +15,21 @@ func (l *Log) Restored(began, ended time.Duration) {
 	l.Restores = append(l.Restores, restore{began, ended})
 }
 
-// bindingSegments returns what the calls for the chain showed, less what a restore may undo. Entries
-// and tails are promised across a restore as at any time, but two kinds of boundary are not. A chain that
-// is being rebuilt may lack its later segments. And the very last boundary of a lost chain is on no disk
-// unless the next segment was written to, so the segment before it may turn out to be longer.
-func (c *checker) bindingSegments() (binding []segment) {
-	for _, s := range c.Segments {
-		void := false
-		for _, r := range c.Restores {
-			switch {
-			case s.Began > r.Ended:
-			case s.Ended >= r.Began || c.knownBeyond(s.Start) > r.Began:
-				void = true
-			case s.Sealed && c.knownBeyond(s.End) > r.Began:
-				s.Sealed = false
-			}
-		}
-		if !void {
-			binding = append(binding, s)
-		}
-	}
-	return binding
+// GaveUp records that an operator accepted the loss of entries from a position on. Those need not be
+// read back. Every other promise holds of them, and every promise holds of the entries before them.
+func (l *Log) GaveUp(from uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Losses = append(l.Losses, from)
+}
+
+func (c *checker) givenUp(p uint64) bool { return len(c.Losses) > 0 && p >= slices.Min(c.Losses) }
+
+// bindingSegments returns what the calls for the chain showed, other than during a restore: a chain that
+// is being rebuilt may lack some segments. A boundary that was shown before is promised across the restore,
+// since a chain shows a handover only once the next segment's begin is on a majority of its disks.
+func (c *checker) bindingSegments() []segment {
+	return slices.DeleteFunc(slices.Clone(c.Segments), func(s segment) bool {
+		return slices.ContainsFunc(c.Restores, func(r restore) bool { return s.Ended >= r.Began && s.Began <= r.Ended })
+	})
 }

@@ -131,7 +131,9 @@ func (a *auditor) checkLast(c *chain.Chain, d *dossier, truth loglet.Offset) {
 	if open.Restored.Offset < max(truth, d.decided) && (d.acknowledged() || d.segment.End != nil) {
 		w.violate("log %s goes on from offset %d of segment %d, which had reached %d", c.Name, open.Restored.Offset, open.Number, truth)
 	}
-	w.reachIf(RebuiltFurther, d.segment.End != nil && open.Restored.Offset > truth)
+	if d.segment.End != nil && open.Restored.Offset > truth { // The next segment's begin was on a majority by then.
+		w.violate("log %s goes on from offset %d of segment %d, which had been ended at %d", c.Name, open.Restored.Offset, open.Number, truth)
+	}
 	d.decided = open.Restored.Offset
 	a.checkDurable(open, open.Restored.Offset)
 }

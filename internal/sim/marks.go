@@ -73,7 +73,6 @@ var (
 	RebuiltFromBackup = mark("the logs went on after a restore from an old backup")
 	RebuiltFromCopies = mark("the logs went on after a restore with no backup")
 	RebuiltMoved      = mark("a rebuild found a segment that had moved")
-	RebuiltFurther    = mark("a rebuild ended a segment beyond where the lost chain had")
 	ReadOnly          = mark("a restored log was held short of what had been acknowledged")
 	Disabled          = mark("a restored log was disabled")
 	LossAccepted      = mark("a restored log went on after its loss was accepted")

@@ -33,7 +33,10 @@ func (m *machine) notesFile() rebuild.File {
 // whatever the clients and the nemesis are doing. It returns the nemesis that is then at
 // work, or nil if a loss had to be accepted, which is the end of the run.
 func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemesis {
-	var backup *metastore.Backup
+	var (
+		backup *metastore.Backup
+		lost   = forever
+	)
 	for left := w.plan.Restores; left > 0; left-- {
 		if w.chance(0.5) { // Or else there is none, or one from before the last restore.
 			backup = w.backUpMetadata(t)
@@ -43,7 +46,7 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 		if w.chance(0.5) && w.audit.handingOver.WaitFor(t, 300*time.Millisecond) {
 			t.Sleep(w.around(4 * (w.plan.Latency + w.plan.DiskLatency)))
 		}
-		lost := w.now
+		lost = min(lost, w.now) // A restore that was cut short ends with the next.
 		late := w.restoreMetadata(restored)
 		t.Sleep(w.between(50*time.Millisecond, 3*time.Second))
 		for _, l := range loads {
@@ -65,16 +68,18 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 		} else {
 			w.bringBack(late)
 		}
-		ended := w.now
-		if w.audit.truth.Restoring() {
-			ended = forever
-		}
-		for _, l := range loads {
-			l.record.Restored(lost, ended)
-		}
 		if !wentOn {
+			for _, l := range loads {
+				l.record.Restored(lost, forever)
+			}
 			w.acceptLosses(t, loads, late)
 			return nil
+		}
+		if !w.audit.truth.Restoring() {
+			for _, l := range loads {
+				l.record.Restored(lost, w.now)
+			}
+			lost = forever
 		}
 		t.Sleep(w.between(10*time.Millisecond, w.plan.Length))
 	}
@@ -252,7 +257,6 @@ func (c *client) readHeld(t *loop.Task) {
 // again when the absent machines are back, with their copies, and the store is lost once more.
 func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine) {
 	w.tracef(Story, "phase", "the loss is accepted")
-	w.excused = []history.Promise{history.StaysReadable, history.NoGaps, history.ReadsFinish}
 	// The requests that the gateways still hold would land beyond the gap, where the history cannot follow.
 	for _, m := range w.machines {
 		m.kill()
@@ -279,12 +283,21 @@ func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine)
 			m.start()
 		}
 		if !slices.ContainsFunc(w.machines[:w.plan.Nodes], func(m *machine) bool { return !m.absent && !m.lossy }) {
+			for _, l := range loads {
+				if round == 0 {
+					l.record.GaveUp(0) // No sound disk is left that remembers it.
+				}
+			}
 			return
 		}
 		for _, l := range loads {
 			if round == 0 {
 				given[l.name] = w.audit.highestPosition(l.name)
 				l.readHeld(t)
+			}
+			kept := l.acceptLoss(t)
+			if round == 0 {
+				l.readKept(t, kept)
 			}
 			landed := l.goOnAfterLoss(t)
 			if landed < given[l.name] {
@@ -301,12 +314,13 @@ func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine)
 	}
 }
 
-// goOnAfterLoss does what status would tell an operator to, and returns the position of one more entry.
-func (c *client) goOnAfterLoss(t *loop.Task) batch.Position {
+// acceptLoss does what status would tell an operator to. It returns the position below which the
+// operator has given up nothing, or the highest tail that a client has heard of if that is lower.
+func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 	defer t.After(3*rebuildLimit, func() {
-		c.violate("%s: log %s does not go on after its loss was accepted: %v", history.ServiceResumes, c.name, c.chain().Refusal())
+		c.violate("%s: the loss of log %s cannot be accepted: %v", history.ServiceResumes, c.name, c.chain().Refusal())
 	})()
-	ref, truth := engine.Ref{Name: c.name}, c.audit.truth
+	ref, truth, kept := engine.Ref{Name: c.name}, c.audit.truth, c.tail
 	for ; truth.Chain(c.name) == nil || truth.Chain(c.name).Held(); t.Sleep(200 * time.Millisecond) {
 		held := truth.Chain(c.name)
 		if held == nil || truth.Surveyed() != nil {
@@ -317,13 +331,39 @@ func (c *client) goOnAfterLoss(t *loop.Task) batch.Position {
 				return err
 			}
 			for s := range held.Segments.All() {
-				if _, _, err := e.AcceptLoss(t, ref, s.Number, new(batch.Position)); err != nil {
+				from, to, err := e.AcceptLoss(t, ref, s.Number, nil)
+				if err == nil && from < to {
+					kept = min(kept, from)
+					_, _, err = e.AcceptLoss(t, ref, s.Number, &from)
+				}
+				if err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
+	return kept
+}
+
+// readKept requires all that lies below an accepted loss to be readable. The history excuses only the rest.
+func (c *client) readKept(t *loop.Task, kept batch.Position) {
+	c.record.GaveUp(uint64(kept))
+	c.within(t, "read what is left of "+c.name, func(t *loop.Task) {
+		c.retry(t, func() error {
+			if from := c.chain().Trim; from < kept {
+				return c.read(t, pick(c.dice, c.machines...), gateway.Range{From: &from, To: &kept}, forever, new(batch.Position))
+			}
+			return nil
+		})
+	})
+}
+
+// goOnAfterLoss returns the position of one more entry.
+func (c *client) goOnAfterLoss(t *loop.Task) batch.Position {
+	defer t.After(3*rebuildLimit, func() {
+		c.violate("%s: log %s does not go on after its loss was accepted: %v", history.ServiceResumes, c.name, c.chain().Refusal())
+	})()
 	record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), Count: 1, Entries: batch.PackEntries([][]byte{[]byte("after the loss")})}
 	record.Sign()
 	for ; ; t.Sleep(20 * time.Millisecond) {

@@ -18,7 +18,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/history"
@@ -71,8 +70,6 @@ type world struct {
 	badClientLinks int
 
 	history history.History
-	// excused are the promises that an accepted loss has made void.
-	excused []history.Promise
 	audit   *auditor
 	result  Result
 }
@@ -107,9 +104,7 @@ func (w *world) play(script func()) (result Result) {
 	script()
 	report := w.history.Check()
 	for _, v := range report.Examples {
-		if !slices.Contains(w.excused, v.Promise) {
-			w.result.Violations = append(w.result.Violations, v.String())
-		}
+		w.result.Violations = append(w.result.Violations, v.String())
 	}
 	w.result.Reached[Acknowledged] = report.Appends
 	w.result.Reached[SealInFlight] = report.SealsInFlight
