@@ -55,10 +55,13 @@ type Ref struct {
 
 // Check fails if the reference is to another log of the same name.
 func (r Ref) Check(log *virtuallog.Log) error {
-	if r.ID != 0 && r.ID != log.Chain.ID {
-		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", r.Name)
+	switch {
+	case r.ID == 0 || r.ID == log.Chain.ID:
+		return nil
+	case log.Chain.Held(): // It may be the one that was deleted, and a node that has not answered may have the other.
+		return log.Chain.Refusal()
 	}
-	return nil
+	return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", r.Name)
 }
 
 func (e *Engine) latest(t *loop.Task, ref Ref) (*virtuallog.Log, error) {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -132,5 +134,33 @@ func TestNodesThatComeLateToARestoreCostTheOthersNoRestart(t *testing.T) {
 		s.expect(s.awaitRebuild(s.task), "the log does not go on")
 		s.wait(5 * time.Second)
 		s.expect(s.n1.node == first && s.n2.node == second, "a node has lost its witnesses")
+	})
+}
+
+func TestAHeldLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		operate := func(f func(*loop.Task, *engine.Engine) error) {
+			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
+			s.succeed(err)
+		}
+		create := func(t *loop.Task, e *engine.Engine) error {
+			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Replicas: 3}})
+		}
+		operate(create)
+		s.wait(time.Second)
+		s.n4.kill() // It knows only the older log.
+		operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
+		operate(create)
+		ref := engine.Ref{Name: "scratch", ID: s.audit.truth.Chain("scratch").ID}
+		s.wait(time.Second)
+
+		s.restore(nil, s.n1, s.n2, s.n3)
+		s.wait(time.Second)
+		s.expect(s.audit.truth.Chain(ref.Name).ID != ref.ID, "the newer log has been found already")
+		_, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (batch.Position, error) { return n.engine.Trim(t, ref, 0) })
+		s.expect(api.AsError(err).GetCode() == api.Error_REFUSED, "a call on the newer log was answered: %v", err)
+
+		s.bringBack(s.machines)
+		s.expect(s.awaitRebuild(s.task) && s.audit.truth.Chain(ref.Name).ID == ref.ID, "the newer log does not go on")
 	})
 }
