@@ -52,6 +52,12 @@ func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
 		a.rebuilt(c)
 	case old.Hold != nil && c.Hold != nil && old.Hold.Surveyed && (c.First != old.First || c.Trim != old.Trim):
 		a.w.violate("log %s is trimmed while it is held", c.Name)
+	case c.Hold != nil:
+		for s := range c.Segments.All() {
+			if was := old.Segment(s.Number); was != nil && !s.Empty() && s.Placement.ID != was.Placement.ID {
+				a.w.violate("segment %d of log %s is moved while the log is held", s.Number, c.Name)
+			}
+		}
 	}
 	return true
 }
