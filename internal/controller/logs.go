@@ -199,7 +199,7 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 	for {
 		switch segment := log.Chain.Fulfilment(wish.ID); {
 		case log.Deleted:
-			return nil, metastore.NoSuchLog(log.Name())
+			return nil, log.Gone()
 		case segment != nil:
 			return segment, c.logs.Store.Record(t, log.Name()) // So that every node shows it.
 		case slices.Contains(log.Chain.Superseded, wish.ID):

@@ -11,7 +11,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
-	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
@@ -81,7 +80,7 @@ func (g *Gateway) door(log *virtuallog.Log) *door {
 // the order of these calls. The caller bounds how much is outstanding.
 func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func([]writers.Answer, error)) {
 	if log.Deleted {
-		done(nil, metastore.NoSuchLog(log.Name()))
+		done(nil, log.Gone())
 		return
 	}
 	if err := g.NoRoom(log); err != nil {
@@ -95,7 +94,7 @@ func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func(
 // CheckTail calls done once, with a tail that covers every append acknowledged before now.
 func (g *Gateway) CheckTail(log *virtuallog.Log, done func(*sequencer.Tail, error)) {
 	if log.Deleted {
-		done(nil, metastore.NoSuchLog(log.Name()))
+		done(nil, log.Gone())
 		return
 	}
 	g.door(log).tails.add(done)

@@ -7,7 +7,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/window"
@@ -87,7 +86,7 @@ func (o *outbox) add(records []batch.Record, done func([]writers.Answer, error))
 
 func (o *outbox) chainChanged() {
 	if o.log.Deleted {
-		o.failAll(metastore.NoSuchLog(o.log.Name()))
+		o.failAll(o.log.Gone())
 	} else if was, to := o.target, o.log.Target(); was == nil || was.ID != to.ID {
 		// A sequencer that hands over to its own node passes its streams on, so what is out need not go again.
 		if o.target = to; was == nil || was.Run != to.Run || len(o.flights) == 0 {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
-	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
@@ -198,7 +197,7 @@ func (g *Gateway) confirm(t *loop.Task, log *virtuallog.Log) error {
 	defer asking.Cancel()
 	_, err := loop.First(t, checking, asking)
 	if log.Deleted {
-		return metastore.NoSuchLog(log.Name())
+		return log.Gone()
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
@@ -43,7 +42,7 @@ func (c *tails) chainChanged() {
 		c.asking.Cancel()
 	}
 	if c.log.Deleted {
-		c.answer(len(c.waiting), nil, metastore.NoSuchLog(c.log.Name()))
+		c.answer(len(c.waiting), nil, c.log.Gone())
 	} else if len(c.waiting) > 0 && !c.asking.Running() {
 		c.asking = c.endpoint.Go(c.ask)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
@@ -54,7 +53,7 @@ func (s *Server) AwaitTakeover(ctx context.Context, req *api.AwaitTakeoverReques
 				return &api.AwaitTakeoverResponse{SequencerEndpoint: node.Address}, nil
 			}
 		}
-		return nil, metastore.NoSuchLog(req.Log)
+		return nil, log.Gone()
 	})
 }
 

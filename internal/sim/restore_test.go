@@ -11,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -160,7 +161,14 @@ func TestAHeldLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
 		_, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (batch.Position, error) { return n.engine.Trim(t, ref, 0) })
 		s.expect(api.AsError(err).GetCode() == api.Error_REFUSED, "a call on the newer log was answered: %v", err)
 
+		// Nor does a round that changes its mind know that the log which it drops was deleted.
+		older := s.n4.node.engine.Logs.Get(ref.Name)
 		s.bringBack(s.machines)
+		s.soon(rebuildLimit, "the older log is replaced", func() bool { return older.Deleted })
+		_, err = ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (*sequencer.Tail, error) {
+			return owe(t, n, n.engine.Gateway.CheckTail, older)
+		})
+		s.expect(api.AsError(err).GetCode() == api.Error_UNKNOWN, "a call on the older log was answered: %v", err)
 		s.expect(s.awaitRebuild(s.task) && s.audit.truth.Chain(ref.Name).ID == ref.ID, "the newer log does not go on")
 	})
 }

@@ -68,6 +68,15 @@ func (l *Log) Refresh(t *loop.Task) error {
 	})
 }
 
+// Gone is the error for a call on a log that is Deleted. While nodes are silent, one round of a
+// rebuild may give the name to another log and the next give it back, so that is not yet a deletion.
+func (l *Log) Gone() error {
+	if l.Chain.Held() && l.logs.Store.Chain(l.Name()) != nil {
+		return api.Errorf(api.Error_UNKNOWN, "the restore has found another log named %q", l.Name())
+	}
+	return metastore.NoSuchLog(l.Name())
+}
+
 // Mark is the last edge of the open segment that this node knows to be committed.
 func (l *Log) Mark() batch.Edge { return l.mark }
 
@@ -122,7 +131,7 @@ func (l *Log) doubtChain() {
 // readers wait, the node has one question out to the sequencer.
 func (l *Log) awaitMore(t *loop.Task) error {
 	if l.Deleted {
-		return metastore.NoSuchLog(l.Name())
+		return l.Gone()
 	}
 	if !l.poll.Running() {
 		l.poll = l.logs.Go(l.pollMark)

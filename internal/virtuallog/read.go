@@ -12,7 +12,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -263,7 +262,7 @@ func (l *Log) recent(sp *span) bool {
 
 func (l *Log) segment(number uint64) (*chain.Segment, error) {
 	if l.Deleted {
-		return nil, metastore.NoSuchLog(l.Name())
+		return nil, l.Gone()
 	}
 	if s := l.Chain.Segment(number); s != nil {
 		return s, nil
