@@ -289,6 +289,32 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 	c.awaitHealthy(t)
 }
 
+// A segment with no entries has a checkpoint all the same, and the next sequencer would wait for it for ever.
+func TestALossIncludesTheSegmentsThatHadNoEntries(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3})
+	alone := func(node string) *api.Layout { return &api.Layout{Replicas: 1, Nodes: []string{node}} }
+	log := c.createLog(t, "orders", alone("n1"), "kept")
+	for range 2 {
+		must(log.Swap(bounded(t), alone("n3")))(t)
+		must(log.Tail(bounded(t)))(t)
+	}
+	requireAppend(t, log, "lost", 1)
+	await(t, "the store has both handovers", func() bool { return len(chain(t, at(t, c.Node("n2")).Log("orders"))) == 3 })
+	c.Kill() // No node has the writers' table any more.
+	require.NoError(t, c.Node("n3").Wipe())
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Start())
+	}
+	await(t, "the loss can be named", func() bool {
+		_, _, err := log.Loss(bounded(t), 2)
+		return err == nil
+	})
+
+	c.command(t).ok("log", "accept-loss", "orders", "--from", "1", "--yes")
+	require.Greater(t, must(dial(t, c.Endpoints()).Log("orders").Append(bounded(t), []byte("after")))(t), uint64(1))
+}
+
 // freeze stops processes, so that none outlives another for long enough to hand over.
 func freeze(t *testing.T, processes ...*local.Process) {
 	for _, p := range processes {

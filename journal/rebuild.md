@@ -75,8 +75,9 @@ and otherwise ends at the previous segment's commit point. Counting copies would
 In return a boundary that a chain has shown can no longer move, since the begin is on a majority by then. No seed of 3,500 moved one, so the history checker now forbids it.
 The simulator used to drop three promises after an accepted loss. It now reads back all that lies below the loss, and excuses only the entries from there on.
 
-`-restores 1` makes every seed lose the store. That and the ordinary seeds found five more mistakes:
+`-restores 1` makes every seed lose the store. That and the ordinary seeds found six more mistakes:
 
+- `log accept-loss` passed over a lost segment that had no entries, and the next sequencer waited for its checkpoint for ever. The simulator saw it only once its operator did as the command does.
 - A segment was lost. An archive's scrub timed out under one round's placement and recorded that under the next round's, which condemned the nodes' copies. The last round condemned the archive's. Each round now makes new editions.
 - While a restore held an older log of some name, or changed its mind between two, a writer of the newer one was told that its log had been deleted.
 - A log stayed held for "a damaged copy". The first guess was the successors' empty files. They were trimmed copies, whose sidecars had outlived them in a power cut, so a deletion now syncs the folder between the two.

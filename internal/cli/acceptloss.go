@@ -73,11 +73,15 @@ A log whose open segment is lost can be deleted only after this.`,
 			return lost, nil
 		}
 		lost, err := survey(segments, false)
-		if err == nil && *yes && len(lost) > 0 {
-			if len(lost) > 1 || !named.names(lost[0]) {
+		if err == nil && *yes {
+			if len(lost) > 1 || len(lost) == 1 && !named.names(lost[0]) {
 				return fmt.Errorf("--yes must name exactly what is lost:\n%s", strings.TrimSpace(describeLoss(args[0], lost, false)))
 			}
-			lost, err = survey(lost[0].segments, true)
+			// A segment with no entries loses no position. If its copies are gone it must be
+			// given up all the same, or the next sequencer would wait for its checkpoint.
+			lost, err = survey(slices.DeleteFunc(segments, func(s *api.Segment) bool {
+				return (s.End == nil || *s.End > s.Start) && (len(lost) == 0 || !slices.Contains(lost[0].segments, s))
+			}), true)
 		}
 		if err != nil {
 			return err

@@ -332,8 +332,10 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 			}
 			for s := range held.Segments.All() {
 				from, to, err := e.AcceptLoss(t, ref, s.Number, nil)
-				if err == nil && from < to {
+				if from < to {
 					kept = min(kept, from)
+				}
+				if err == nil && (from < to || s.End != nil && s.End.Position == s.Start) { // As the command does.
 					_, _, err = e.AcceptLoss(t, ref, s.Number, &from)
 				}
 				if err != nil {
