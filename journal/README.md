@@ -81,6 +81,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [`verify`](verify.md) | The promises, checked from outside on real processes |
 | [Faults that last](lasting-faults.md) | Service is required while disks are bad and zones are away, and `status` must say so |
 | [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
+| [The promises, on separate machines](promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
 | [The review](review.md) | Reading what the checks reach least |
 | [Mix-ups](mix-ups.md) | Another node's data, and another cluster's backup, are refused |
