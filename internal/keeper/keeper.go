@@ -155,7 +155,7 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 		if now.Goal.Destination != was.Goal.Destination || now.Policy.Archive != was.Policy.Archive {
 			w.setbacks = nil
 		}
-		if now.Goal != was.Goal || now.Policy != was.Policy || now.Hold == nil && was.Hold != nil {
+		if now.Goal != was.Goal || now.Policy != was.Policy || now.Layout.Replicas != was.Layout.Replicas || now.Hold == nil && was.Hold != nil {
 			k.reviewAll(w)
 		}
 		w.forget(now.First)

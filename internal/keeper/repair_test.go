@@ -437,3 +437,16 @@ func TestAMoveMayBeAskedForWhileANodeIsAway(t *testing.T) {
 		r.requireReadable()
 	})
 }
+
+func TestOldSegmentsGetMoreCopiesWhenTheLogAsksForThemLater(t *testing.T) {
+	story(t, keeper.Options{}, nodes(4), func(r *rig) {
+		r.create(chain.Layout{Replicas: 1}, "n1")
+		r.grow(2, 4, "n1")
+		r.Sleep(time.Minute) // The keeper has seen these segments, and found nothing to do.
+		_, err := r.home().Swap(r.Task, "log", chain.Wish{ID: r.NewID(), Layout: chain.Layout{Replicas: 3}})
+		require.NoError(r.t, err)
+		r.await("the first segment has three copies", func() bool { return len(r.sealed()[0].Placement.Members) == 3 })
+		r.awaitTidy()
+		r.requireReadable()
+	})
+}
