@@ -52,3 +52,34 @@ A review then compared the code with the model, and found four faults in what th
 - A node that had run the successor that was given up kept its writers' table, and could follow the replacement, which has the same number. It panicked when it next took over.
 - A reader of that successor likewise went on at its old offset in the replacement, and its node panicked. It now finds its place again, and is told of the gap.
 - A node that clears its folder of unnamed copies took a successor's copy for one, and deleted acknowledged entries of a handover that was not yet recorded.
+
+## Measurements
+
+Five nodes and the load shared one 32-core machine, at 150,000 appends a second of 1 KB. Old and new ran by turns, three times each, and every run is listed. A figure is the worst latency that a client saw
+around an event, in milliseconds. Only the calm case had readers. The new build is `1eba3cc`, or `9e41809`'s change on top of it for the rows marked †.
+
+| Case | `7b2e298` | Prepared successor |
+|---|---|---|
+| 25 swaps: the median one | 9.6, 7.8, 9.4 | 8.2, 8.9, 8.0 |
+| The worst of those | 21, 15, 63 | 10, 13, 11 |
+| The sequencer frozen, 6 times: median | 67, 69, 71 | 21, 20, **83** |
+| The worst of those | 68, 72, 232 | 23, 21, 88 |
+| The sequencer killed, 4 times: median † | 40, 42, 40 | 23, 25, 23 |
+| The worst of those | 46, 49, 49 | **51**, 27, 23 |
+| The same when it led the metadata store, 6 times: median | 72, 60, 63 | 24, 23, 25 |
+| The worst of those | 81, 92, 75 | 72, 25, 65 |
+| Calm for 18 s with 12 readers: p99 | 5.2, 5.2, 5.2 | 5.0, 5.4, **6.6** |
+| Needless handovers in that time | 0, 0, 0 | **1**, 0, 0 |
+| Cores during the swaps | 3.2, 3.1, 3.0 | **3.8, 3.8, 3.7** |
+| 8 swaps under 60,000 writers: median † | 110, 99, 122 | **133, 157, 122** |
+| A gateway killed under that crowd † | 406, 377, 338 | **428, 536, 512** |
+
+What is still wrong:
+
+- **The crowd is slower than it was, and not only at a swap.** Its median latency at the end of a run rose from 8–14 ms to 19–40. I had expected the checkpoint to be the crowd's whole problem. The same builds also
+  brought the node's memory limit and the larger deduplication table, and the three have not been measured apart. In a profile on a busy machine, garbage collection took 22% of the nodes' CPU, and `overload.Guard`, which asks every socket for its
+  backlog, took 6%. The next experiment is a run with `GOMEMLIMIT=off`.
+- **One hiccup slows failovers for a long time.** The run with 83 ms was on a contended host. One silence of a 20 ms tick makes the timeout 60 ms for the next 20 s, which fits the figure, though I did not trace it. A node that has just woken or restarted
+  may also be learning its own stall as its peers' silence.
+- **The 8 ms floor gave one needless handover in 54 calm seconds.** No append in that run waited longer than 8.1 ms, but the aim is none in 30 minutes.
+- A killed sequencer now costs as much as a frozen one, about 22 ms, though its connections close at once. Where that time goes has not been measured.
