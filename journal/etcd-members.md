@@ -51,6 +51,8 @@ Every node remembers it, and puts it back into a store that is behind.
 - On three nodes, the test with an older disk failed: the member voted. Its disk had gone back to the moment at which its only witness in reach went down, which is the
   first of [the exceptions](../docs/guarantees.md) and holds for every protocol. The test has a fourth node, which is no member but hears the count.
 - Reads were linearizable, so one surviving member could serve nothing, where one copy of a `quorum` segment is enough. A batch never changes, so any member's copy is now taken.
+- That went too far: on a busy machine the conformance suite read a deleted segment from a member that had not yet applied the delete. The first page of a read is linearizable again, and takes any
+  member's copy only when no majority answers within a second, or the majority is known to be lost. Making `Delete` wait for every member was rejected on paper, since one dead member would block every delete.
 
 ## The general checks
 

@@ -141,7 +141,7 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 	)
 	for page := firstPage; ; {
 		end := min(r.To, r.From+loglet.Offset(page))
-		found, err := l.readBatches(t, p, r.From, end)
+		found, err := l.readBatches(t, p, r.From, end, len(batches) == 0 && l.Holders(p).Majority)
 		if err != nil {
 			return nil, err
 		}
@@ -227,10 +227,19 @@ func (l *Loglet) write(t *loop.Task, p loglet.Placement, condition *pb.Compare, 
 
 // readBatches needs no majority. A batch never changes, so any member that has it will do, even
 // the last one left. Only that there is no such batch takes a majority to say.
-func (l *Loglet) readBatches(t *loop.Task, p loglet.Placement, from, to loglet.Offset) (*pb.RangeResponse, error) {
+//
+// But a member that is behind still has the batches of a segment whose Delete has returned.
+// So the first page of a Read is linearizable, unless no majority answers.
+func (l *Loglet) readBatches(t *loop.Task, p loglet.Placement, from, to loglet.Offset, linearizable bool) (*pb.RangeResponse, error) {
 	k, work := keysOf(p), time.Duration(to-from)*time.Millisecond
 	return persist(t, l, p, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
-		return c.ReadImmutable(ctx, []byte(k.batch(from)), []byte(k.batch(to)), work)
+		page := &pb.RangeRequest{Key: []byte(k.batch(from)), RangeEnd: []byte(k.batch(to))}
+		if linearizable {
+			if found, err := c.Read(ctx, page, work); err == nil {
+				return found, nil
+			}
+		}
+		return c.ReadImmutable(ctx, page.Key, page.RangeEnd, work)
 	})
 }
 
