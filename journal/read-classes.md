@@ -31,3 +31,7 @@ A fixed share for each log is too small when one log of a thousand is busy. [`qu
 
 A gateway takes a read's memory from one of four pools before it asks for the bytes, and gives it back when the client's connection has them. A client that takes nothing for half a second loses its read-ahead.
 It is evicted only if others are waiting for its memory. New reads of a log are refused, before even their tail check, while that log's queue is long or stands still.
+
+**A turn at a pool is a length of time, not one page.** At first a reader went to the back of its log's queue after each page. A stalled client keeps its memory for half a second, so in a simulated storm of
+83 to 250 stalled reads a second, a prompt reader of 60 MB waited up to 49 times, and took 4 to 29 s. Now a reader keeps its memory for as long as the log's clients have lately taken over a page.
+It waits once, and takes 0.8 to 1.5 s. A fixed turn of half a second would make a crowd of prompt readers keep new ones waiting for seconds.

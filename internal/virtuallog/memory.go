@@ -50,6 +50,8 @@ type pool struct {
 type line struct {
 	log   uint64
 	holds list.List
+	// turn is how long the log's clients have lately taken over their first page with a hold. See [hold.lasts].
+	turn time.Duration
 }
 
 // A hold is one read's memory. A nil hold takes none.
@@ -62,6 +64,9 @@ type hold struct {
 	since   time.Time     // when it began to wait, for the pool or for its client
 	waiting *list.Element // in its log's line
 	granted func(error)
+
+	until time.Time // the end of its turn, if it waited for one
+	sent  bool
 }
 
 func overloaded(l *Log) error {
@@ -117,6 +122,7 @@ func (p *pool) grant() {
 		l := p.lines[0]
 		p.lines = append(p.lines[1:], l)
 		if h := l.holds.Front().Value.(*hold); p.quota.Take(l.log, h.bytes) {
+			h.until = p.loop.Now().Add(l.turn)
 			h.leaveLine()
 			h.granted(nil)
 			passed = -1
@@ -153,6 +159,16 @@ func (h *hold) leaveLine() {
 	h.waiting = nil
 }
 
+// lasts reports whether a read may use its hold again, for about so many bytes of that pool.
+//
+// A stalled client keeps its memory for stallLimit, and a prompt one for milliseconds. If each
+// turn were one page, the prompt one would wait behind a whole line of stalled ones for every
+// page. So a turn is a length of time: as long as the log's other clients take over a page.
+// Among prompt clients that is still about one page, so their line moves as fast as before.
+func (h *hold) lasts(p *pool, bytes int) bool {
+	return h != nil && h.pool == p && bytes <= 2*h.bytes && p.loop.Now().Before(h.until)
+}
+
 // resize corrects the estimate for which a hold was taken.
 func (h *hold) resize(bytes int) {
 	if h != nil {
@@ -176,8 +192,17 @@ func (h *hold) send(f func()) {
 	if h != nil && h.evict != nil {
 		h.since = h.pool.loop.Now()
 		defer h.pool.sending.Remove(h.pool.sending.PushBack(h))
+		defer h.noteSent()
 	}
 	f()
+}
+
+// noteSent counts only a hold's first page, or one prompt client would outweigh many that stall.
+func (h *hold) noteSent() {
+	if l := h.pool.line(h.log); l != nil && !h.sent {
+		l.turn += (min(h.pool.loop.Since(h.since), stallLimit) - l.turn) / 8
+	}
+	h.sent = true
 }
 
 // LimitReaders sets the size of every pool, so that a simulation can fill them with little data. It must be at least 1 MiB.

@@ -156,3 +156,63 @@ func TestNewReadsAreRefusedWhileTheQueueStandsStill(t *testing.T) {
 		require.Zero(t, s.logs.HeldForReaders())
 	})
 }
+
+// Each stalled client has a connection of its own, so an eviction ends one read, and more keep coming.
+func TestAPromptReaderDoesNotQueueBehindStalledOnesForEveryPage(t *testing.T) {
+	for _, gap := range []time.Duration{12 * time.Millisecond, 10 * time.Millisecond, 8 * time.Millisecond, 4 * time.Millisecond} {
+		t.Run(gap.String(), func(t *testing.T) {
+			story(t, func(s *stage) {
+				s.fill(150)
+				var stalled []*client
+				storm := s.Go(func(t *loop.Task) {
+					for ; ; t.Sleep(gap) {
+						stalled = append(stalled, s.scan(s.Log, 150, always))
+					}
+				})
+				s.Sleep(5 * time.Second)
+
+				var c *client
+				waits, last := 0, s.Now()
+				for ; c == nil || c.err != nil; s.Sleep(10 * time.Millisecond) {
+					c = s.scan(s.Log, 150, func(t *loop.Task, _ *client) {
+						if t.Since(last) > 50*time.Millisecond {
+							waits++
+						}
+						t.Sleep(5 * time.Millisecond)
+						last = t.Now()
+					})
+				}
+				for c.task.Running() {
+					require.Less(t, s.logs.HeldForReaders(), 64<<20)
+					s.Sleep(10 * time.Millisecond)
+				}
+				require.EqualValues(t, 150, c.at)
+				require.LessOrEqual(t, waits, 2, "its 50 pages take less time than one stalled client does")
+
+				storm.Cancel()
+				for _, c := range stalled {
+					c.task.Cancel()
+				}
+				s.Sleep(time.Second)
+				require.Zero(t, s.logs.HeldForReaders())
+			})
+		})
+	}
+}
+
+func TestLongTurnsDoNotKeepANewReaderOutOfACrowdOfPromptOnes(t *testing.T) {
+	story(t, func(s *stage) {
+		s.fill(150)
+		s.scan(s.Log, 150, always)
+		for range 300 {
+			s.scan(s.Log, 150, func(t *loop.Task, _ *client) { t.Sleep(10 * time.Millisecond) })
+		}
+		for range 10 {
+			s.Sleep(10 * time.Millisecond)
+			c := s.scan(s.Log, 1, never)
+			s.Sleep(200 * time.Millisecond)
+			require.NoError(t, c.err)
+			require.NotZero(t, c.at)
+		}
+	})
+}

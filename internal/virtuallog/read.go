@@ -79,6 +79,8 @@ type scan struct {
 	out   []*span        // in order, from the reader's place to next
 	next  Bookmark
 	ahead int // how many spans it may have out beyond the first
+
+	spare *hold // of the span that it has just finished, until fill uses or releases it
 }
 
 // Read yields to a client the committed batches from a bookmark on, waiting for them as need be.
@@ -130,8 +132,7 @@ func (s *scan) run(t *loop.Task, yield func(Page, error) bool) {
 			first.entries = 0
 			s.start(t, first)
 		} else {
-			first.hold.release()
-			s.out = slices.Delete(s.out, 0, 1)
+			s.spare, s.out = first.hold, slices.Delete(s.out, 0, 1)
 		}
 	}
 }
@@ -159,6 +160,10 @@ func (s *scan) forget(keep int) {
 
 // fill starts as many spans as the reader may have out. It waits for memory only if it has none.
 func (s *scan) fill(t *loop.Task) error {
+	defer s.releaseSpare()
+	if len(s.out) > 0 {
+		s.releaseSpare()
+	}
 	for len(s.out) <= s.ahead {
 		at, held := s.at, 0
 		for _, sp := range s.out {
@@ -181,7 +186,10 @@ func (s *scan) fill(t *loop.Task) error {
 				bytes = min(sp.limit/2, spanBytes)
 			}
 			bytes = int(min(uint64(bytes), s.end(s.Chain.Segment(sp.from.Segment)).Bytes)) // It cannot get more than the segment has.
-			if len(s.out) == 0 {
+			if s.spare.lasts(pool, min(bytes, sp.limit/2)) {
+				sp.hold, s.spare = s.spare, nil
+			} else if len(s.out) == 0 {
+				s.releaseSpare()
 				sp.hold = pool.take(t, s.Chain.ID, bytes, s.Evict)
 			} else if sp.hold = pool.takeAhead(s.Chain.ID, bytes, held, s.Evict); sp.hold == nil {
 				return nil
@@ -191,6 +199,11 @@ func (s *scan) fill(t *loop.Task) error {
 		s.start(t, sp)
 	}
 	return nil
+}
+
+func (s *scan) releaseSpare() {
+	s.spare.release()
+	s.spare = nil
 }
 
 // plan returns the next span that is known to be committed, if there is one. It begins at about that position.
