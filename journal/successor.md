@@ -53,6 +53,9 @@ A review then compared the code with the model, and found four faults in what th
 - A reader of that successor likewise went on at its old offset in the replacement, and its node panicked. It now finds its place again, and is told of the gap.
 - A node that clears its folder of unnamed copies took a successor's copy for one, and deleted acknowledged entries of a handover that was not yet recorded.
 
+On [separate machines](promises-on-separate-machines.md), 3 of 11 calm rolls failed once and paused for 33 to 43 ms. A standby whose successor had been closed prepared another at once, and so raced the handover that had closed it.
+It now waits as long as it would for any other node's successor. A story reproduces the race; the rolls have not been measured again.
+
 ## Measurements
 
 Five nodes and the load shared one 32-core machine, at 150,000 appends a second of 1 KB. Old and new ran by turns, three times each, and every run is listed. A figure is the worst latency that a client saw

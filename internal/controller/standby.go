@@ -43,6 +43,11 @@ func (c *Controller) chooseStandby(s *chain.Segment, warm ...string) string {
 
 // reviewStandby has the sequencer replace a standby that is unfit, and the standby record its successor.
 func (s *steward) reviewStandby() {
+	// Whoever has closed this node's successor is about to record another, and must not be raced.
+	own, waited := s.sequencers.Successor(s.log), s.ownWaits
+	if s.ownWaits = own != nil && own.Waiting(); waited && !s.ownWaits {
+		s.successorSince = s.Now()
+	}
 	if s.upkeep.Running() || s.handover.Running() {
 		return
 	}

@@ -283,3 +283,22 @@ func TestAFailedTakeoverForgetsTheBatchesThatOnlyItsSealFound(t *testing.T) {
 		s.expect(a.position() == 1, "the append is at position %d", a.position())
 	})
 }
+
+func TestAStandbyLetsAPlannedHandoverReplaceItsSuccessor(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.wait(2 * time.Second)
+		standby, attempts := s.standby(), s.chain().Attempts
+		// The standby's successor is closed, and the planned one takes a while to be recorded.
+		var release func()
+		s.at(messages("sequencer.close", "n1", standby.name), func() bool {
+			release = s.hold(func(m *message) bool { return m.from == "n1" && m.to == storeName })
+			return false
+		})
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: []string{"n1"}}, forever) })
+		s.soon(time.Second, "the standby's successor is closed", func() bool { return release != nil })
+		s.wait(200 * time.Millisecond)
+		s.expect(s.chain().Attempts == attempts, "the standby recorded a successor in the middle of the handover")
+		release()
+		s.awaitSegment(1)
+	})
+}
