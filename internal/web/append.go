@@ -1,11 +1,9 @@
 package web
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
-	"io"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -23,16 +21,10 @@ type appendBody struct {
 }
 
 func appendEntries(c *call) (any, error) {
+	// Unknown fields are refused, lest a misspelt condition be taken for none. Unlike encoding/json, this
+	// decoder also refuses a field that is given twice and half of a surrogate pair, and parses the body once.
 	var body appendBody
-	decoder := strictDecoder(c.body)
-	if err := decoder.Decode(&body); err != nil {
-		return nil, malformed(err)
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return nil, malformed(errors.New("more follows the first object"))
-	}
-	// The decoder has taken the last of two fields with one name, and U+FFFD for half of a surrogate pair.
-	if err := jsontext.NewDecoder(bytes.NewBuffer(c.body)).SkipValue(); err != nil {
+	if err := json.Unmarshal(c.body, &body, json.RejectUnknownMembers(true)); err != nil {
 		return nil, malformed(err)
 	}
 	req := &api.AppendRequest{Log: c.log(), Settled: body.Settled, Batch: &api.Batch{
@@ -55,52 +47,40 @@ func appendEntries(c *call) (any, error) {
 	return c.Append(c.ctx, req)
 }
 
-// strictDecoder refuses unknown fields, lest a misspelt condition be taken for none.
-func strictDecoder(text []byte) *json.Decoder {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	return decoder
-}
-
 // entries are a list of strings, and of objects {"base64": ...} for what is not text.
 type entries [][]byte
 
 var errEntries = errors.New(`"entries" is a list of strings, or of objects like {"base64": "AAE="}`)
 
-// UnmarshalJSON stops at the limit, since a million empty entries would take far more memory than their text.
-func (e *entries) UnmarshalJSON(text []byte) error {
-	decoder := strictDecoder(text)
-	if open, _ := decoder.Token(); open != json.Delim('[') {
+// UnmarshalJSONFrom stops at the limit, since a million empty entries would take far more memory than their text.
+func (e *entries) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if open, _ := decoder.ReadToken(); open.Kind() != '[' {
 		return errEntries
 	}
-	for *e = (entries{}); decoder.More(); {
+	for *e = (entries{}); decoder.PeekKind() != ']'; {
 		if len(*e) == api.MaxBatchEntries {
 			return api.Errorf(api.Error_TOO_LARGE, "one append has at most %d entries", api.MaxBatchEntries)
 		}
-		var next entry
-		if err := decoder.Decode(&next); err != nil {
-			return errEntries
+		next, err := readEntry(decoder)
+		if err != nil {
+			return err
 		}
 		*e = append(*e, next)
 	}
-	return nil
+	_, err := decoder.ReadToken()
+	return err
 }
 
-type entry []byte
-
-func (e *entry) UnmarshalJSON(text []byte) error {
-	if text[0] == '"' {
-		var s string
-		err := json.Unmarshal(text, &s)
-		*e = entry(s)
-		return err
+func readEntry(decoder *jsontext.Decoder) ([]byte, error) {
+	if decoder.PeekKind() == '"' {
+		text, err := decoder.ReadToken()
+		return []byte(text.String()), err
 	}
 	var binary struct {
 		Base64 []byte `json:"base64"`
 	}
-	if strictDecoder(text).Decode(&binary) != nil || binary.Base64 == nil {
-		return errEntries
+	if json.UnmarshalDecode(decoder, &binary) != nil || binary.Base64 == nil {
+		return nil, errEntries
 	}
-	*e = binary.Base64
-	return nil
+	return binary.Base64, nil
 }
