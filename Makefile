@@ -40,6 +40,8 @@ MODULES := replica/raftfsm examples/pebblekv
 tidy: ## Tidy go.mod, and those of the modules that depend on this one.
 	@for module in . $(MODULES) tools/kubernetes; do go -C $$module mod tidy || exit 1; done
 
+# A simulated cluster runs one goroutine at a time, so the race detector can find only what clusters share, which the
+# sweep shows. The simulator's other tests run without it: with it they take over eight minutes and 20 GB.
 # No test has an account with AWS, so none should go looking for this machine's.
 unit: export AWS_EC2_METADATA_DISABLED = true
 unit:
@@ -47,7 +49,9 @@ unit:
 	go build -race ./...
 	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	go -C tools/diskrig mod download
-	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m ./...
+	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m $$(go list ./... | grep -v '/internal/sim$$')
+	go test -race ./internal/sim -run 'TestSeeds$$' -timeout 45m
+	go test ./internal/sim -timeout 45m
 	@for module in $(MODULES); do go -C $$module test -race ./... || exit 1; done
 
 SEEDS ?= 2000
