@@ -69,6 +69,14 @@ The two nodes of the one-way cut held the majority of the open segment, so the l
   Run F had none in 11, which is too few to call it cured. The likely cause, from reading the code only: once the sequencer has ended the standby's successor, the standby at once records a new one, in place of the sequencer's.
 - **Takeovers in a calm minute: none**, at 20,000 a second or at 50,000, though run F once replaced a healthy replica as lost, with a pause of 10 ms. In run A there were four that no fault explains. Three came about 4 s after a cut had healed, and one just after two nodes had restarted. They paused the log for 15 to 97 ms.
 
+## The repeat, on `d037208`
+
+Promises 1 to 5 held over 11,410,969 entries, 23 faults and 2,840 swaps at 20,000 a second. In a calm minute at 50,000 a second none of 11 rolls failed, and one healthy replica was dropped.
+
+**Promise 6 did not hold as it is worded.** Two nodes were cut off in the middle of a swap, and a log waited for the whole 20 s of the cut, although the open segment in its chain and the metadata store had their majorities.
+The two nodes were a majority of the successor, which had apparently begun. Nobody may go on without knowing that, so the wait is safe. But the chain does not show that the log has come to depend on those nodes, and a planned successor
+that has not begun also blocks every handover while its nodes are out of reach. This is not fixed.
+
 ## What it does not show
 
 Old, empty and damaged disks, fences, named writers, TLS, the archive and loads near the target were not tried. Conditions almost always lost their race, so few successful ones were checked. No fault was aimed at one step of a handover; the simulator does that.
