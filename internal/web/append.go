@@ -2,6 +2,8 @@ package web
 
 import (
 	"errors"
+	"hash/maphash"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -20,11 +22,19 @@ type appendBody struct {
 	Settled    uint64  `json:"settled"`
 }
 
+// parsing keeps each log's bodies to one core. Those that wait use up the log's share
+// of [maxBodyBytes], so further ones are refused before they are read.
+var parsing [256]sync.Mutex
+
 func appendEntries(c *call) (any, error) {
 	// Unknown fields are refused, lest a misspelt condition be taken for none. Unlike encoding/json, this
 	// decoder also refuses a field that is given twice and half of a surrogate pair, and parses the body once.
 	var body appendBody
-	if err := json.Unmarshal(c.body, &body, json.RejectUnknownMembers(true)); err != nil {
+	turn := &parsing[maphash.String(logSeed, c.log())%uint64(len(parsing))]
+	turn.Lock()
+	err := json.Unmarshal(c.body, &body, json.RejectUnknownMembers(true))
+	turn.Unlock()
+	if err != nil {
 		return nil, malformed(err)
 	}
 	req := &api.AppendRequest{Log: c.log(), Settled: body.Settled, Batch: &api.Batch{
