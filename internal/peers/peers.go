@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/silence"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -88,7 +89,7 @@ type Peer struct {
 	quiet   time.Duration // since the last ping
 	// How much longer it is watched, and watched closely.
 	watched, watchedClosely time.Duration
-	estimator
+	estimator               silence.Estimator
 }
 
 // A Table is a node's opinion of every node, itself included.
@@ -294,7 +295,7 @@ func (t *Table) tick(length time.Duration) {
 		if p.waiting {
 			p.silent += length
 		}
-		if _, floor := p.pace(); p.silent >= p.timeout(floor) {
+		if _, floor := p.pace(); p.silent >= p.estimator.Timeout(floor) {
 			t.markDown(p)
 		}
 		if every, _ := p.pace(); p.eventful() && p.quiet >= every || !p.Down && !t.beat.Equal(last) {
@@ -323,9 +324,9 @@ func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 	now := t.endpoint.Now()
 	if floor := minTimeout; p.Run == report.Run {
 		if p.watchedClosely > 0 {
-			floor = minTimeout / timeoutFactor // One long hiccup earns the ordinary timeout.
+			floor = minTimeout / silence.Factor // One long hiccup earns the ordinary timeout.
 		}
-		p.observe(p.silent, floor, now)
+		p.estimator.Observe(p.silent, floor, now)
 	}
 	changed := !p.Up || p.Run != report.Run || p.Sick != report.Sick || p.DiskState != report.DiskState || p.Draining != report.Draining
 	if !p.Up || p.Run != report.Run {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/rpc/rpctest"
+	"github.com/switchyard-log/switchyard/internal/silence"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
@@ -107,7 +108,7 @@ func TestASlowNodeEarnsPatienceAndLosesItAgain(t *testing.T) {
 		if p.changes != 2 {
 			t.Errorf("ten hiccups made %d changes; only the first should count", p.changes)
 		}
-		p.Sleep(2 * halfLife)
+		p.Sleep(2 * silence.HalfLife)
 		p.Isolate("b")
 		if took := p.until(true); took > minTimeout+2*tick {
 			t.Errorf("long afterwards, silence was noticed after %v", took)
@@ -122,13 +123,13 @@ func TestACloselyWatchedNodeIsMissedSoonerUnlessItHasBeenLate(t *testing.T) {
 		if p.hiccup(2 * minCloseTimeout); p.changes != 2 {
 			t.Errorf("the first hiccup made %d changes, want down and up", p.changes)
 		}
-		for range 2 * halfLife / time.Second {
+		for range 2 * silence.HalfLife / time.Second {
 			p.hiccup(2 * minCloseTimeout)
 		}
 		if p.changes != 2 {
 			t.Errorf("later hiccups made %d changes", p.changes-2)
 		}
-		p.Sleep(3 * halfLife)
+		p.Sleep(3 * silence.HalfLife)
 		p.hiccup(time.Second) // An outage teaches nothing.
 		p.Isolate("b")
 		if took := p.until(true); took > minCloseTimeout+2*closeTick {
@@ -141,7 +142,7 @@ func TestLongHiccupsOfACloselyWatchedNodeRaiseOneAlarm(t *testing.T) {
 	story(t, func(p *pair) {
 		p.Every(tick, func() { p.a.WatchClosely("b") })
 		p.Sleep(time.Second)
-		for range 2 * halfLife / time.Second {
+		for range 2 * silence.HalfLife / time.Second {
 			p.hiccup(80 * time.Millisecond)
 		}
 		if alarms := p.changes / 2; alarms > 1 {
@@ -154,7 +155,7 @@ func TestDelaysThatGrowRaiseTheTimeoutBeforeTheyReachIt(t *testing.T) {
 	story(t, func(p *pair) {
 		p.Every(tick, func() { p.a.WatchClosely("b") })
 		p.Sleep(time.Second)
-		for delay := minCloseTimeout - closeTick; delay < maxTimeout/2; delay += delay / 2 {
+		for delay := minCloseTimeout - closeTick; delay < silence.Ceiling/2; delay += delay / 2 {
 			if p.hiccup(delay); p.changes > 0 {
 				t.Fatalf("a delay of %v was taken for a failure", delay)
 			}
