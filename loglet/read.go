@@ -61,8 +61,8 @@ type Query struct {
 type Excerpt struct {
 	// Next is how many of the placement's batches begin at or before the first position of the query.
 	Next Offset
-	// Entries are from the last of those batches. If the placement is a child of another,
-	// then the position may be in a batch of another child, and there are no entries.
+	// Entries are from the last of those batches, with their times and fences, as package batch encodes them.
+	// If the placement is a child of another, then the position may be in a batch of another child, and there are no entries.
 	Entries []byte
 	// Sum covers the entries and their place in the log.
 	Sum uint32

@@ -22,9 +22,8 @@ import (
 )
 
 const (
-	// folderFormat keeps out a build that would overlook some of the files. Format 3 lacks
-	// only the newest format of copies, so it becomes 4 as it is opened.
-	folderFormat, oldestFolderFormat = 4, 3
+	// folderFormat keeps out a build that would take the files for damage, or overlook some of them.
+	folderFormat = 5
 
 	lockFile    = "lock"
 	memoryFile  = "node.json"
@@ -141,7 +140,7 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return f, errors.Join(f.update(func(m *memory) { m.Format = folderFormat }), disk.SyncDir(f.dir))
+	return f, errors.Join(f.update(func(*memory) {}), disk.SyncDir(f.dir))
 }
 
 func (f *folder) get() *memory { return f.memory.Load() }
@@ -206,7 +205,7 @@ func (f *folder) markSegments(file string, text []byte) error {
 
 func (m *memory) parse(text []byte) error {
 	err := json.Unmarshal(text, m)
-	if err == nil && (m.Format < oldestFolderFormat || m.Format > folderFormat) {
+	if err == nil && m.Format != folderFormat {
 		err = fmt.Errorf("it has format %d, and this version knows %d", m.Format, folderFormat)
 	}
 	return err

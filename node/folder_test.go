@@ -11,9 +11,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/vouch"
 )
 
-// An older build must refuse the folder from then on, since it would overlook the newer copies.
-func TestAFolderOfTheFormatBeforeIsTakenOver(t *testing.T) {
-	for format, known := range map[int]bool{2: false, 3: true, 4: true, 5: false} {
+// A build would take the batches of another format for damage.
+func TestAFolderOfAnotherFormatIsRefused(t *testing.T) {
+	for format, known := range map[int]bool{3: false, 4: false, 5: true, 6: false} {
 		dir := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), fmt.Appendf(nil, `{"format": %d, "node": "a"}`, format), 0o600))
 		f, err := openFolder(dir, "a", "")
@@ -25,7 +25,7 @@ func TestAFolderOfTheFormatBeforeIsTakenOver(t *testing.T) {
 		f.close()
 		saved, err := os.ReadFile(filepath.Join(dir, memoryFile))
 		require.NoError(t, err)
-		require.Contains(t, string(saved), `"format": 4`)
+		require.Contains(t, string(saved), `"format": 5`)
 	}
 }
 

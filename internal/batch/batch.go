@@ -3,8 +3,8 @@
 // A batch is encoded once. The same bytes cross the wire, reach the disks and
 // return to readers, who check them against where they expected to find them.
 //
-//	 0        4         5      6           8         16       24      32       40     48        52         56
-//	| CRC32C | version | kind | described | segment | offset | first | before | time | entries | previous | description | body
+//	 0        4         5      6           8         16       24      32       40     48        52             56              64
+//	| CRC32C | version | kind | described | segment | offset | first | before | time | entries | previous CRC | previous time | description | body
 //
 // A segment's first batch, whatever its kind, has a description, which says where in
 // which log the segment belongs. Its size in bytes is in the field "described", which
@@ -39,8 +39,8 @@ const (
 )
 
 const (
-	version    = 2
-	headerSize = 56
+	version    = 3
+	headerSize = 64
 	// partialBit is set in the kind of a batch that starts inside a checkpoint.
 	partialBit = 0x80
 
@@ -63,6 +63,8 @@ type Edge struct {
 	// Bytes is the size of the segment so far, and Sum its checksum.
 	Bytes uint64 `json:"bytes"`
 	Sum   uint32 `json:"sum"`
+	// Time is that of the batch before the edge, which may be in an earlier segment.
+	Time Time `json:"time,omitempty"`
 	// Partial is set between the first part of the segment's checkpoint and its end.
 	Partial bool `json:"partial,omitempty"`
 }
@@ -114,9 +116,10 @@ func (b Batch) finish(kind Kind, segment uint64, at Edge, now time.Time, entries
 	le.PutUint64(b[16:], uint64(at.Offset))
 	le.PutUint64(b[24:], uint64(at.Position))
 	le.PutUint64(b[32:], at.Bytes)
-	le.PutUint64(b[40:], uint64(now.UnixNano()))
+	le.PutUint64(b[40:], uint64(max(TimeOf(now), at.Time)))
 	le.PutUint32(b[48:], uint32(entries))
 	le.PutUint32(b[52:], at.Sum)
+	le.PutUint64(b[56:], uint64(at.Time))
 	le.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
 	return b
 }
@@ -159,17 +162,20 @@ func (b Batch) Description() []byte { return b[headerSize:b.bodyStart()] }
 
 func (b Batch) bodyStart() int { return headerSize + int(le.Uint16(b[6:])) }
 
-// Time is the sequencer's clock when it made the batch.
-func (b Batch) Time() time.Time { return time.Unix(0, int64(le.Uint64(b[40:]))) }
+// Time is when the sequencer made the batch.
+func (b Batch) Time() Time { return Time(le.Uint64(b[40:])) }
 
 // Start is the edge before the batch.
 func (b Batch) Start() Edge {
-	return Edge{loglet.Offset(le.Uint64(b[16:])), Position(le.Uint64(b[24:])), le.Uint64(b[32:]), le.Uint32(b[52:]), b[5]&partialBit != 0}
+	return Edge{
+		Offset: loglet.Offset(le.Uint64(b[16:])), Position: Position(le.Uint64(b[24:])), Bytes: le.Uint64(b[32:]),
+		Sum: le.Uint32(b[52:]), Time: Time(le.Uint64(b[56:])), Partial: b[5]&partialBit != 0,
+	}
 }
 
 // End is the edge after the batch.
 func (b Batch) End() Edge {
 	at := b.Start()
 	partial := b.Kind() == CheckpointPart || b.Kind() == Records && at.Partial
-	return Edge{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), partial}
+	return Edge{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), b.Time(), partial}
 }

@@ -65,6 +65,7 @@ type Record struct {
 	MayNotRaise bool
 	// Generation must be that of the log's fence, if the record HasGeneration.
 	// One that EndsGeneration begins the next, with its own fence, however low.
+	// A record that has been decided has the log's generation, whether or not it asked for one.
 	Generation                    uint64
 	HasGeneration, EndsGeneration bool
 
@@ -72,12 +73,14 @@ type Record struct {
 	Digest  uint32
 	Verdict Verdict
 	Count   int
+	// Each is set if a client has joined several atomic batches, of so many entries each, under one token.
+	Each    int
 	Entries Entries
 }
 
 const (
 	fixedHead = 16 + 4 + 1 + 1
-	maxHead   = fixedHead + 9*binary.MaxVarintLen64
+	maxHead   = fixedHead + 10*binary.MaxVarintLen64
 )
 
 // flags lists the record's booleans in the order of their bits.
@@ -87,7 +90,10 @@ func (r *Record) flags() [6]*bool {
 
 // Sign sets the digest from the entries and the conditions.
 func (r *Record) Sign() {
-	conditions := le.AppendUint64(make([]byte, 0, 16), r.Fence)
+	conditions := le.AppendUint64(make([]byte, 0, 20), r.Fence)
+	if r.Each != 0 {
+		conditions = le.AppendUint32(conditions, uint32(r.Each))
+	}
 	if r.Conditional {
 		conditions = le.AppendUint64(conditions, uint64(r.ExpectTail))
 	}
@@ -100,7 +106,7 @@ func (r *Record) MaxSize() int { return maxHead + len(r.Entries) }
 // AppendHead encodes all of the record but its entries:
 //
 //	| writer (16) | digest (4) | verdict (1) | flags (1) | varints |
-//	varints: sequence, birth, settled, pipeline start, expected tail, fence, generation, count, size
+//	varints: sequence, birth, settled, pipeline start, expected tail, fence, generation, count, size, each
 func (r *Record) AppendHead(b []byte) []byte {
 	var flags byte
 	for bit, set := range r.flags() {
@@ -110,7 +116,8 @@ func (r *Record) AppendHead(b []byte) []byte {
 	}
 	b = append(le.AppendUint32(append(b, r.Writer[:]...), r.Digest), byte(r.Verdict), flags)
 	for _, v := range [...]uint64{
-		r.Sequence, r.Birth, r.Settled, r.PipelineStart, uint64(r.ExpectTail), r.Fence, r.Generation, uint64(r.Count), uint64(len(r.Entries)),
+		r.Sequence, r.Birth, r.Settled, r.PipelineStart, uint64(r.ExpectTail), r.Fence, r.Generation,
+		uint64(r.Count), uint64(len(r.Entries)), uint64(r.Each),
 	} {
 		b = binary.AppendUvarint(b, v)
 	}
@@ -126,7 +133,7 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 		return 0, nil, ErrMalformed
 	}
 	verdict, flags, rest := Verdict(b[20]), b[21], b[fixedHead:]
-	var v [9]uint64
+	var v [10]uint64
 	for i := range v {
 		var n int
 		if v[i], n = binary.Uvarint(rest); n <= 0 {
@@ -134,12 +141,12 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 		}
 		rest = rest[n:]
 	}
-	if v[7] > v[8] || v[8] > MaxBody-maxHead || verdict > Tick {
+	if v[7] > v[8] || v[8] > MaxBody-maxHead || v[9] > MaxBody || verdict > Tick {
 		return 0, nil, ErrMalformed
 	}
 	*r = Record{
 		Writer: WriterID(b), Digest: le.Uint32(b[16:]), Verdict: verdict, Sequence: v[0], Birth: v[1], Settled: v[2],
-		PipelineStart: v[3], ExpectTail: Position(v[4]), Fence: v[5], Generation: v[6], Count: int(v[7]),
+		PipelineStart: v[3], ExpectTail: Position(v[4]), Fence: v[5], Generation: v[6], Count: int(v[7]), Each: int(v[9]),
 	}
 	for bit, set := range r.flags() {
 		*set = flags&(1<<bit) != 0

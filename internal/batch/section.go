@@ -31,6 +31,8 @@ type Section struct {
 	From, To int
 	// Rest is how many bytes of its record's entries lie at From and after.
 	Rest int
+	// Attributes are those of that record, whose head may lie before the section.
+	Attributes
 }
 
 // Whole returns the section that is all of a batch's records.
@@ -67,6 +69,7 @@ func (s Section) walk(data []byte, visit func(entry Section) bool) {
 				return
 			}
 			s.From, s.Rest, data = s.From+len(data)-len(rest), size, rest
+			s.Attributes = r.Attributes(s.First)
 			continue
 		}
 		_, n := protowire.ConsumeBytes(data[1:])
@@ -77,20 +80,33 @@ func (s Section) walk(data []byte, visit func(entry Section) bool) {
 	}
 }
 
-// AppendEntries appends those of the section's entries that a query asks for, given the section's bytes.
-func (s Section) AppendEntries(entries, data []byte, q loglet.Query) []byte {
-	s.walk(data, func(entry Section) bool {
-		if entry.First >= Position(q.From) {
-			entries = append(entries, data[entry.From-s.From:entry.To-s.From]...)
-		}
-		return entry.First+1 < Position(q.To)
-	})
-	return entries
+// An Extract gathers the answer to a query from the sections of one batch.
+type Extract struct {
+	Query loglet.Query
+	// These are the batch's.
+	Segment uint64
+	Offset  loglet.Offset
+	Time    Time
+
+	entries []byte
+	spans   Spans
 }
 
-// Excerpt answers a query with entries of the batch at an offset of a segment. The answer's Next is left to the store.
-func Excerpt(segment uint64, offset loglet.Offset, entries []byte, q loglet.Query) loglet.Excerpt {
-	return loglet.Excerpt{Entries: entries, Sum: excerptSum(segment, offset, q.From, entries)}
+// Add takes those of the next section's entries that the query asks for, given the section's bytes.
+func (x *Extract) Add(s Section, data []byte) {
+	s.walk(data, func(entry Section) bool {
+		if entry.First >= Position(x.Query.From) && entry.BatchSize > 0 {
+			x.entries = append(x.entries, data[entry.From-s.From:entry.To-s.From]...)
+			x.spans = x.spans.Add(entry.First, 1, x.Time, entry.Attributes)
+		}
+		return entry.First+1 < Position(x.Query.To)
+	})
+}
+
+// Excerpt returns the entries, followed by their spans. Its Next is left to the store.
+func (x *Extract) Excerpt() loglet.Excerpt {
+	entries := x.spans.appendTo(x.entries)
+	return loglet.Excerpt{Entries: entries, Sum: excerptSum(x.Segment, x.Offset, x.Query.From, entries)}
 }
 
 // Find answers a query from consecutive batches that are intact, the first of which is at offset from of their placement.
@@ -102,7 +118,9 @@ func Find(from loglet.Offset, batches [][]byte, q loglet.Query) (e loglet.Excerp
 	if n > 0 {
 		b := Batch(batches[n-1])
 		whole := Whole(b)
-		e = Excerpt(b.Segment(), b.Start().Offset, whole.AppendEntries(nil, b[whole.From:whole.To], q), q)
+		x := Extract{Query: q, Segment: b.Segment(), Offset: b.Start().Offset, Time: b.Time()}
+		x.Add(whole, b[whole.From:whole.To])
+		e = x.Excerpt()
 	}
 	e.Next = from + loglet.Offset(n)
 	return e
@@ -115,12 +133,25 @@ func excerptSum(segment uint64, offset loglet.Offset, first uint64, entries []by
 	return crc32.Update(crc32.Checksum(place, castagnoli), castagnoli, entries)
 }
 
-// CheckExcerpt returns the entries of an excerpt and their number, if it is intact and answers that query of that segment.
-func CheckExcerpt(e loglet.Excerpt, segment uint64, q loglet.Query) (entries Entries, count int, err error) {
-	entries, count, _ = LeadingEntries(e.Entries)
-	if count == 0 || len(entries) != len(e.Entries) || uint64(count) > q.To-q.From || e.Next > q.Length ||
-		e.Sum != excerptSum(segment, e.Next-1, q.From, entries) {
-		return nil, 0, errors.New("an excerpt of a batch fails its checksum")
+// A Piece is consecutive entries of one batch, and what a reader is told of them.
+type Piece struct {
+	Entries Entries
+	Count   int
+	Spans   Spans
+}
+
+// ParseExcerpt returns what an excerpt holds, without checking where it belongs.
+func ParseExcerpt(e loglet.Excerpt) (p Piece, ok bool) {
+	p.Entries, p.Count, _ = LeadingEntries(e.Entries)
+	p.Spans, ok = parseSpans(e.Entries[len(p.Entries):], p.Count)
+	return p, ok && p.Count > 0
+}
+
+// CheckExcerpt returns what an excerpt holds, if it is intact and answers that query of that segment.
+func CheckExcerpt(e loglet.Excerpt, segment uint64, q loglet.Query) (Piece, error) {
+	p, ok := ParseExcerpt(e)
+	if !ok || uint64(p.Count) > q.To-q.From || e.Next > q.Length || e.Sum != excerptSum(segment, e.Next-1, q.From, e.Entries) {
+		return Piece{}, errors.New("an excerpt of a batch fails its checksum")
 	}
-	return entries, count, nil
+	return p, nil
 }

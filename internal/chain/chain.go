@@ -95,6 +95,8 @@ type Segment struct {
 	// ID is unique across logs and clusters. Every batch carries it.
 	ID    uint64         `json:"id"`
 	Start batch.Position `json:"start"`
+	// StartTime is the log's time at the end of the previous segment. No entry of this one is earlier.
+	StartTime batch.Time `json:"start_time,omitempty"`
 	// End is set once the segment is sealed. The loglet may hold batches beyond
 	// it, but nobody ever asks for them. A segment that ends at offset 0 is empty.
 	End *batch.Edge `json:"end,omitempty"`
@@ -153,4 +155,4 @@ func (c *Chain) Holding(p batch.Position) *Segment {
 func (s *Segment) Empty() bool { return s.End != nil && s.End.Offset == 0 }
 
 // Beginning is the edge before the segment's first batch.
-func (s *Segment) Beginning() batch.Edge { return batch.Edge{Position: s.Start} }
+func (s *Segment) Beginning() batch.Edge { return batch.Edge{Position: s.Start, Time: s.StartTime} }

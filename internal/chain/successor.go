@@ -72,7 +72,7 @@ func (c *Chain) dropSuccessor() *Change {
 // starts there, unless the edge is an operator's forfeit, and then it starts after a gap.
 func (c *Chain) HandOver(end batch.Edge, next Successor) *Handover {
 	open := c.Open()
-	next.Number, next.Start, next.Forfeit = open.Number+1, end.Position, nil
+	next.Number, next.Start, next.StartTime, next.Forfeit = open.Number+1, end.Position, end.Time, nil
 	if open.Forfeit != nil && *open.Forfeit == end {
 		next.Start = c.Resumption(end)
 	}

@@ -81,7 +81,7 @@ func (c *inspectedCopy) add(b batch.Batch) {
 	if c.Batches++; c.Batches == 1 {
 		c.Segment, c.Start = fmt.Sprintf("%016x", b.Segment()), b.Start().Position
 	}
-	c.End, c.Written = b.End().Position, b.Time()
+	c.End, c.Written = b.End().Position, b.Time().UTC()
 	c.Entries += uint64(c.End - b.Start().Position)
 }
 
@@ -158,7 +158,7 @@ func dumpCopy(cmd *cobra.Command, folder *node.StoppedFolder, name string, asJSO
 		for r := range b.Records() {
 			for entry := range r.Entries.All() {
 				if asJSON {
-					_ = apijson.NewEncoder(out).Encode(dumpedEntry{apijson.NewEntry(uint64(position), entry), b.Time(), fmt.Sprintf("%x", r.Writer), r.Sequence})
+					_ = apijson.NewEncoder(out).Encode(dumpedEntry{apijson.NewEntry(uint64(position), entry), b.Time().UTC(), fmt.Sprintf("%x", r.Writer), r.Sequence})
 				} else {
 					fmt.Fprintf(out, "%d\t%q\n", position, entry)
 				}

@@ -14,17 +14,19 @@ import (
 //	+-------------------------+---------+--------------------+-----------+
 //	| directoryBit|length (4) | CRC (4) | the batch's header | count (4) |
 //	+-------------------------+---------+--------------------+-----------+
-//	| first (4) | from (4) | to (4) | rest (4) | CRC (4)   count times, then zeros up to length
-//	+-----------+----------+--------+----------+--------+
+//	| first (4) | from (4) | to (4) | rest (4) | attributes (24) | CRC (4) |  count times, then zeros up to length
+//	+-----------+----------+--------+----------+-----------------+---------+
+//
+// The attributes are those of the section's first entry: batch start (4), batch size (4), fence (8) and generation (8).
 //
 // The checksums are seeded as the batch's is. None covers directoryBit, so the directory's own is
 // inverted: otherwise one flipped bit would make it pass for the batch. A directory is only a
 // shortcut: if it is damaged, the batch is read whole.
 const (
 	directoryBit = 1 << 31
-	sectionSize  = 20
+	sectionSize  = 44
 	// With sections of at least this fraction of their batch, a directory fits the first block.
-	maxSections = 64
+	maxSections = 40
 )
 
 // A directory is the bytes that its CRC covers.
@@ -48,9 +50,10 @@ func (i identity) encodeDirectory(buf []byte, offset loglet.Offset, b batch.Batc
 	sections := batch.Sections(b, sectionBytes)
 	d := le.AppendUint32(append(buf[batchOverhead:batchOverhead:len(buf)], b[:batch.HeaderSize]...), uint32(len(sections)))
 	for _, s := range sections {
-		for _, n := range [...]int{int(s.First - b.Start().Position), s.From, s.To, s.Rest} {
+		for _, n := range [...]int{int(s.First - b.Start().Position), s.From, s.To, s.Rest, int(s.BatchStart - b.Start().Position), s.BatchSize} {
 			d = le.AppendUint32(d, uint32(n))
 		}
+		d = le.AppendUint64(le.AppendUint64(d, s.Fence), s.Generation)
 		d = le.AppendUint32(d, i.batchCRC(offset, b[s.From:s.To]))
 	}
 	clear(d[len(d):cap(d)])
@@ -80,10 +83,14 @@ func (d directory) header() batch.Batch { return batch.Batch(d[:batch.HeaderSize
 func (d directory) count() int { return int(le.Uint32(d[batch.HeaderSize:])) }
 
 func (d directory) section(n int) (s batch.Section, crc uint32) {
-	field := func(k int) uint32 { return le.Uint32(d[batch.HeaderSize+4+n*sectionSize+4*k:]) }
+	row, first := d[batch.HeaderSize+4+n*sectionSize:], d.header().Start().Position
+	field := func(k int) uint32 { return le.Uint32(row[4*k:]) }
 	return batch.Section{
-		First: d.header().Start().Position + batch.Position(field(0)), From: int(field(1)), To: int(field(2)), Rest: int(field(3)),
-	}, field(4)
+		First: first + batch.Position(field(0)), From: int(field(1)), To: int(field(2)), Rest: int(field(3)),
+		Attributes: batch.Attributes{
+			BatchStart: first + batch.Position(field(4)), BatchSize: int(field(5)), Fence: le.Uint64(row[24:]), Generation: le.Uint64(row[32:]),
+		},
+	}, le.Uint32(row[40:])
 }
 
 // below returns how many sections begin below a position.

@@ -161,16 +161,16 @@ func (i identity) findByDirectory(file File, o *opening, d directory, q loglet.Q
 		return loglet.Excerpt{}, err
 	}
 	// The heads of records may lie between two sections, where no checksum covers them. So each is parsed alone.
-	var entries []byte
+	x := batch.Extract{Query: q, Segment: d.header().Segment(), Offset: d.header().Start().Offset, Time: d.header().Time()}
 	for n := low; n < high; n++ {
 		s, crc := d.section(n)
 		bytes := data[s.From-first.From : s.To-first.From]
 		if crc != i.batchCRC(o.From, bytes) {
 			return loglet.Excerpt{}, errNoShortcut
 		}
-		entries = s.AppendEntries(entries, bytes, q)
+		x.Add(s, bytes)
 	}
-	e := batch.Excerpt(d.header().Segment(), d.header().Start().Offset, entries, q)
+	e := x.Excerpt()
 	e.Next = o.To
 	return e, nil
 }

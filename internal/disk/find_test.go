@@ -38,9 +38,9 @@ func segment(sizes [][]int) (c contents) {
 				copy(entry, binary.LittleEndian.AppendUint64(nil, uint64(len(c.entries))))
 				entries, c.entries, c.offsets = append(entries, entry), append(c.entries, entry), append(c.offsets, at.Offset)
 			}
-			records, sizes = append(records, batchformat.Record{Count: n, Entries: batchformat.PackEntries(entries)}), sizes[n:]
+			records, sizes = append(records, batchformat.Record{Count: n, Fence: uint64(len(c.entries) / 7), Generation: 3, Entries: batchformat.PackEntries(entries)}), sizes[n:]
 		}
-		b := batchformat.Encode(segmentID, at, time.Time{}, records)
+		b := batchformat.Encode(segmentID, at, time.Unix(int64(at.Offset), 0), records)
 		c.batches, at = append(c.batches, b), b.End()
 	}
 	return c
@@ -68,14 +68,15 @@ func (r *rig) find(c contents, from, to int) error {
 	if err != nil {
 		return err
 	}
-	entries, _, err := batchformat.CheckExcerpt(e, segmentID, q)
+	piece, err := batchformat.CheckExcerpt(e, segmentID, q)
 	require.NoError(r.t, err, "position %d", from)
+	require.True(r.t, slices.Equal(batchformat.Find(0, c.batches, q).Entries, e.Entries), "the spans from %d are those of the whole batch", from)
 	end := from + 1
 	for end < min(to, len(c.entries)) && c.offsets[end] == c.offsets[from] {
 		end++
 	}
 	require.Equal(r.t, c.offsets[from]+1, e.Next)
-	require.True(r.t, slices.EqualFunc(c.entries[from:end], slices.Collect(entries.All()), slices.Equal), "positions %d to %d", from, to)
+	require.True(r.t, slices.EqualFunc(c.entries[from:end], slices.Collect(piece.Entries.All()), slices.Equal), "positions %d to %d", from, to)
 	return nil
 }
 

@@ -29,6 +29,7 @@ type Range struct {
 type Chunk struct {
 	Position batch.Position
 	Pieces   []batch.Entries
+	Spans    batch.Spans
 	Count    int
 	Bytes    int
 	// LogID is set in the first chunk of a read, and so is End unless the read follows.
@@ -116,8 +117,8 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 		ended = !yield(c) || *from == r.To
 		return !ended
 	}
-	bookmark, err := log.Seek(t, *from, r, func(entries batch.Entries, count int) bool {
-		return send(Chunk{Position: *from, Pieces: []batch.Entries{entries}, Count: count, Bytes: len(entries)})
+	bookmark, err := log.Seek(t, *from, r, func(p batch.Piece) bool {
+		return send(Chunk{Position: *from, Pieces: []batch.Entries{p.Entries}, Spans: p.Spans, Count: p.Count, Bytes: len(p.Entries)})
 	})
 	if ended || err != nil {
 		return cmp.Or(trimmed, err)
@@ -223,6 +224,7 @@ func (c *Chunk) add(b batch.Batch, to batch.Position) {
 				entries, _ = entries.Cut(int(end - first))
 			}
 			c.Pieces, c.Count, c.Bytes = append(c.Pieces, entries), c.Count+int(end-first), c.Bytes+len(entries)
+			c.Spans = c.Spans.Add(first, int(end-first), b.Time(), r.Attributes(at))
 		}
 		at += batch.Position(r.Count)
 	}

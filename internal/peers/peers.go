@@ -74,6 +74,7 @@ type Peer struct {
 	// Report is the last one heard, in answer to a ping sent at Asked.
 	Report
 	Asked    time.Time
+	answered time.Time
 	Up, Down bool
 	// Since is when it last went up or down.
 	Since time.Time
@@ -103,6 +104,8 @@ type Table struct {
 	beat      time.Time // on which every peer was last pinged
 	// listed is set once the nodes are known. Until then this node would be a majority by itself.
 	listed bool
+	// agreed is a time that a majority of the clocks had reached when this node's showed agreedAt. See [Table.Time].
+	agreed, agreedAt time.Time
 }
 
 // New starts to answer pings with report.
@@ -141,7 +144,11 @@ func (t *Table) SetNodes(names []string) {
 		}
 		peers = append(peers, p)
 	}
+	if !slices.Equal(t.peers, peers) {
+		t.agreed = time.Time{} // A wrong clock may have been a majority of the nodes that were known until now.
+	}
 	t.peers = peers
+	t.agree()
 }
 
 // All returns the nodes in order of name. The caller must not modify them.
@@ -333,7 +340,8 @@ func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 		p.Since, p.Returned = now, p.Run != 0
 	}
 	p.Report, p.Asked, p.Up, p.Down = *report, asked, true, false
-	p.waiting, p.silent = false, 0
+	p.waiting, p.silent, p.answered = false, 0, now
+	t.agree()
 	if changed {
 		t.notify()
 	}

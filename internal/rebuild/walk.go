@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -86,7 +85,7 @@ func (w *walk) findLast() *chain.Segment {
 	case last == nil:
 		last = &chain.Segment{ID: w.NewID(), Number: w.notes[len(w.notes)-1].Open.Number, Sequencer: w.Name}
 		for _, note := range w.notes {
-			last.Start = max(last.Start, note.Trim)
+			last.Start, last.StartTime = max(last.Start, note.Trim), max(last.StartTime, note.Open.End.Time)
 		}
 	case w.inKnown(last.Number, last.ID) != nil:
 		last = w.inKnown(last.Number, last.ID)
@@ -300,7 +299,7 @@ func (w *walk) bridge(link chain.Link) {
 		if end := w.committed(s); end.Offset > 0 && end.Position <= link.End.Position {
 			if end.Position > w.head.Trim {
 				before, whole = w.sealed(chain.Link{Number: s.Number, ID: s.ID, End: end})
-				gap.Start, before.Restored = end.Position, &end
+				gap.Start, gap.StartTime, before.Restored = end.Position, end.Time, &end
 			}
 			break
 		}
@@ -323,7 +322,8 @@ func (w *walk) prepend(s *chain.Segment) {
 		s.Sealed = next.Origin.Time
 	}
 	for number := next.Number - 1; number > s.Number; number-- {
-		empty := &chain.Segment{Number: number, Start: s.End.Position, End: &batch.Edge{Position: s.End.Position}, Sealed: s.Sealed}
+		empty := &chain.Segment{Number: number, Start: s.End.Position, StartTime: s.End.Time, Sealed: s.Sealed}
+		empty.End = new(empty.Beginning())
 		if w.known != nil && w.known.Segment(number) != nil && w.known.Segment(number).Empty() {
 			empty.ID, empty.Origin = w.known.Segment(number).ID, w.known.Segment(number).Origin
 		}

@@ -25,7 +25,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 		body, s.unwritten = s.unwritten, nil
 	}
 	s.partOut = true
-	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.Now(), description, body, whole), nil)
+	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), description, body, whole), nil)
 }
 
 // sendPart sends the next part of the checkpoint, if it is due.
@@ -37,5 +37,5 @@ func (s *Sequencer) sendPart() {
 	if s.unwritten, s.partOut = s.unwritten[len(part):], true; last {
 		s.unwritten = nil
 	}
-	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.Now(), nil, part, last), nil)
+	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), nil, part, last), nil)
 }

@@ -241,7 +241,7 @@ func (s *Sequencer) cut() {
 		}
 		whole++
 	}
-	s.send(batch.Encode(s.Segment.ID, s.next, s.host.Now(), s.records), slices.Clone(s.queue[:whole]))
+	s.send(batch.Encode(s.Segment.ID, s.next, s.host.peers.Time(), s.records), slices.Clone(s.queue[:whole]))
 	clear(s.records)
 	s.records, s.queue = s.records[:0], slices.Delete(s.queue, 0, whole)
 }

@@ -113,8 +113,8 @@ var (
 
 // seek returns the first position after those that Seek delivered, and its bookmark.
 func (s *stage) seek(t *loop.Task, p batch.Position) (batch.Position, virtuallog.Bookmark, error) {
-	at, err := s.Seek(t, p, scanning, func(_ batch.Entries, count int) bool {
-		p += batch.Position(count)
+	at, err := s.Seek(t, p, scanning, func(piece batch.Piece) bool {
+		p += batch.Position(piece.Count)
 		return true
 	})
 	return p, at, err

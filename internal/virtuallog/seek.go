@@ -37,7 +37,7 @@ func (l *Log) short(s *chain.Segment, from batch.Position, r Reading) bool {
 // Seek finds a position, waiting until the log reaches it, and returns a bookmark from which to
 // [Log.Read] on. It may first deliver some entries from that position on, and stops if deliver
 // returns false. The batch at the bookmark holds the first entry that was not delivered.
-func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(entries batch.Entries, count int) bool) (Bookmark, error) {
+func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch.Piece) bool) (Bookmark, error) {
 	for p > l.mark.Position {
 		if err := l.awaitMore(t); err != nil {
 			return Bookmark{}, err
@@ -55,9 +55,9 @@ func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(entri
 			return Bookmark{s.Number, end.Offset}, nil
 		}
 		more := false
-		next, err := l.lookUp(t, s, p, r, func(entries batch.Entries, count int) {
-			p += batch.Position(count)
-			more = deliver(entries, count) && p < r.To
+		next, err := l.lookUp(t, s, p, r, func(piece batch.Piece) {
+			p += batch.Position(piece.Count)
+			more = deliver(piece) && p < r.To
 		})
 		if err != nil || !more || lookups == maxLookups || !l.short(s, p, r) {
 			return Bookmark{s.Number, next}, err
@@ -67,7 +67,7 @@ func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(entri
 
 // lookUp delivers the wanted entries of the batch that holds a position, and returns the offset
 // after it. But if it can tell that batch's offset without a read, it returns just that.
-func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading, deliver func(batch.Entries, int)) (loglet.Offset, error) {
+func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading, deliver func(batch.Piece)) (loglet.Offset, error) {
 	pool := &l.logs.pools[lookupPool]
 	if pool.full(l.Chain.ID) {
 		return 0, overloaded(l)
@@ -84,17 +84,17 @@ func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading
 	if errors.Is(err, loglet.ErrOverloaded) {
 		return 0, overloaded(l)
 	}
-	entries, count, unsound := batch.CheckExcerpt(e, s.ID, q)
+	piece, unsound := batch.CheckExcerpt(e, s.ID, q)
 	if err != nil || unsound != nil {
-		var b batch.Batch
-		if b, e.Next, err = l.search(t, s.Number, p, q.Class); b == nil {
-			return e.Next, err
+		b, before, err := l.search(t, s.Number, byPosition, uint64(p), q.Class)
+		if b == nil {
+			return before.Offset, err
 		}
-		e = batch.Find(e.Next, [][]byte{b}, q)
-		entries, count, _ = batch.LeadingEntries(e.Entries)
+		e = batch.Find(before.Offset, [][]byte{b}, q)
+		piece, _ = batch.ParseExcerpt(e)
 	}
-	h.resize(len(entries))
-	h.send(func() { deliver(entries, count) })
+	h.resize(len(e.Entries))
+	h.send(func() { deliver(piece) })
 	return e.Next, nil
 }
 
@@ -105,33 +105,35 @@ func (ls *Logs) find(t *loop.Task, s *chain.Segment, q loglet.Query) (loglet.Exc
 	return loglet.Excerpt{}, errors.ErrUnsupported
 }
 
-// search returns the offset of the batch that holds a position, and the batch if it had to read
-// that. It is for loglets that know only offsets, and goes by turns guessing from the entries'
-// spread and halving.
-func (l *Log) search(t *loop.Task, segment uint64, p batch.Position, class loglet.Class) (batch.Batch, loglet.Offset, error) {
+func byPosition(e batch.Edge) uint64 { return uint64(e.Position) }
+
+// search finds the batch in which a key that never falls along a segment passes a value. It returns that batch, if it had to
+// read it, and an edge from which no entry precedes the batch. It needs nothing of a loglet but reads by offset,
+// and goes by turns guessing from the spread of the keys and halving.
+func (l *Log) search(t *loop.Task, segment uint64, key func(batch.Edge) uint64, wanted uint64, class loglet.Class) (batch.Batch, batch.Edge, error) {
 	s, err := l.segment(segment)
 	if err != nil {
-		return nil, 0, err
+		return nil, batch.Edge{}, err
 	}
 	low, high := s.Beginning(), l.end(s)
-	for guess := true; low.Position < p && low.Offset+1 < high.Offset; guess = !guess {
+	for guess := true; key(low) < wanted && low.Position < high.Position && low.Offset+1 < high.Offset; guess = !guess {
 		fraction := 0.5
 		if guess {
-			fraction = float64(p-low.Position) / float64(high.Position-low.Position)
+			fraction = float64(wanted-key(low)) / float64(key(high)-key(low))
 		}
 		probe := min(low.Offset+loglet.Offset(fraction*float64(high.Offset-low.Offset)), high.Offset-1)
 		batches, err := l.fetch(t, &span{from: Bookmark{segment, probe}, to: probe + 1, limit: 1, class: class})
 		if err != nil {
-			return nil, 0, err
+			return nil, batch.Edge{}, err
 		}
 		switch b := batches[0]; {
-		case p < b.Start().Position:
+		case wanted < key(b.Start()):
 			high = b.Start()
-		case p >= b.End().Position:
+		case wanted >= key(b.End()):
 			low = b.End()
 		default:
-			return b, probe, nil
+			return b, b.Start(), nil
 		}
 	}
-	return nil, low.Offset, nil
+	return nil, low, nil
 }

@@ -73,6 +73,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	} else if stranger {
 		p.stoppedBelow = min(r.PipelineStart, r.Sequence)
 	}
+	r.Generation = d.state.Generation
 	decided := d.state.advance(r)
 	p.stoppedBelow = max(p.stoppedBelow, stoppedBelow)
 	p.push(r.Sequence, decided)

@@ -26,6 +26,16 @@ type row struct {
 	Position, Size, Sum uint32
 	// Rest is that of the section, or wholeBatches.
 	Rest int32
+	// A section has its batch's time, and the attributes of its first entry.
+	BatchSize                     uint32
+	BatchStart, Fence, Generation uint64
+	Time                          batch.Time
+}
+
+func (r row) section() batch.Section {
+	return batch.Section{First: batch.Position(r.First), To: int(r.Size), Rest: int(r.Rest), Attributes: batch.Attributes{
+		Fence: r.Fence, Generation: r.Generation, BatchStart: batch.Position(r.BatchStart), BatchSize: int(r.BatchSize),
+	}}
 }
 
 const wholeBatches = -1
@@ -44,6 +54,7 @@ func (d *directory) add(position uint32, prefix, raw []byte) {
 	if size > sectionBytes {
 		for _, s := range batch.Sections(raw, sectionBytes) {
 			r.First, r.Rest = uint64(s.First), int32(s.Rest)
+			r.BatchSize, r.BatchStart, r.Fence, r.Generation, r.Time = uint32(s.BatchSize), uint64(s.BatchStart), s.Fence, s.Generation, header.Time()
 			r.Position, r.Size, r.Sum = position+uint32(len(prefix)+s.From), uint32(s.To-s.From), crc32.Checksum(raw[s.From:s.To], castagnoli)
 			*d = append(*d, r)
 		}
@@ -122,7 +133,7 @@ func findIn(block entry, q loglet.Query, get func(position, size uint32) ([]byte
 	if data, err = get(first.Position, last.Position+last.Size-first.Position); err != nil {
 		return loglet.Excerpt{}, err
 	}
-	var entries []byte
+	x := batch.Extract{Query: q, Segment: first.Segment, Offset: first.Offset, Time: first.Time}
 	for _, r := range rows {
 		bytes := data[r.Position-first.Position:][:r.Size]
 		if crc32.Checksum(bytes, castagnoli) != r.Sum {
@@ -131,9 +142,9 @@ func findIn(block entry, q loglet.Query, get func(position, size uint32) ([]byte
 		if r.Rest == wholeBatches {
 			return batch.Find(r.Offset, splitBatches(nil, bytes), q), nil
 		}
-		entries = batch.Section{First: batch.Position(r.First), To: len(bytes), Rest: int(r.Rest)}.AppendEntries(entries, bytes, q)
+		x.Add(r.section(), bytes)
 	}
-	e := batch.Excerpt(first.Segment, first.Offset, entries, q)
+	e := x.Excerpt()
 	e.Next = first.Offset + 1
 	return e, nil
 }

@@ -48,9 +48,9 @@ func TestAnEntryIsFoundForLittleMoreThanItsOwnBytesAndNeverDamaged(t *testing.T)
 				own = append(own, append(binary.AppendUvarint(nil, uint64(len(entries)+len(own))), make([]byte, 1000)...))
 				offsets = append(offsets, at.Offset)
 			}
-			entries, records = append(entries, own...), append(records, batch.Record{Count: len(own), Entries: batch.PackEntries(own)})
+			entries, records = append(entries, own...), append(records, batch.Record{Count: len(own), Fence: uint64(len(entries) / 40), Generation: 3, Entries: batch.PackEntries(own)})
 		}
-		b := batch.Encode(segment, at, time.Time{}, records)
+		b := batch.Encode(segment, at, time.Unix(int64(at.Offset), 0), records)
 		batches, at = append(batches, b), b.End()
 	}
 
@@ -72,8 +72,10 @@ func TestAnEntryIsFoundForLittleMoreThanItsOwnBytesAndNeverDamaged(t *testing.T)
 					n++
 					continue
 				}
-				got, count, err := batch.CheckExcerpt(e, segment, q)
+				piece, err := batch.CheckExcerpt(e, segment, q)
 				require.NoError(t, err)
+				got, count := piece.Entries, piece.Count
+				require.Equal(t, batch.Find(0, batches, q).Entries, e.Entries, "the spans are those of the whole batch")
 				require.Equal(t, offsets[from]+1, e.Next)
 				require.True(t, slices.EqualFunc(entries[from:from+count], slices.Collect(got.All()), slices.Equal))
 				require.True(t, from+count == min(to, len(entries)) || offsets[from+count] != offsets[from], "it stopped inside a batch")

@@ -20,7 +20,7 @@ const (
 	blockBytes = 256 << 10
 	partBytes  = 8 << 20
 
-	version = 2
+	version = 3
 )
 
 var (
