@@ -147,7 +147,7 @@ func (l *Load) run(ctx context.Context) error {
 	if l.config.Progress != nil {
 		reporting.Go(l.report)
 	}
-	for tick := time.Tick(slotLength); ; {
+	for tick := time.Tick(SlotLength); ; {
 		select {
 		case <-tick:
 			l.meter.collect(l.meter.now())

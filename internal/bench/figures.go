@@ -54,6 +54,9 @@ type Point struct {
 	P99   float64 `json:"p99"`
 	Max   float64 `json:"max"`
 	Pause float64 `json:"pause"`
+	// Lag and Tail are the worst lag of a reader, and the worst latency of a tail check.
+	Lag  float64 `json:"lag,omitempty"`
+	Tail float64 `json:"tail,omitempty"`
 }
 
 // Result describes a whole load, without its warm-up.

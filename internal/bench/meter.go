@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// slotLength is the timeline's resolution.
-const slotLength = 100 * time.Millisecond
+// SlotLength is the timeline's resolution.
+const SlotLength = 100 * time.Millisecond
 
 // A meter turns answers into figures. All its times count from start.
 type meter struct {
@@ -71,6 +71,7 @@ func (t tally) figures(from, to time.Duration, wait, lag *histogram) Figures {
 type slot struct {
 	tally
 	wait, lag packed
+	worstTail time.Duration
 }
 
 func newMeter(start time.Time, warmup, end time.Duration) *meter {
@@ -130,7 +131,7 @@ func (m *meter) collect(upTo time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	rest := m.samples
-	for end := time.Duration(len(m.slots)+1) * slotLength; end <= upTo; end += slotLength {
+	for end := time.Duration(len(m.slots)+1) * SlotLength; end <= upTo; end += SlotLength {
 		n, _ := slices.BinarySearchFunc(rest, end, func(s sample, end time.Duration) int { return cmp.Compare(s.at, end) })
 		m.closeSlot(rest[:n])
 		rest = rest[n:]
@@ -166,13 +167,13 @@ func (m *meter) closeSlot(samples []sample) {
 	if len(samples) > 0 {
 		m.lastAnswer = samples[len(samples)-1].at
 	}
-	s.wait, s.lag = m.wait.take(), m.lag.take()
+	s.wait, s.lag, s.worstTail = m.wait.take(), m.lag.take(), m.tailWait.take().max
 	m.slots = append(m.slots, s)
 }
 
 // finish closes the last slot.
 func (m *meter) finish() {
-	m.collect(m.now() + slotLength)
+	m.collect(m.now() + SlotLength)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.finished = true
@@ -183,12 +184,12 @@ func (m *meter) finish() {
 func (m *meter) window(from, to time.Duration) Figures {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	last := int((max(to, 0) + slotLength - 1) / slotLength)
+	last := int((max(to, 0) + SlotLength - 1) / SlotLength)
 	for len(m.slots) < last && !m.finished {
 		m.grew.Wait()
 	}
 	last = min(last, len(m.slots))
-	return m.sum(min(int(max(from, 0)/slotLength), last), last)
+	return m.sum(min(int(max(from, 0)/SlotLength), last), last)
 }
 
 func (m *meter) sum(first, last int) Figures {
@@ -199,7 +200,7 @@ func (m *meter) sum(first, last int) Figures {
 		wait.add(s.wait)
 		lag.add(s.lag)
 	}
-	return total.figures(time.Duration(first)*slotLength, time.Duration(last)*slotLength, &wait, &lag)
+	return total.figures(time.Duration(first)*SlotLength, time.Duration(last)*SlotLength, &wait, &lag)
 }
 
 // result is called after finish, when nothing records any more.
@@ -218,9 +219,11 @@ func (m *meter) result() *Result {
 		r.LookupsPerSecond = float64(m.lookupLatency.whole.TotalCount()) / r.Seconds
 		r.TailChecksPerSecond = float64(m.tailWait.whole.TotalCount()) / r.Seconds
 	}
-	for i := range m.slots {
+	for i, s := range m.slots {
 		f := m.sum(i, i+1)
-		r.Timeline = append(r.Timeline, Point{f.From, f.AppendsPerSecond, f.Wait.P50, f.Wait.P99, f.Wait.Max, f.LongestPause})
+		r.Timeline = append(r.Timeline, Point{
+			f.From, f.AppendsPerSecond, f.Wait.P50, f.Wait.P99, f.Wait.Max, f.LongestPause, f.ReaderLag.Max, milliseconds(s.worstTail),
+		})
 	}
 	return r
 }

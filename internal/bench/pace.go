@@ -34,7 +34,7 @@ func (s schedule) pace(ctx context.Context, m *meter, do func(due time.Duration)
 	var woke time.Duration
 	for event := int64(0); ctx.Err() == nil && s.due(event) < s.end; {
 		if due, now := s.due(event), m.now(); due > now {
-			if err := alarm.sleep(min(max(due, woke+shortestNap)-now, slotLength)); err != nil {
+			if err := alarm.sleep(min(max(due, woke+shortestNap)-now, SlotLength)); err != nil {
 				return err
 			}
 		}

@@ -60,6 +60,9 @@ type Config struct {
 	// that listens at port, so that a proxy can stand between them. It is called
 	// once for each node, before any starts.
 	Advertise func(name string, port int) int
+	// Machine, if set, returns the address at which a node listens instead of loopback,
+	// and the start of a command that runs it in the network namespace with that address.
+	Machine func(name string) (host string, prefix []string)
 }
 
 // A Cluster is a set of child processes. It never restarts one by itself.
@@ -224,9 +227,14 @@ func (c *Cluster) nextNode(name string) *Process {
 	if c.config.DiskRig != "" {
 		p.Dir = filepath.Join(p.Dir, "data") // The folder is inside the disk, so that it can be removed or replaced.
 	}
-	p.Command = []string{c.config.Binary, "node", "--name", name, "--dir", p.Dir, "--listen", p.Endpoint}
-	if p.HTTP = "http://" + loopback(p.port+1); c.shape.Secure {
-		p.HTTP = "https://" + loopback(p.port+1)
+	web := loopback(p.port + 1)
+	if c.config.Machine != nil {
+		host, prefix := c.config.Machine(name)
+		p.Command, p.Endpoint, web = prefix, fmt.Sprint(host, ":", p.port), fmt.Sprint(host, ":", p.port+1)
+	}
+	p.Command = append(p.Command, c.config.Binary, "node", "--name", name, "--dir", p.Dir, "--listen", p.Endpoint)
+	if p.HTTP = "http://" + web; c.shape.Secure {
+		p.HTTP = "https://" + web
 	}
 	p.probe = func(ctx context.Context) error { return probeHTTP(ctx, p.HTTP+"/readyz", c.asNode) }
 	return p

@@ -75,6 +75,15 @@ func (c *Cluster) ClientOptions() []client.Option {
 	}
 }
 
+// ClientFlags are [Cluster.ClientOptions] for a command of the binary.
+func (c *Cluster) ClientFlags() []string {
+	if c.asNode == nil {
+		return nil
+	}
+	m := c.Manifest()
+	return []string{"--ca", m.CA, "--access-token-file", m.AccessTokenFile}
+}
+
 // DialOptions are [Cluster.ClientOptions] for a caller that speaks gRPC itself.
 func (c *Cluster) DialOptions() ([]grpc.DialOption, error) {
 	if c.asNode == nil {
