@@ -77,6 +77,7 @@ python: build ## Check the Python client, against real clusters.
 	python/check.sh
 
 bench: build ## Measure every case, into out/ with plots and a table. Try ARGS='-scale 0.25 swaps'.
+	go build -C tools/diskrig -o ../../bin/diskrig .
 	go run ./benchmarks -out out $(ARGS)
 
 kestrel: build ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.

@@ -1,14 +1,8 @@
 package main
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"os/exec"
-	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -21,61 +15,20 @@ import (
 // One process may open only so many files, and one address has only so many ports.
 const crowdProcesses = 5
 
-// A crowd is several bench processes that share the log.
-type crowd struct {
-	commands []*exec.Cmd
-	outputs  []*bytes.Buffer
-	results  []bench.Result
-}
-
-// startCrowd returns once all the clients are connected and warm.
-func (r *rig) startCrowd(clients int) (*crowd, error) {
-	if err := r.client.CreateLog(r.ctx, logName, nil); err != nil {
+// startCrowd returns once all the clients are connected and warm. The nth has a share of peak in proportion to 1/n^skew.
+func (r *rig) startCrowd(clients int, skew float64) (*fleet, error) {
+	if err := r.client.CreateLog(r.ctx, logName, &api.Layout{Nodes: rotation(0, 4)}); err != nil {
 		return nil, err
 	}
-	c := new(crowd)
+	var each [][]string
 	for i := range crowdProcesses {
-		cmd := exec.CommandContext(r.ctx, *binary, "bench", "--json", "--log", logName, "--duration", "0",
-			"--endpoints", strings.Join(r.cluster.Endpoints(), ","), "--sources", fmt.Sprintf("127.0.%d.1,127.0.%[1]d.2", i+1),
-			"--clients", fmt.Sprint(clients/crowdProcesses), "--rate", fmt.Sprint(*rate/crowdProcesses), "--skew", "0.7", fmt.Sprint("--grpc=", *onlyGRPC),
-			"--warmup", (2 * warmup).String(), "--cursor", fmt.Sprint("crowd-", i))
-		if i == 0 { // It trims for all, as far as their cursors allow.
-			cmd.Args = append(cmd.Args, "--retain", (3 * retain).String())
-		}
-		output := new(bytes.Buffer)
-		cmd.Stdout, cmd.Stderr = output, os.Stderr
-		if err := cmd.Start(); err != nil {
-			return nil, err
-		}
-		c.commands, c.outputs = append(c.commands, cmd), append(c.outputs, output)
+		each = append(each, []string{
+			"--sources", fmt.Sprintf("127.0.%d.1,127.0.%[1]d.2", i+1), "--clients", fmt.Sprint(clients / crowdProcesses),
+			"--rate", fmt.Sprint(*rate / crowdProcesses), "--skew", fmt.Sprint(skew), "--cursor", fmt.Sprint("crowd-", i),
+		})
 	}
-	r.began = time.Now()
-	r.sleep(2*warmup + 3*time.Second)
-	return c, nil
-}
-
-func (c *crowd) stop() (err error) {
-	for _, cmd := range c.commands {
-		err = errors.Join(err, cmd.Process.Signal(os.Interrupt))
-	}
-	c.results = make([]bench.Result, len(c.commands))
-	for i, cmd := range c.commands {
-		err = errors.Join(err, cmd.Wait(), json.Unmarshal(c.outputs[i].Bytes(), &c.results[i]))
-		err = errors.Join(err, judge(&c.results[i]))
-	}
-	return err
-}
-
-// worstWait is that of any process, in the stretch that begins at from.
-func (c *crowd) worstWait(from time.Time, stretch time.Duration) (worst float64) {
-	for _, result := range c.results {
-		for _, p := range result.Timeline {
-			if at := p.At - from.Sub(result.Started).Seconds(); at > -0.1 && at < stretch.Seconds() {
-				worst = max(worst, p.Max)
-			}
-		}
-	}
-	return worst
+	each[0] = append(each[0], "--retain", (3 * retain).String()) // It trims for all, as far as their cursors allow.
+	return r.startFleet(2**warmup, each...)
 }
 
 // counter sums a metric over the running nodes.
@@ -95,7 +48,7 @@ func (r *rig) counter(name string) (sum float64) {
 
 func crowdCalm(r *rig) error {
 	before := r.counter("process_resident_memory_bytes")
-	c, err := r.startCrowd(*crowdSize)
+	c, err := r.startCrowd(*crowdSize, 0.7)
 	if err != nil {
 		return err
 	}
@@ -122,35 +75,30 @@ func crowdCalm(r *rig) error {
 
 // crowdSwaps swaps under a crowd of the given size, and then kills a node that is only a gateway.
 func crowdSwaps(r *rig, clients int) error {
-	c, err := r.startCrowd(clients)
+	c, err := r.startCrowd(clients, 0.7)
 	if err != nil {
 		return err
 	}
-	var (
-		swapped         []time.Time
-		worst, requests []float64
-	)
-	for i := 0; i < scaled(20) && err == nil; i++ {
+	return r.tryUnder(c, func(t *trial) error {
 		before := r.counter("switchyard_metadata_requests_total")
-		swapped = append(swapped, time.Now())
-		r.mark("swap")
-		err = r.swap(&api.Layout{Nodes: rotation(i, 4)})()
-		r.sleep(time.Second)
-		requests = append(requests, r.counter("switchyard_metadata_requests_total")-before)
-	}
-	killed := time.Now()
-	r.mark("failure")
-	r.cluster.Node("n5").Kill()
-	r.sleep(5 * time.Second)
-	if err = errors.Join(err, c.stop()); err != nil {
+		if err := t.rotate(20, time.Second, 4); err != nil {
+			return err
+		}
+		r.add("metadata_requests_a_swap", (r.counter("switchyard_metadata_requests_total")-before)/float64(scaled(20)))
+		do, undo := killed(r, r.cluster.Node("n5"))
+		return t.cause("gateway_lost", time.Second, disturbance{do: do, undo: undo, hold: 5 * time.Second})
+	})
+}
+
+// quietClients freezes a node that is only a gateway. Each of its clients finds out when it
+// next appends, so the figure to read is that of the whole fault.
+func quietClients(r *rig) error {
+	c, err := r.startCrowd(*crowdSize, 0)
+	if err != nil {
 		return err
 	}
-	for _, at := range swapped {
-		worst = append(worst, c.worstWait(at, time.Second))
-	}
-	r.report.Timeline = c.results[0].Timeline
-	r.addSpread("swap", worst)
-	r.addSpread("metadata_requests", requests)
-	r.add("gateway_lost", c.worstWait(killed, 5*time.Second))
-	return nil
+	return r.tryUnder(c, func(t *trial) error {
+		do, undo := frozen(r, r.cluster.Node("n5"))
+		return t.cause("silent", time.Second, disturbance{do: do, undo: undo, hold: 8 * time.Second})
+	})
 }

@@ -181,20 +181,18 @@ func manySegments(r *rig) error {
 
 // swapsAndIdle times swaps under a light load, as the chain is now, and then lets the nodes rest.
 func (r *rig) swapsAndIdle(chain string) error {
-	load, err := bench.Start(r.ctx, bench.Config{
-		Endpoints: r.cluster.Endpoints(), Options: r.clientOptions(), Log: logName, Rate: 1000,
-	})
+	f, err := r.startFleet(time.Second, []string{"--rate", "1000"})
 	if err != nil {
 		return err
 	}
-	err = r.repeat(load, 30, 300*time.Millisecond, chain+"_swap", func(i int) (do, undo func() error, err error) {
-		return r.swap(&api.Layout{Nodes: rotation(i, 5)}), nil, nil
+	err = r.tryUnder(f, func(t *trial) error {
+		return t.repeat(chain+"_swap", 30, restBeforeSwap, func(i int) (disturbance, error) {
+			return disturbance{do: r.swap(&api.Layout{Nodes: rotation(i, 5)})}, nil
+		})
 	})
-	load.Stop()
-	result, checkErr := load.Wait()
 	// It begins once the disks and etcd have tidied up, and holds one warming of the heap.
 	r.add(chain+"_idle_percent", r.idlePercent(70*time.Second, heap.WarmEvery))
-	return errors.Join(err, checkErr, judge(result))
+	return err
 }
 
 // holdings measures a node's memory and restart as what it holds grows.

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/heap"
 )
@@ -29,6 +30,10 @@ var (
 	onlyGRPC  = flag.Bool("grpc", false, "speak only gRPC, as clients in other languages do")
 	crowdSize = flag.Int("crowd", 60_000, "how many clients a crowd has")
 	runs      = flag.Int("runs", 1, "how often to run each case")
+	readers   = flag.Int("readers", 12, "how many readers follow the log, in the cases that have any")
+	warmup    = flag.Duration("warmup", 12*time.Second, "how long a load runs first; by default until trimming has begun, and files are reused")
+	diskRig   = flag.String("diskrig", "bin/diskrig", "the build of tools/diskrig, for the cases with slow disks")
+	verbose   = flag.Bool("v", false, "print each second, each event and each handover")
 )
 
 func main() {
@@ -37,7 +42,7 @@ func main() {
 		fmt.Fprintln(os.Stderr, "usage: benchmarks [flags] [case ...]")
 		flag.PrintDefaults()
 		for _, c := range cases {
-			fmt.Fprintf(os.Stderr, "%-18s %s\n", c.name, c.about)
+			fmt.Fprintf(os.Stderr, "%-24s %s\n", c.name, c.about)
 		}
 	}
 	flag.Parse()
@@ -46,30 +51,45 @@ func main() {
 			log.Fatalf("there is no case %q", name)
 		}
 	}
+	chosen := slices.DeleteFunc(slices.Clone(cases), func(c benchmark) bool {
+		return *drawOnly || flag.NArg() > 0 && !slices.Contains(flag.Args(), c.name)
+	})
+	if slices.ContainsFunc(chosen, func(c benchmark) bool { return c.needs == cuttableLinks }) {
+		if err := isolate(); err != nil {
+			log.Fatal(err)
+		}
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	if heap.Keep(ctx, heap.Bounds{Floor: 160 << 20, Percent: 400}) { // This process's collections and page faults would count among the waits.
 		heap.Warm(ctx)
 	}
 
-	var failures error
+	var (
+		failures error
+		summary  strings.Builder
+	)
 	for run := range *runs {
-		for _, c := range cases {
-			if !*drawOnly && (flag.NArg() == 0 || slices.Contains(flag.Args(), c.name)) {
-				failures = errors.Join(failures, measure(ctx, c, run))
-			}
+		for _, c := range chosen {
+			failures = errors.Join(failures, measure(ctx, c, run, &summary))
 		}
 	}
 	if *out != "" {
 		failures = errors.Join(failures, drawAll(*out))
 	}
 	if failures != nil {
-		log.Fatal(failures)
+		log.Print(failures)
+	}
+	if summary.Len() > 0 {
+		fmt.Printf("\nWorst latency of each event in ms, as median/worst of the events:\n%s", &summary)
+	}
+	if failures != nil {
+		os.Exit(1)
 	}
 }
 
-func measure(ctx context.Context, c benchmark, run int) error {
-	r, err := startRig(ctx, c.name)
+func measure(ctx context.Context, c benchmark, run int, summary *strings.Builder) error {
+	r, err := startRig(ctx, c)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.name, err)
 	}
@@ -80,6 +100,12 @@ func measure(ctx context.Context, c benchmark, run int) error {
 		line = append(line, f.Name+"="+f.rounded())
 	}
 	fmt.Printf("%s: %s\n", c.name, strings.Join(line, " "))
+	if err != nil {
+		r.report.summary = append(r.report.summary, "FAILED")
+	}
+	if len(r.report.summary) > 0 {
+		fmt.Fprintf(summary, "%s: %s\n", c.name, strings.Join(r.report.summary, " "))
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w; the nodes' logs are in %s", c.name, err, r.cluster.Dir())
 	}

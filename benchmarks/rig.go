@@ -20,9 +20,7 @@ import (
 
 const (
 	logName = "bench"
-	// warmup is long enough for trimming to have begun, and so for files to be reused.
-	warmup = 12 * time.Second
-	retain = 2 * time.Second
+	retain  = 2 * time.Second
 )
 
 // A report is what one run of a case leaves behind.
@@ -31,6 +29,8 @@ type report struct {
 	Figures  []figure      `json:"figures"`
 	Events   []event       `json:"events"`
 	Timeline []bench.Point `json:"timeline"`
+	// summary is the figures of its trials, in short.
+	summary []string
 }
 
 type figure struct {
@@ -53,31 +53,54 @@ type rig struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	cluster *local.Cluster
+	links   *links // if the case needs them
+	store   *store // likewise
 	client  *client.Client
 	log     *client.Log
 	report  report
 	began   time.Time
 }
 
-func startRig(ctx context.Context, name string) (*rig, error) {
-	dir, err := os.MkdirTemp("", "switchyard-"+name+"-")
+func startRig(ctx context.Context, c benchmark) (_ *rig, err error) {
+	config := local.Config{Nodes: 5, Secure: *secure}
+	if config.Dir, err = os.MkdirTemp("", "switchyard-"+c.name+"-"); err != nil {
+		return nil, err
+	}
+	if config.Binary, err = filepath.Abs(*binary); err != nil {
+		return nil, err
+	}
+	r := &rig{report: report{Case: c.name}}
+	defer func() {
+		if err != nil {
+			r.closeSurroundings()
+		}
+	}()
+	switch c.needs {
+	case cuttableLinks:
+		if *secure {
+			return nil, errors.New("a local cluster's certificates are for loopback, so links cannot be cut with -secure")
+		}
+		r.links, err = newLinks(config.Nodes)
+		config.Machine, config.NodeArgs = r.links.machine, []string{"--insecure"}
+	case slowableDisks:
+		config.DiskRig, err = filepath.Abs(*diskRig)
+	case outsideStore:
+		r.store = &store{dir: filepath.Join(config.Dir, "store"), address: "127.0.0.1:0"}
+		err = r.store.start()
+		config.Metadata = []string{r.store.address}
+	}
 	if err != nil {
 		return nil, err
 	}
-	path, err := filepath.Abs(*binary)
-	if err != nil {
-		return nil, err
-	}
-	r := &rig{report: report{Case: name}}
-	if r.cluster, err = local.Start(ctx, local.Config{Binary: path, Dir: dir, Nodes: 5, Secure: *secure}); err != nil {
+	if r.cluster, err = local.Start(ctx, config); err != nil {
 		return nil, err
 	}
 	if r.client, err = client.Dial(r.cluster.Endpoints(), r.clientOptions()...); err != nil {
 		r.cluster.Stop()
 		return nil, err
 	}
-	r.ctx, r.cancel = context.WithTimeout(ctx, 30*time.Minute)
-	r.log = r.client.Log(logName)
+	r.ctx, r.cancel = context.WithTimeout(ctx, max(scaled(30*time.Minute), 30*time.Minute))
+	r.log, r.began = r.client.Log(logName), time.Now()
 	r.sleep(3 * time.Second) // Nodes that have just started are still touching their heaps.
 	return r, nil
 }
@@ -93,12 +116,28 @@ func (r *rig) close(keepLogs bool) {
 	r.cancel()
 	r.client.Close()
 	r.cluster.Stop()
+	r.closeSurroundings()
 	if !keepLogs {
 		os.RemoveAll(r.cluster.Dir())
 	}
 	for _, p := range r.cluster.Nodes() {
 		os.RemoveAll(p.Dir)
 	}
+}
+
+func (r *rig) closeSurroundings() {
+	if r.links != nil {
+		r.links.close()
+	}
+	if r.store != nil {
+		r.store.stop()
+	}
+}
+
+// addSummary is add for a figure that belongs in the summary too.
+func (r *rig) addSummary(name string, value float64) {
+	r.add(name, value)
+	r.report.summary = append(r.report.summary, name+"="+figure{Value: value}.rounded())
 }
 
 func (r *rig) add(name string, value float64) {
@@ -113,9 +152,8 @@ func (r *rig) addQuantiles(name string, q bench.Quantiles) {
 }
 
 func (r *rig) addSpread(name string, values []float64) {
-	slices.Sort(values)
-	r.add(name+"_median", values[len(values)/2])
-	r.add(name+"_max", values[len(values)-1])
+	r.add(name+"_median", median(values))
+	r.add(name+"_max", slices.Max(values))
 }
 
 func (r *rig) mark(what string) {
@@ -187,34 +225,4 @@ func (r *rig) openSegment() (*api.Segment, error) {
 		return nil, err
 	}
 	return chain.Segments[len(chain.Segments)-1], nil
-}
-
-// repeat causes a disturbance n times, and reports the spread of the worst wait
-// in the stretch after each. Prepare returns the disturbance and what undoes it.
-func (r *rig) repeat(load *bench.Load, n int, stretch time.Duration, what string, prepare func(i int) (do, undo func() error, err error)) error {
-	var worst, after []float64
-	for i := range scaled(n) {
-		do, undo, err := prepare(i)
-		if err != nil {
-			return err
-		}
-		from := time.Now()
-		r.mark(what)
-		if err := do(); err != nil {
-			return err
-		}
-		to := time.Now().Add(stretch)
-		worst = append(worst, load.Window(from, to).Wait.Max)
-		if undo != nil {
-			after = append(after, load.Window(to, to.Add(300*time.Millisecond)).Wait.P99)
-			if err := undo(); err != nil {
-				return err
-			}
-		}
-	}
-	r.addSpread(what, worst)
-	if after != nil {
-		r.addSpread("p99_a_second_later", after)
-	}
-	return nil
 }
