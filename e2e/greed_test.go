@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -207,9 +206,7 @@ func TestTheWritersOfAStuckLogStopNoOtherLog(t *testing.T) {
 	n1 := c.Node("n1")
 	logs, large := api.NewLogClient(dialBare(t, n1)), &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes)}}
 	must(logs.Tail(bounded(t), &api.TailRequest{Log: "stuck"}))(t)
-	for _, name := range []string{"n4", "n5"} {
-		require.NoError(t, c.Node(name).Signal(syscall.SIGSTOP))
-	}
+	freeze(t, c.Node("n4"), c.Node("n5"))
 	post := func(ctx context.Context, log string) int {
 		body := `{"entries": ["` + strings.Repeat("x", api.MaxBatchBytes) + `"]}`
 		response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, "POST", n1.HTTP+"/v1/logs/"+log+"/entries", strings.NewReader(body)))(t))

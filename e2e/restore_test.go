@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -320,9 +319,7 @@ func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n6"}})
 	c.createLog(t, "stopped", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}, "first")
 	load := startLoad(t, cmd.endpoints, "orders")
-	for _, p := range gone {
-		require.NoError(t, p.Signal(syscall.SIGSTOP))
-	}
+	freeze(t, gone...)
 	for _, p := range gone {
 		p.Kill()
 	}

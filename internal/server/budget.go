@@ -161,6 +161,16 @@ func (s *share) drop() {
 	}
 }
 
+// AwaitRoom waits behind the log's other appends until one more would be admitted, and refuses if one would not.
+// It takes no room. It is for a caller that knows an append's log before it has spent anything on the entries.
+func (s *Server) AwaitRoom(ctx context.Context, log string) error {
+	share, err := s.budget.share(ctx, log, requestOverhead)
+	if err == nil {
+		share.drop()
+	}
+	return err
+}
+
 // Refusals is how many appends and reads have been turned away for lack of room.
 func (s *Server) Refusals() uint64 {
 	return s.budget.refusals.Load() + s.startingReads.refusals.Load() + s.startingFollowers.refusals.Load()

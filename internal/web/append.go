@@ -2,8 +2,8 @@ package web
 
 import (
 	"errors"
-	"hash/maphash"
-	"sync"
+	"io"
+	"net/http"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -22,19 +22,26 @@ type appendBody struct {
 	Settled    uint64  `json:"settled"`
 }
 
-// parsing keeps each log's bodies to one core. Those that wait use up the log's share
-// of [maxBodyBytes], so further ones are refused before they are read.
-var parsing [256]sync.Mutex
+// ifRoom refuses an append to a log that has used up its share of the node, before the body is kept or parsed.
+func (s *Site) ifRoom(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if n := s.node.Load(); n != nil {
+			if err := n.AwaitRoom(r.Context(), r.PathValue("log")); err != nil {
+				// A client that is still sending would see a broken connection in place of the answer.
+				_, _ = io.CopyN(io.Discard, r.Body, api.MaxMessageBytes)
+				fail(w, err)
+				return
+			}
+		}
+		next(w, r)
+	}
+}
 
 func appendEntries(c *call) (any, error) {
 	// Unknown fields are refused, lest a misspelt condition be taken for none. Unlike encoding/json, this
 	// decoder also refuses a field that is given twice and half of a surrogate pair, and parses the body once.
 	var body appendBody
-	turn := &parsing[maphash.String(logSeed, c.log())%uint64(len(parsing))]
-	turn.Lock()
-	err := json.Unmarshal(c.body, &body, json.RejectUnknownMembers(true))
-	turn.Unlock()
-	if err != nil {
+	if err := json.Unmarshal(c.body, &body, json.RejectUnknownMembers(true)); err != nil {
 		return nil, malformed(err)
 	}
 	req := &api.AppendRequest{Log: c.log(), Settled: body.Settled, Batch: &api.Batch{

@@ -135,7 +135,7 @@ func (s *Site) routes() []route {
 		{"GET /v1/logs/{log}/activity", access.Read, s.call(activity)},
 		{"GET /v1/logs/{log}/chain", access.Read, s.call(chain)},
 		{"POST /v1/logs/{log}/swap", access.Admin, s.call(swap)},
-		{"POST /v1/logs/{log}/entries", access.Append, s.call(appendEntries)},
+		{"POST /v1/logs/{log}/entries", access.Append, s.ifRoom(s.call(appendEntries))},
 		{"GET /v1/logs/{log}/entries", access.Read, s.readEntries},
 		{"GET /v1/logs/{log}/tail", access.Look, s.call(tail)},
 		{"POST /v1/logs/{log}/reset-fence", access.Admin, s.call(resetFence)},
