@@ -56,6 +56,15 @@ func (c *Chain) Resumption(end batch.Edge) batch.Position {
 // in the later era is the later, whatever their numbers.
 func (s *Segment) Era() uint64 { return uint64(s.Start / forfeitGap) }
 
+// GapAfter returns the positions that were given up between a segment and the next. They are none if from equals to.
+func (c *Chain) GapAfter(number uint64) (from, to batch.Position) {
+	s, next := c.Segment(number), c.Segment(number+1)
+	if s == nil || next == nil {
+		return 0, 0
+	}
+	return s.End.Position, next.Start
+}
+
 // Gap is the error for a position in a gap that ends at next.
 func (c *Chain) Gap(p, next batch.Position) *api.Error {
 	return api.Errorf(api.Error_LOST, "position %d of log %q was lost with its copies; the log goes on at %d", p, c.Name, next).

@@ -95,15 +95,15 @@ func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.
 	if err != nil {
 		return 0, 0, err
 	}
-	if number == log.Chain.Open().Number && (!log.Chain.Held() && e.works(t, log) || decided(log.Chain)) {
-		return 0, 0, nil
+	works := number == log.Chain.Open().Number && (!log.Chain.Held() && e.works(t, log) || decided(log.Chain))
+	if s := log.Chain.Segment(number); s != nil && !works {
+		if from, to, err = e.Keeper.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
+			e.works(t, log) // It may need more nodes first, which is for status to say.
+		}
 	}
-	s := log.Chain.Segment(number)
-	if s == nil {
-		return 0, 0, nil
-	}
-	if from, to, err = e.Keeper.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
-		e.works(t, log) // It may need more nodes first, which is for status to say.
+	if err == nil && from == to && giveUp != nil {
+		// An earlier attempt, whose answer the caller never got, may have given positions up. "Nothing is lost" would be false.
+		from, to = log.Chain.GapAfter(number)
 	}
 	return from, to, err
 }

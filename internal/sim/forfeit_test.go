@@ -62,6 +62,24 @@ func TestALogGoesOnAfterItsSuccessorIsGivenUp(t *testing.T) {
 	})
 }
 
+func TestARetryOfAnAcceptedLossSaysWhatWasLost(t *testing.T) {
+	tell(t, setting{nodes: 7}, func(s *story) {
+		s.readAll(s.n1)
+		for _, m := range []*machine{s.standby(), s.n2, s.n3} {
+			m.cutPower()
+		}
+		s.wait(3 * time.Second)
+		s.acceptLoss(s.n1, new(batch.Position))
+		s.soon(10*time.Second, "the log has gone on", func() bool { return s.chain().Open().Number > 0 })
+		lost, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) ([2]batch.Position, error) {
+			from, to, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, 0, new(batch.Position))
+			return [2]batch.Position{from, to}, err
+		})
+		s.succeed(err)
+		s.expect(lost == [2]batch.Position{s.chain().Segment(0).End.Position, s.chain().LostTo}, "the retry says that %v was lost", lost)
+	})
+}
+
 func TestASuccessorThatWasGivenUpForgetsWhatItHadDecided(t *testing.T) {
 	tell(t, setting{nodes: 7}, func(s *story) {
 		s.readAll(s.n1)
