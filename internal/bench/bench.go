@@ -70,8 +70,16 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		return nil, errors.Join(err, l.deleteCursors(ctx))
 	}
 	runtime.GC() // of what connecting left behind
+	start := time.Now()
+	if config.Begin != nil {
+		if start, err = config.Begin(ctx); err != nil {
+			defer l.hangUp()
+			return nil, errors.Join(err, l.deleteCursors(ctx))
+		}
+		sleep.For(ctx, time.Until(start))
+	}
 	l.stopped, l.stop = context.WithCancel(context.Background())
-	l.meter = newMeter(time.Now(), config.Warmup, l.end)
+	l.meter = newMeter(start, config.Warmup, l.end)
 	go func() {
 		defer close(l.done)
 		defer l.hangUp()
@@ -131,6 +139,9 @@ func (l *Load) run(ctx context.Context) error {
 	}
 	turns := make(chan struct{}, max(l.config.Readers, 16))
 	for _, log := range l.logs {
+		if l.config.Apart {
+			break
+		}
 		for _, r := range log.readers {
 			group.Go(func() error { return l.keepUp(ctx, answering, r, turns) })
 		}
@@ -176,6 +187,12 @@ func (l *Load) summarize() *Result {
 	r.Violations, r.Examples = l.found.count, l.found.examples
 	for _, log := range l.logs {
 		r.Checked += log.readers[0].checked
+	}
+	if l.config.Apart {
+		r.Acknowledged = new(Sum)
+		for _, w := range l.writers {
+			r.Acknowledged.Add(w.sum)
+		}
 	}
 	return r
 }

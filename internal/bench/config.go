@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -61,6 +62,11 @@ type Config struct {
 	// Cursor, if set, names a cursor that keeps anyone from trimming what this load
 	// has yet to check. It is deleted when the load ends.
 	Cursor string
+
+	// Begin, if set, is called once everything is connected, and returns when the load is to start.
+	Begin func(context.Context) (time.Time, error)
+	// Apart leaves the reading to other processes, which each take a [Census].
+	Apart bool
 
 	// Progress, if set, is given each second's figures, by one goroutine.
 	Progress func(Figures)

@@ -69,6 +69,8 @@ type Result struct {
 	Failure string `json:"failure,omitempty"`
 	// Checked is how many entries were read back, the warm-up's included.
 	Checked uint64 `json:"checked"`
+	// Acknowledged is what a [Census] of the log must find, if the load left the reading to others.
+	Acknowledged *Sum `json:"acknowledged,omitempty"`
 	// Violations counts broken promises, once for each reader that saw one.
 	Violations uint64   `json:"violations"`
 	Examples   []string `json:"violation_examples,omitempty"`

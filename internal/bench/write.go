@@ -32,6 +32,9 @@ type writer struct {
 	share  float64 // of the rate
 	sent   uint64
 	told   answers
+	// With Config.Apart: what was acknowledged, and the position after the last of it.
+	sum  Sum
+	tail uint64
 }
 
 // shares deals 1 over n writers, in proportion to 1/rank^skew.
@@ -64,6 +67,9 @@ func (w *writer) prepare(from *source, due time.Duration) (client.Batch, func(ui
 			return
 		}
 		w.load.meter.answer(w.index, due, size)
+		if w.load.config.Apart {
+			w.count(position)
+		}
 		w.told.acknowledge(position)
 		if w.load.config.TailRate > 0 {
 			w.log.acknowledged(position)

@@ -34,6 +34,7 @@ func commands() []*cobra.Command {
 		newDemoCommand(),
 		newMetadataCommand(),
 		newBenchCommand(),
+		newSizingCommand(),
 		newVerifyCommand(),
 		newDBCommand(),
 		newInspectCommand(),

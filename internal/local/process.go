@@ -87,7 +87,7 @@ func (p *Process) Start() error {
 	defer output.Close()
 
 	r := &run{cmd: exec.Command(p.Command[0], p.Command[1:]...), exited: make(chan struct{})}
-	r.cmd.Stdout, r.cmd.Stderr, r.cmd.SysProcAttr = output, output, childAttributes()
+	r.cmd.Stdout, r.cmd.Stderr, r.cmd.SysProcAttr = output, output, ChildAttributes()
 	started := make(chan error)
 	go func() {
 		// The kernel ties a child to the thread that started it rather than to the

@@ -2,9 +2,9 @@ package local
 
 import "syscall"
 
-// childAttributes make a child die with its parent. It gets its own process
+// ChildAttributes make a child die with its parent. It gets its own process
 // group, so that an interrupt from the terminal reaches only the parent, which
 // can then tell a stop from a crash.
-func childAttributes() *syscall.SysProcAttr {
+func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
