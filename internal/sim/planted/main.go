@@ -24,6 +24,7 @@ var (
 	seeds     = flag.Int("seeds", 500, "how many seeds the simulator gets")
 	verifyFor = flag.Duration("verify", 20*time.Second, "how long verify gets; 0 leaves it out")
 	withModel = flag.Bool("model", true, "check each bug's twin in the Spin models")
+	quick     = flag.Bool("quick", false, "leave out the other checks once one has caught a bug")
 )
 
 // A bug is one exact replacement in one file, or several.
@@ -83,17 +84,25 @@ func (b bug) try() error {
 	if err != nil {
 		return err
 	}
-	verified, err := verify(dir, overlay, onlyFaults[b.name])
-	if err != nil {
-		return err
-	}
-	ofCode := []string{sweep(simulator), tellStories(simulator), verified, skipped}
-	fmt.Printf("| `%s` | %s | %s |\n", b.name, model, strings.Join(ofCode, " | "))
 	// A model's verdict is about the model, so it cannot excuse the others.
-	if !slices.ContainsFunc(ofCode, func(verdict string) bool { return verdict != missed && verdict != skipped }) {
+	bySeeds, byStories, byVerify := sweep(simulator), skipped, skipped
+	if !*quick || !caught(bySeeds) {
+		byStories = tellStories(simulator)
+	}
+	if !*quick || !caught(bySeeds, byStories) {
+		if byVerify, err = verify(dir, overlay, onlyFaults[b.name]); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("| `%s` | %s | %s | %s | %s | %s |\n", b.name, model, bySeeds, byStories, byVerify, skipped)
+	if !caught(bySeeds, byStories, byVerify) {
 		return errors.New("nothing caught it")
 	}
 	return nil
+}
+
+func caught(verdicts ...string) bool {
+	return slices.ContainsFunc(verdicts, func(verdict string) bool { return verdict != missed && verdict != skipped })
 }
 
 // plant writes the edited files into dir, and returns the overlay that names them.
@@ -170,7 +179,7 @@ func sweep(simulator string) string {
 }
 
 func tellStories(simulator string) string {
-	out, _ := run(simulator, "-test.run", "^Test", "-test.skip", "Seed")
+	out, _ := run(simulator, "-test.run", "^Test", "-test.skip", "Seed", fmt.Sprint("-test.failfast=", *quick))
 	if n := len(failedStory.FindAllString(out, -1)); n > 0 {
 		return fmt.Sprint(n)
 	}
