@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -37,6 +38,8 @@ type auditor struct {
 	bySegment map[uint64]*dossier
 	// lost has the chains of the last store that was lost, by name.
 	lost map[string]*chain.Chain
+	// spoiled has the lossy machines whose copies a rebuild has left out of a stripe, until its segment is whole again.
+	spoiled map[stripeOf][]string
 	// named has the ID of the log that has each name. A restore that has yet to find that log does not change it.
 	named map[string]uint64
 	// proposals are the placements that have been prepared, oldest first.
@@ -63,6 +66,7 @@ func newAuditor(w *world) *auditor {
 	a := &auditor{w: w, versions: map[version]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
 	a.sealTimes, a.named = map[uint64]time.Duration{}, map[string]uint64{}
 	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
+	a.spoiled = map[stripeOf][]string{}
 	a.watchStore()
 	w.net.addRule(func(m *message) bool {
 		w.reachIf(Repaired, m.method == "quorum.repair")
@@ -150,6 +154,9 @@ func (a *auditor) revised(log string, was, s *chain.Segment) {
 	replaced := !moved && !slices.Equal(s.Placement.AllMembers(), was.Placement.AllMembers())
 	if moved || replaced {
 		w.tracef(Story, log, "moves segment %d to %s on %v", s.Number, s.Placement.Protocol, s.Placement.Nodes())
+	}
+	if moved || s.Whole {
+		maps.DeleteFunc(a.spoiled, func(stripe stripeOf, _ []string) bool { return stripe.segment == s.ID })
 	}
 	if moved || replaced || s.Whole && !was.Whole && w.chance(5*w.plan.Scrutiny) {
 		a.checkDurable(s, s.End.Offset)
@@ -285,7 +292,11 @@ func (a *auditor) checkDurable(s *chain.Segment, end loglet.Offset) {
 				}
 			}
 		}
-		if j := slices.IndexFunc(copies, func(n int) bool { return n <= len(p.Members)/2 || s.Whole && n < len(p.Members) }); j >= 0 {
+		need := len(p.Members)/2 + 1 - a.leftOut(stripeOf{s.ID, i}, p)
+		if s.Whole {
+			need = len(p.Members)
+		}
+		if j := slices.IndexFunc(copies, func(n int) bool { return n < need }); j >= 0 {
 			a.w.violate("batch %d of segment %d counts as committed, and is synced on %d of %v", j*len(all)+i, s.Number, copies[j], p.Nodes())
 		}
 	}

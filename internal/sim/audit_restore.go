@@ -94,6 +94,10 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 			w.violate("a rebuild gave log %s a segment %d that it never had", c.Name, s.Number)
 			return
 		}
+		a.noteSpoiled(s, d.placement)
+		if lost != nil && lost.Segment(s.Number) != nil && lost.Segment(s.Number).ID == s.ID {
+			a.noteSpoiled(s, lost.Segment(s.Number).Placement)
+		}
 		end, truth := s.End, d.committed
 		if d.segment.End != nil {
 			truth = d.segment.End.Offset
@@ -116,6 +120,35 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 	if c.Hold == nil && c.Segments.At(0).Start > c.Trim || lost != nil && lost.ID == c.ID && c.Trim > lost.Trim {
 		w.violate("a rebuild has trimmed log %s to %d, and it starts at %d", c.Name, c.Trim, c.Segments.At(0).Start)
 	}
+}
+
+// A stripeOf names one stripe of a segment. One that is not striped has only stripe zero.
+type stripeOf struct {
+	segment uint64
+	index   int
+}
+
+// noteSpoiled compares a rebuilt sealed segment with an earlier placement of it. A batch was on a good disk and a
+// lossy one, and the lossy copy has become unreadable. The rebuild rightly names an empty copy in its place, for
+// repair to fill. The batch is no less safe than it was, so the lossy disk keeps the benefit of the doubt.
+func (a *auditor) noteSpoiled(s *chain.Segment, earlier loglet.Placement) {
+	now, was := stripes(s.Placement), stripes(earlier)
+	if s.End == nil || len(now) != len(was) {
+		return
+	}
+	for i, p := range was {
+		for _, name := range p.Nodes() {
+			stripe := stripeOf{s.ID, i}
+			if a.w.machine(name).lossy && !slices.Contains(now[i].Nodes(), name) && !slices.Contains(a.spoiled[stripe], name) {
+				a.spoiled[stripe] = append(a.spoiled[stripe], name)
+			}
+		}
+	}
+}
+
+// leftOut counts the lossy machines that [auditor.noteSpoiled] has noted for a stripe, and that are not among its members.
+func (a *auditor) leftOut(stripe stripeOf, p loglet.Placement) int {
+	return len(slices.DeleteFunc(slices.Clone(a.spoiled[stripe]), func(name string) bool { return slices.Contains(p.Nodes(), name) }))
 }
 
 // tookOver takes note of a handover that the store may never have. Its boundary counts once the begin

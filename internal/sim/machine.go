@@ -150,7 +150,8 @@ func (m *machine) start() {
 
 func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
-		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Writes: store.Writes, Timer: n.engine.TimeFsync,
+		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Timer: n.engine.TimeFsync,
+		Writes:    func() uint64 { return store.Writes() + uint64(m.etcd.applied) },
 		Witnesses: n.engine.Witnesses,
 		Stranded: func() {
 			m.w.tracef(Story, m.name, "has lost its witnesses")
