@@ -117,6 +117,8 @@ type Segment struct {
 
 	// Forfeit is where an operator lets the open segment end, if no seal can say.
 	Forfeit *batch.Edge `json:"forfeit,omitempty"`
+	// Abandoned counts the successors that may have gone on after a forfeit, and were then forfeited themselves.
+	Abandoned uint64 `json:"abandoned,omitempty"`
 	// Contested is set once a forfeited successor has been replaced. No seal can then say where the segment ends.
 	Contested bool `json:"contested,omitempty"`
 	// Restored is how far the segment is known to go, if a rebuild has not found its successor. For the

@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"cmp"
-
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 )
@@ -24,9 +22,11 @@ func (c *Chain) Cut(s *Segment, end batch.Edge) *Change {
 	return change
 }
 
-// Forfeit lets the open segment end without a seal. The first choice stands, because a handover
-// may already be proposing it. A successor that has been ended and found empty is dropped.
-// One that could not be ended is forfeited too, so that it may be replaced all the same.
+// Forfeit lets the open segment end without a seal. A successor that has been ended and found empty is
+// dropped. One that could not be ended is forfeited too, so that it may be replaced all the same.
+//
+// An operator may have to forfeit a segment again, because more machines were lost before the log
+// had gone on. The end is then the new one, which the caller has made sure is no higher.
 func (c *Chain) Forfeit(end batch.Edge, successorEnded bool) *Change {
 	open, change := *c.Open(), c.dropSuccessor()
 	if !successorEnded {
@@ -34,7 +34,7 @@ func (c *Chain) Forfeit(end batch.Edge, successorEnded bool) *Change {
 		successor.Forfeit = new(batch.Edge)
 		change.Head.Successor, change.Garbage = &successor, nil
 	}
-	open.Forfeit = cmp.Or(open.Forfeit, &end)
+	open.Forfeit, open.Abandoned = &end, c.abandoned(successorEnded)
 	change.Segments = []*Segment{&open}
 	return change
 }
@@ -43,13 +43,31 @@ func (c *Chain) Forfeit(end batch.Edge, successorEnded bool) *Change {
 // forfeited and replaced. It does not count then, even if its begin has committed.
 func (c *Chain) GaveUp(h *Handover) bool { return c.Open().Contested && c.SuccessorID() != h.Next.ID }
 
-// Resumption is where the log goes on after its open segment is forfeited at end.
-func (c *Chain) Resumption(end batch.Edge) batch.Position {
+// abandoned is the open segment's [Segment.Abandoned] after one more forfeit. A successor that was free to
+// begin after an earlier forfeit may have given out the positions after that gap, so the next needs a longer one.
+func (c *Chain) abandoned(successorEnded bool) uint64 {
+	open := c.Open()
+	if open.Forfeit != nil && !successorEnded && c.Successor != nil && c.Successor.Forfeit == nil {
+		return open.Abandoned + 1
+	}
+	return open.Abandoned
+}
+
+// Resumes is where the log goes on after its open segment's forfeit, or zero if there is none.
+func (c *Chain) Resumes() batch.Position {
+	if end := c.Open().Forfeit; end != nil {
+		return c.Resumption(*end, true)
+	}
+	return 0
+}
+
+// Resumption is what [Chain.Resumes] is after a [Chain.Forfeit] with the same arguments.
+func (c *Chain) Resumption(end batch.Edge, successorEnded bool) batch.Position {
 	reached := max(end.Position, c.Trim, c.LostTo)
 	if c.Hold != nil {
 		reached = max(reached, c.Hold.Beyond)
 	}
-	return (reached/forfeitGap + 2) * forfeitGap
+	return (reached/forfeitGap + 2*batch.Position(1+c.abandoned(successorEnded))) * forfeitGap
 }
 
 // Era rises whenever a log goes on after a forfeit. Of two segments, the one

@@ -52,11 +52,11 @@ func (c *Chain) Restored(mark batch.Edge, last bool) *Chain {
 	if open.Restored == nil {
 		open.Restored = &mark
 	}
-	open.Forfeit, open.Contested = nil, false
+	open.Forfeit, open.Abandoned, open.Contested = nil, 0, false
 	restored.Segments = c.Segments.with(&open)
-	restored.Hold = new(Hold)
+	restored.Hold = &Hold{Beyond: c.Resumes()}
 	if c.Hold != nil {
-		restored.Hold.Beyond = c.Hold.Beyond
+		restored.Hold.Beyond = max(c.Resumes(), c.Hold.Beyond)
 	} else if last {
 		restored.Hold.Last = open.ID
 	}

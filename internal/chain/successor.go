@@ -74,7 +74,7 @@ func (c *Chain) HandOver(end batch.Edge, next Successor) *Handover {
 	open := c.Open()
 	next.Number, next.Start, next.StartTime, next.Forfeit = open.Number+1, end.Position, end.Time, nil
 	if open.Forfeit != nil && *open.Forfeit == end {
-		next.Start = c.Resumption(end)
+		next.Start = c.Resumes()
 	}
 	return &Handover{From: open.ID, End: end, Next: next}
 }

@@ -117,9 +117,15 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 			s.Go(func(t *loop.Task) { s.finish(t, own.Segment, steps) })
 		}
 	}()
-	if c := s.log.Chain; c.Open().Contested {
-		end = c.Open().Forfeit
-	} else if end.Position < c.Trim && c.Open().Forfeit == nil {
+	switch c, forfeit := s.log.Chain, s.log.Chain.Open().Forfeit; {
+	case c.Successor != nil && c.Successor.Forfeit != nil:
+		// Its replacement would go on at the same position.
+		return errors.New("an operator has given up the successor")
+	case c.Open().Contested:
+		end = forfeit
+	case old.Forfeit != nil && forfeit != nil && *old.Forfeit != *forfeit:
+		return errors.New("an operator has given up more of the segment meanwhile")
+	case end.Position < c.Trim && forfeit == nil:
 		// This chain is stale, and the segment has been deleted since.
 		return fmt.Errorf("the seal found the tail %d, below the trim point %d", end.Position, c.Trim)
 	}

@@ -125,7 +125,7 @@ func (s *steward) prepareTakeover(t *loop.Task) error {
 // standbyIsReady reports whether this node has a successor that would take appends now.
 func (s *steward) standbyIsReady(t *loop.Task) bool {
 	own := s.sequencers.Successor(s.log)
-	if own == nil || !own.Waiting() || own.Segment.Origin.Kind != "" {
+	if own == nil || !own.Waiting() || own.Segment.Origin.Kind != "" || s.log.Chain.Successor.Forfeit != nil {
 		return false
 	}
 	protocol, err := s.logs.Protocols.Loglet(own.Segment.Placement.Protocol)

@@ -40,12 +40,10 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 			return 0, 0, err
 		}
 	}
-	end := k.salvage(t, log, s, !ended)
-	if s.End == nil && s.Forfeit != nil {
-		end = *s.Forfeit
-	}
+	// An earlier forfeit has allowed for a successor that it gave up, and for any that came after one.
+	end := k.salvage(t, log, s, !ended && successor.Forfeit == nil && !s.Contested)
 	if s.End == nil {
-		to = log.Chain.Resumption(end)
+		to = log.Chain.Resumption(end, ended)
 	} else if to = s.End.Position; end == *s.End {
 		return to, to, nil
 	}
@@ -65,7 +63,7 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 		case now != nil && now.End == nil && now.Forfeit != nil && *now.Forfeit == end && (ended || c.Successor == nil || c.Successor.Forfeit != nil):
 			return nil, nil
 		case c.Rebuild != rebuild || now.Edition != s.Edition || (now.End == nil) != (s.End == nil),
-			now.End == nil && (now.Forfeit != nil && ended || c.SuccessorID() != successor.Identity()):
+			now.End == nil && (now.Forfeit != nil && now.Forfeit.Offset < end.Offset || c.SuccessorID() != successor.Identity()):
 			return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
 		case s.End == nil:
 			return c.Forfeit(end, ended), nil
@@ -133,6 +131,9 @@ func (k *Keeper) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, co
 		if protocol, err := k.logs.Protocols.Store(s.Placement.Protocol); err == nil {
 			limit.Offset = max(limit.Offset, loglet.Committed(t, protocol, s.Placement))
 		}
+	}
+	if s.End == nil && s.Forfeit != nil {
+		limit.Offset = min(limit.Offset, s.Forfeit.Offset) // What has been given up does not come back.
 	}
 	for failures := 0; read.Offset < limit.Offset && failures < salvageAttempts; {
 		batches, err := k.read(t, s, loglet.Range{From: read.Offset, To: limit.Offset, Limit: chunkBytes}, 0)

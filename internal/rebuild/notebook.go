@@ -83,7 +83,7 @@ func OpenNotebook(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, di
 
 // urgent reports whether a chain has changed in a way that no copy would show.
 func urgent(was, now *chain.Chain) bool {
-	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Policy != now.Policy ||
+	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Resumes() != now.Resumes() || was.Policy != now.Policy ||
 		was.Goal.Destination != now.Goal.Destination || was.Layout != now.Layout || (was.Hold == nil) != (now.Hold == nil)
 }
 
@@ -225,7 +225,7 @@ func (b *Notebook) noteLog(t *loop.Task, c *chain.Chain, old LogNote) LogNote {
 	open := c.Open()
 	note := LogNote{
 		ID: c.ID, Name: c.Name, Version: c.Version, Open: chain.Link{Number: open.Number, ID: open.ID, End: open.Beginning()},
-		Trim: c.Trim, LostTo: c.LostTo, Layout: c.Layout, Policy: c.Policy, Goal: c.Goal,
+		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Goal: c.Goal,
 	}
 	if log := b.logs.Get(c.Name); log != nil && log.Chain.Open().ID == open.ID {
 		note.Open.End = log.Mark()

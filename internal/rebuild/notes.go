@@ -53,9 +53,11 @@ type LogNote struct {
 	Open   chain.Link     `json:"open"`
 	Trim   batch.Position `json:"trim,omitempty"`
 	LostTo batch.Position `json:"lost_to,omitempty"`
-	Layout chain.Layout   `json:"layout"`
-	Policy chain.Policy   `json:"policy,omitzero"`
-	Goal   chain.Goal     `json:"goal,omitzero"`
+	// Resumes is where a successor may have gone on, if the open segment has been forfeited.
+	Resumes batch.Position `json:"resumes,omitempty"`
+	Layout  chain.Layout   `json:"layout"`
+	Policy  chain.Policy   `json:"policy,omitzero"`
+	Goal    chain.Goal     `json:"goal,omitzero"`
 	// Archives are the places, other than the nodes, that hold its segments or are about to.
 	Archives []chain.Destination `json:"archives,omitempty"`
 }

@@ -194,3 +194,73 @@ func TestAReaderOfASuccessorThatWasGivenUpIsToldOfTheGap(t *testing.T) {
 		s.expect(next == 2 && api.AsError(err).GetCode() == api.Error_LOST, "the reader went on to position %d, with error %v", next, err)
 	})
 }
+
+// awaitUnrecordedHandover lets the next successor take over, and cuts its nodes off before the store has heard.
+func (s *story) awaitUnrecordedHandover() (heir *machine) {
+	s.at(func(m *message) bool {
+		return m.method == "quorum.append" && len(batch.Batch(m.frame.Blobs[0]).Description()) > 0
+	}, func() bool {
+		var group []*machine
+		for _, name := range s.chain().Successor.Nodes() {
+			group = append(group, s.machine(name))
+		}
+		heir = s.machine(s.chain().Successor.Sequencer)
+		s.cutOff(group...)
+		s.drop(messages("sequencer.announce", heir.name, ""))
+		return false
+	})
+	s.soon(time.Minute, "a successor has taken over", func() bool { return heir != nil && !heir.node.engine.Store.Recorded(s.name) })
+	return heir
+}
+
+// giveUpUnrecordedHandover has the next successor answer an append, and then has an operator give it up.
+// It returns the position of that append, and a machine at which the log has gone on.
+func (s *story) giveUpUnrecordedHandover() (given uint64, _ *machine) {
+	given = s.land(s.awaitUnrecordedHandover(), 1)
+	s.wait(3 * time.Second)
+	lost := s.chain().Successor.Nodes()
+	other := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.ready() && !slices.Contains(lost, m.name) })]
+	s.acceptLoss(other, new(batch.Position))
+	s.soon(30*time.Second, "the log has gone on", func() bool { return s.chain().Open().Number > 0 })
+	return given, other
+}
+
+func TestASecondAcceptedLossGivesNoPositionAfterTheFirstGapAgain(t *testing.T) {
+	tell(t, setting{nodes: 9}, func(s *story) {
+		s.readAll(s.n1)
+		allowHandovers := s.drop(messages("quorum.prepare", "", ""))
+		for _, m := range []*machine{s.standby(), s.n2, s.n3} {
+			m.cutPower()
+		}
+		s.n1.kill()
+		s.n1.start()
+		s.wait(3 * time.Second)
+		s.acceptLoss(s.n1, new(batch.Position))
+		allowHandovers()
+
+		given, other := s.giveUpUnrecordedHandover()
+		again := s.land(other, 2)
+		s.expect(again > given && given > 1, "position %d was given out, and then position %d", given, again)
+	})
+}
+
+func TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOut(t *testing.T) {
+	tell(t, setting{nodes: 9}, func(s *story) {
+		// One batch is on n1 alone. The first loss keeps it, since the successor is known to be empty.
+		s.readAll(s.n1)
+		mend := s.drop(func(m *message) bool {
+			return m.to != "n1" && slices.Contains([]string{"quorum.append", "quorum.check", "quorum.prepare", "quorum.seal"}, m.method)
+		})
+		s.send(s.n1).task.Cancel()
+		s.acceptLoss(s.n1, new(batch.Position))
+		s.expect(s.chain().Open().Forfeit.Position == 2, "the forfeit is at %+v", s.chain().Open().Forfeit)
+		// The sequencer's word is then to be had after all, so the next successor begins before that batch.
+		s.drop(messages("quorum.seal", "", ""))
+		mend()
+
+		s.giveUpUnrecordedHandover()
+		s.record.GaveUp(0)
+		end := s.chain().Segment(0).End.Position
+		s.expect(end <= 1, "a successor gave position 1 to an append, and the segment before it ends at %d", end)
+	})
+}
