@@ -63,16 +63,7 @@ func (r *run) vouched(run uint64, nodes []string, majority int) bool {
 	return r.witness != nil && r.witness.Vouched(run, nodes, majority)
 }
 
-// compared is for [engine.Config]. Until the store has been read, a restored node knows only the founders.
-func (r *run) compared() bool {
-	var names []string
-	for _, p := range r.engine.Peers.All() {
-		if !p.Down {
-			names = append(names, p.Name)
-		}
-	}
-	return r.witness != nil && r.engine.Store.Loaded() && r.witness.Compared(names)
-}
+func (r *run) compared(nodes []string) bool { return r.witness != nil && r.witness.Compared(nodes) }
 
 func (r *run) writing() {
 	if r.witness != nil {

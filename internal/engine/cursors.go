@@ -103,6 +103,8 @@ func (c CursorChange) op(log Lookup) (cursors.Op, error) {
 		return cursors.Op{}, log.Err
 	case c.Delete:
 		return cursors.Op{Kind: cursors.Delete, Log: log.Chain.ID, Name: c.Name}, nil
+	case log.Chain.Held(): // A node that has not answered may show that the position had been trimmed.
+		return cursors.Op{}, log.Chain.Refusal()
 	case c.Position < log.Chain.Trim:
 		return cursors.Op{}, log.Chain.Trimmed(c.Position)
 	}

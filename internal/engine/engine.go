@@ -40,8 +40,8 @@ type Config struct {
 	Offload func(work, done func())
 	// Notes is where the node keeps what it must know if the metadata store is lost.
 	Notes rebuild.File
-	// Compared, if set, reports whether the nodes in reach have all had their chance to refute the disk, and none has.
-	Compared func() bool
+	// Compared, if set, reports whether some nodes have all had their chance to refute the disk, and none has.
+	Compared func(nodes []string) bool
 	// Protocols makes the loglets. It may use the engine's Run and Peers.
 	Protocols func(*Engine) virtuallog.Protocols
 }

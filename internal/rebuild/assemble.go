@@ -150,13 +150,23 @@ func (a assembly) commit() loglet.Offset {
 // best returns the assembly that reaches furthest towards a length. A move leaves two that
 // reach it. The one with a majority of its copies is then the one that the chain had,
 // and if both have, the source is: the target may not have been read back yet.
-func best(all []assembly, length loglet.Offset, replicas int, original loglet.Placement) (assembly, bool) {
+// Two copies that are left of five are no majority, even if the log has had three replicas since.
+func best(all []assembly, length loglet.Offset, replicas int, known, original loglet.Placement) (assembly, bool) {
 	if len(all) == 0 {
 		return assembly{}, false
 	}
+	onMajority := func(a assembly) loglet.Offset {
+		size := replicas
+		for _, p := range []loglet.Placement{original, known} {
+			if a.stored == nil && a.resembles(p) {
+				size = len(groups(p)[0])
+			}
+		}
+		return min(a.tail(size/2+1), length)
+	}
 	return slices.MaxFunc(all, func(a, b assembly) int {
 		return cmp.Or(cmp.Compare(min(a.tail(1), length), min(b.tail(1), length)),
-			cmp.Compare(min(a.tail(replicas/2+1), length), min(b.tail(replicas/2+1), length)),
+			cmp.Compare(onMajority(a), onMajority(b)),
 			compareBools(a.resembles(original), b.resembles(original)), compareBools(a.stored == nil, b.stored == nil))
 	}), true
 }

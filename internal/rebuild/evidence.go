@@ -24,6 +24,8 @@ type evidence struct {
 	roster         []NodeNote
 	retired        map[string]bool
 	silent, bereft []string
+	// uncompared names those whose disks some node that has answered could still refute.
+	uncompared []string
 	// remembers is set if some node that has answered was in the old cluster.
 	remembers bool
 	// blind names the nodes that have a damaged copy of some segment that nothing describes.
@@ -100,10 +102,8 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		logs: map[uint64]*logEvidence{}, segments: map[uint64]*traces{},
 	}
 	roster := map[string]NodeNote{}
-	for _, name := range slices.Sorted(maps.Keys(r.nodes)) {
-		if !r.nodes[name].answered {
-			continue
-		}
+	answering := r.answering()
+	for _, name := range answering {
 		found := r.nodes[name].answer
 		e.answered[name], e.anyLog = found, append(e.anyLog, found.places...)
 		if n, _ := store.Node(name); n.State == metastore.Serving {
@@ -131,6 +131,8 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 			e.silent = append(e.silent, name)
 		} else if !found.intact() {
 			e.bereft = append(e.bereft, name)
+		} else if !found.comparedWithAll(answering) {
+			e.uncompared = append(e.uncompared, name)
 		}
 	}
 

@@ -69,19 +69,14 @@ type inventory struct {
 	notes  Notes
 	places []chain.Destination
 	copies []copyReport
+	// comparedWith names the nodes that have had their chance to refute the disk. See compare.go.
+	comparedWith []string
 }
 
 // intact reports whether the node still holds all that the lost chains had placed on it.
 func (i *inventory) intact() bool { return i.notes.Disk == i.disk }
 
-// serveAccount waits for the witnesses. A disk that was put back from a snapshot lacks the segments that came
-// later, and its notes say that it is intact. It is refuted within moments, but a round could decide on its word before that.
-func (r *Rebuilder) serveAccount(t *loop.Task, _ string, _ *rpc.Nothing) (*account, error) {
-	for began := t.Now(); r.compared != nil && !r.compared(); t.Sleep(minPause) {
-		if t.Since(began) > pagePatience/2 {
-			return nil, errors.New("its disk has not been compared with what the other nodes heard of it")
-		}
-	}
+func (r *Rebuilder) serveAccount(*loop.Task, string, *rpc.Nothing) (*account, error) {
 	a := &account{Disk: r.Notebook.disk, Payload: rpc.Payload{Blobs: [][]byte{r.notes.encode()}}}
 	for _, protocol := range slices.Sorted(maps.Keys(r.logs.Protocols)) {
 		locations := []string{""} // One that cannot be listed is a place that never answers.

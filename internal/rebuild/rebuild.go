@@ -6,6 +6,7 @@
 //
 //	notes.go, notebook.go  what each node writes down beforehand, which no copy would show
 //	inventory.go           what a node's disk, an archive or the etcd protocol holds
+//	compare.go             whether an inventory may be that of an older copy of a disk
 //	evidence.go            all the answers, sorted by log and by segment
 //	assemble.go            the best placement for a segment, from the copies that were found
 //	walk.go                the chain
@@ -46,7 +47,7 @@ type Rebuilder struct {
 	*Notebook
 	copies *disk.Store
 	// compared is nil for a node without witnesses.
-	compared func() bool
+	compared func(nodes []string) bool
 
 	// What the nodes and the places have said is kept between rounds, since a held log's copies do not change.
 	nodes  map[string]*source[*inventory]
@@ -71,15 +72,16 @@ type source[T any] struct {
 	stale bool
 }
 
-// Start starts a node's rebuilder, on the store that holds the node's copies. The node
-// says what it holds only once compared, unless that is nil, reports that its witnesses have not refuted its disk.
-func Start(notebook *Notebook, copies *disk.Store, compared func() bool) *Rebuilder {
+// Start starts a node's rebuilder, on the store that holds the node's copies. Unless it is nil,
+// compared reports whether the witnesses on some nodes have all answered this one, and none has refuted its disk.
+func Start(notebook *Notebook, copies *disk.Store, compared func(nodes []string) bool) *Rebuilder {
 	r := &Rebuilder{
 		Notebook: notebook, copies: copies, compared: compared,
 		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{},
 	}
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
 	copiesMethod.Serve(r.Endpoint, r.serveCopies)
+	compareMethod.Serve(r.Endpoint, r.serveCompare)
 	r.peers.OnChange(r.wake)
 	r.logs.Store.OnNodes(r.wake)
 	r.logs.Store.OnChain(func(name string) {
@@ -124,6 +126,7 @@ func (r *Rebuilder) round(t *loop.Task) error {
 		return err
 	}
 	r.askNodes(t)
+	r.compareDisks(t)
 	e := r.gather(t)
 	if err := r.enrol(t, e); err != nil {
 		return err
@@ -188,6 +191,9 @@ func (r *Rebuilder) askNodes(t *loop.Task) {
 			found, err := r.takeInventory(t, name, run)
 			if err != nil {
 				return s.answer, err
+			}
+			if s.answered { // The same run has the same disk.
+				found.comparedWith = s.answer.comparedWith
 			}
 			s.stale = slices.ContainsFunc(found.copies, func(c copyReport) bool { return c.Failed })
 			return found, nil

@@ -155,7 +155,7 @@ func (s *scenario) restore() {
 	s.engine = engine.New(engine.Config{
 		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
 		Limits: writers.DefaultLimits, Notes: rebuild.File{Found: notes}, Logger: slog.New(slog.DiscardHandler),
-		Compared: func() bool { return !s.unheard },
+		Compared: func([]string) bool { return !s.unheard },
 		Protocols: func(*engine.Engine) virtuallog.Protocols {
 			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
 		},
@@ -246,7 +246,7 @@ func TestADiskIsNoAnswerUntilItsWitnessesHaveHadTheirSay(t *testing.T) {
 		s.unheard = true
 		s.restore()
 		s.Sleep(time.Minute)
-		require.Nil(t, s.engine.Store.Chain("log"))
+		s.expect("0-8", "a may be on an older copy of its disk")
 		s.unheard = false
 		s.expect("0-9", "")
 	})
@@ -301,7 +301,7 @@ func TestALogGoesOnBeyondABeginThatWasSetAside(t *testing.T) {
 		s.write(resumed, 0)
 		s.restore()
 		c := s.expect("0-3", "b may hold a later part")
-		require.Greater(t, c.Resumption(*c.Open().Restored), batch.Position(gap))
+		require.Greater(t, c.Resumption(*c.Open().Restored, true), batch.Position(gap))
 	})
 }
 

@@ -55,6 +55,9 @@ func (w *walk) ruleOutSuccessor() {
 	if len(w.e.bereft) > 0 {
 		w.doubt("%s may have held a later part of it, on a disk that was lost", strings.Join(w.e.bereft, " or "))
 	}
+	if len(w.e.uncompared) > 0 {
+		w.doubt("%s may be on an older copy of its disk, and has not yet heard from every node that could tell", strings.Join(w.e.uncompared, " or "))
+	}
 	if len(w.e.blind) > 0 {
 		w.doubt("%s has a damaged copy that may be a later part of it", strings.Join(w.e.blind, " or "))
 	}
@@ -276,6 +279,9 @@ func (w *walk) judge() {
 		w.hold.Disabled = onlyArchived
 	case len(w.described) == 0 && len(w.unanswered()) == 0:
 		w.hold.Disabled = "no copy of it was found, so it may have been deleted"
+	case len(w.notes) == 0 && len(w.unanswered()) == 0 && w.e.remembers:
+		// Every node notes a log as soon as it hears of it. The notes of its deletion may have gone with nodes that were replaced since.
+		w.hold.Disabled = "no node remembers it, so it may have been deleted"
 	}
 	if len(w.described) == 0 && last.Restored != nil {
 		w.doubt("no copy of it was found")
@@ -293,6 +299,9 @@ func (w *walk) judge() {
 	}
 	opened := cmp.Or(last.Origin.Time, w.Now())
 	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(max(last.Restored.Position, w.reached()), w.Since(opened)))
+	for _, note := range w.notes {
+		w.hold.Beyond = max(w.hold.Beyond, note.Resumes)
+	}
 }
 
 const onlyArchived = "only an archive has it, so it may have been deleted or belong to another cluster"

@@ -231,7 +231,7 @@ func (w *walk) locate(s *chain.Segment, length loglet.Offset) assembly {
 		original = found.description.Segment.Placement
 	}
 	s.Moving = nil
-	a, ok := best(found.assemblies(length, original), length, w.head.Layout.Replicas, original)
+	a, ok := best(found.assemblies(length, original), length, w.head.Layout.Replicas, s.Placement, original)
 	if !ok {
 		return assembly{stored: new(stored)}
 	}

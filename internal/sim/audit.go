@@ -40,6 +40,8 @@ type auditor struct {
 	lost map[string]*chain.Chain
 	// spoiled has the lossy machines whose copies a rebuild has left out of a stripe, until its segment is whole again.
 	spoiled map[stripeOf][]string
+	// older are the machines that went into the last restore on a disk that a sound witness can refute.
+	older []*machine
 	// named has the ID of the log that has each name. A restore that has yet to find that log does not change it.
 	named map[string]uint64
 	// proposals are the placements that have been prepared, oldest first.

@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -19,6 +20,28 @@ func (a *auditor) loseStore() {
 	for _, c := range a.truth.Chains() {
 		if c.Hold == nil {
 			a.lost[c.Name] = c
+		}
+	}
+}
+
+// findOlderDisks holds each disk against what the others have on theirs, while all the machines are down.
+// The witnesses that count are those that will answer the restore from the disks that they have now.
+func (a *auditor) findOlderDisks() {
+	ledger := func(m *machine, other string) *vouch.Ledger {
+		record, err := vouch.Parse(m.counter)
+		must(err)
+		l := vouch.NewLedger(m.name, m.disk, 1, record)
+		l.SetNodes([]string{other})
+		return l
+	}
+	for _, m := range a.w.machines[:a.w.plan.minority()] {
+		if slices.ContainsFunc(a.w.machines[a.w.plan.minority():], func(witness *machine) bool {
+			own := ledger(m, witness.name)
+			own.Hear(witness.name, ledger(witness, m.name).Answer(m.name, own.Ask(witness.name)))
+			return !witness.leaving && own.Verdict(vouch.Group{}).Refuted
+		}) {
+			a.w.reach(OlderDiskRestored)
+			a.older = append(a.older, m)
 		}
 	}
 }
@@ -80,6 +103,9 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 		w.violate("log %s had been deleted, and a restore has enabled it", c.Name)
 	}
 	decided := c.Hold == nil || c.Hold.Doubt == ""
+	if i := slices.IndexFunc(a.older, func(m *machine) bool { return !m.leaving }); i >= 0 && decided {
+		w.violate("log %s goes on by the word of %s, whose disk is an older copy", c.Name, a.older[i].name)
+	}
 	for s := range c.Segments.All() {
 		if d := a.bySegment[s.ID]; d != nil && (decided || d.filled > 0) {
 			a.tookOver(d)

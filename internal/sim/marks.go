@@ -75,6 +75,7 @@ var (
 	RebuiltMoved      = mark("a rebuild found a segment that had moved")
 	ReadOnly          = mark("a restored log was held short of what had been acknowledged")
 	Disabled          = mark("a restored log was disabled")
+	OlderDiskRestored = mark("a restore began with a disk that a witness could refute")
 	LossAccepted      = mark("a restored log went on after its loss was accepted")
 
 	MinorityAway  = mark("a minority stayed away in the liveness phase")

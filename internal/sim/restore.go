@@ -103,6 +103,12 @@ func (w *world) backUpMetadata(t *loop.Task) *metastore.Backup {
 // restoreMetadata stops every node, replaces the store, and starts the nodes again. It returns those that it leaves off for now.
 func (w *world) restoreMetadata(restored *store) (late []*machine) {
 	w.replaceStore(restored)
+	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-disk") && w.chance(0.4) {
+		// The operator has brought one machine back from a snapshot too.
+		m := w.machines[w.IntN(w.plan.minority())]
+		m.restore(m.backup)
+	}
+	w.audit.findOlderDisks()
 	share := pick(w.dice, 0, 0.3, 0.6)
 	for _, m := range w.machines {
 		if !m.absent && w.chance(share) {
@@ -131,6 +137,7 @@ func (w *world) replaceStore(restored *store) {
 		}
 	}
 	w.audit.loseStore()
+	w.audit.older = nil
 	w.store = restored
 	w.audit.watchStore()
 	for _, m := range w.machines {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -170,5 +172,101 @@ func TestAHeldLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
 		})
 		s.expect(api.AsError(err).GetCode() == api.Error_UNKNOWN, "a call on the older log was answered: %v", err)
 		s.expect(s.awaitRebuild(s.task) && s.audit.truth.Chain(ref.Name).ID == ref.ID, "the newer log does not go on")
+	})
+}
+
+func TestARestorePrefersAnArchiveToTheCopiesThatWereBeingDeletedForIt(t *testing.T) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+		first := s.chain().Open()
+		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
+		s.soon(time.Minute, "the segment is whole", func() bool { return s.chain().Segment(0).Whole })
+		// Two copies of five are left, which would be a majority of the three that the log has now.
+		reconnect := s.drop(func(m *message) bool { return m.to == storeName && (m.from == "n4" || m.from == "n5") })
+		s.n4.kill()
+		s.n5.kill()
+		s.moveAll(s.n1, archiveName)
+		s.awaitDeletion(first.Placement.Filter(func(m loglet.Member) bool { return m.Node < "n4" }))
+		reconnect()
+		s.restore(nil)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		s.expect(s.chain().Segment(0).Placement.Protocol == archiveName, "the segment is on %v", s.chain().Segment(0).Placement.Nodes())
+	})
+}
+
+func TestNoCursorIsSetWhereALateNodeShowsTheLogToBeTrimmed(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.swapTo("quorum")
+		s.write(s.n1)
+		s.wait(time.Second)
+		s.n3.kill() // It never hears of the trim, and keeps its copies.
+		s.trimAll(s.n1)
+		s.wait(time.Second)
+		s.restore(nil, s.n1, s.n2)
+		s.soon(rebuildLimit, "the log can be read from its start", func() bool { return s.chain().Readable() == nil && s.chain().Trim == 0 })
+		setCursor := func() error {
+			_, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (any, error) {
+				return nil, n.engine.SetCursor(t, engine.Ref{Name: s.name}, "reader", s.chain().Trim)
+			})
+			return err
+		}
+		err := setCursor()
+		s.expect(api.AsError(err).GetCode() == api.Error_REFUSED, "a cursor at position 0 was answered: %v", err)
+		s.bringBack(s.machines)
+		s.expect(s.awaitRebuild(s.task) && s.chain().Trim > 0, "the log does not go on from its trim point")
+		s.succeed(setCursor())
+	})
+}
+
+func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		operate := func(f func(*loop.Task, *engine.Engine) error) {
+			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
+			s.succeed(err)
+		}
+		operate(func(t *loop.Task, e *engine.Engine) error {
+			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
+		})
+		s.drop(messages("central.delete", "", "")) // Its segment outlives it.
+		operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
+		for _, old := range slices.Clone(s.machines) {
+			s.replace(old)
+			s.soon(time.Minute, old.name+" has retired", func() bool {
+				n, _ := s.audit.truth.Node(old.name)
+				return n.State == metastore.Retired
+			})
+			s.plan.Nodes++
+		}
+		s.wait(time.Second)
+		s.restore(nil, s.n1, s.n2, s.n3)
+		s.soon(rebuildLimit, "the deleted log is found, and disabled", func() bool {
+			c := s.audit.truth.Chain("scratch")
+			return c != nil && c.Hold != nil && c.Hold.Disabled != ""
+		})
+		s.expect(s.awaitRebuild(s.task), "the other log does not go on")
+	})
+}
+
+func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		earlier := s.n1.backUp()
+		s.n2.kill() // It hears no more of n1's disk.
+		s.swapToOnly(s.n1)
+		s.wait(time.Second) // The notes have the swap, and will not have the entry.
+		s.write(s.n1)
+		s.wait(3 * vouch.Tick)
+		s.n1.cutPower()
+		s.n1.restore(earlier)
+		s.restore(nil, s.n3)
+		s.wait(5 * time.Second)
+
+		// All have now listed their copies, and the word that refutes n1 is slow to reach it.
+		release := s.hold(func(m *message) bool { return strings.HasPrefix(m.method, "vouch.") && m.from == "n3" })
+		s.bringBack(s.machines)
+		s.wait(10 * time.Second)
+		s.expect(s.chain().Held(), "the log goes on from a disk that nobody has compared with what n3 heard")
+		release()
+		s.expect(!s.awaitRebuild(s.task), "the log goes on without its last segment")
+		s.record.GaveUp(0)
+		s.over = true
 	})
 }

@@ -254,7 +254,7 @@ var bugs = []bug{
 		{"internal/keeper/trim.go", "own != nil && own.Mark().Checkpointed() {", "own != nil {"},
 	}},
 	{"late-sealer-panics", "", []edit{
-		{"internal/controller/handover.go", "} else if end.Position < c.Trim &&", "} else if false &&"},
+		{"internal/controller/handover.go", "case end.Position < c.Trim &&", "case false &&"},
 	}},
 	{"deletion-does-not-seal", "", []edit{
 		{"internal/controller/logs.go", "		if err != nil && open.Restored == nil {", "if false {"},
@@ -369,6 +369,27 @@ var bugs = []bug{
 	}},
 	{"reader-keeps-its-place-through-a-rebuild", "", []edit{
 		{"internal/gateway/read.go", "log.Chain.Rebuild != rebuild", "log.Chain.Rebuild != rebuild && false"},
+	}},
+	{"leftovers-pass-for-a-majority", "", []edit{
+		{"internal/rebuild/assemble.go", "size = len(groups(p)[0])", "_ = p"},
+	}},
+	{"cursor-is-set-on-a-held-log", "", []edit{
+		{"internal/engine/cursors.go", "case log.Chain.Held():", "case false:"},
+	}},
+	{"log-that-nobody-remembers-goes-on", "", []edit{
+		{"internal/rebuild/tail.go", "case len(w.notes) == 0 &&", "case false &&"},
+	}},
+	{"rebuild-believes-an-older-disk", "", []edit{
+		{"internal/rebuild/tail.go", "len(w.e.uncompared) > 0", "false"},
+	}},
+	{"older-disk-is-compared-only-once", "", []edit{
+		{"internal/rebuild/compare.go", "return !slices.ContainsFunc(nodes,", "return i.comparedWith != nil || !slices.ContainsFunc(nodes,"},
+	}},
+	{"second-loss-keeps-the-first-end", "", []edit{
+		{"internal/chain/loss.go", "	open.Forfeit, open.Abandoned = &end,", "if open.Forfeit != nil { end = *open.Forfeit }\nopen.Forfeit, open.Abandoned = &end,"},
+	}},
+	{"second-loss-keeps-the-first-gap", "", []edit{
+		{"internal/chain/loss.go", "return open.Abandoned + 1", "return open.Abandoned"},
 	}},
 
 	// Disks and zones.
