@@ -733,7 +733,8 @@ const file_switchyard_v1_access_proto_rawDesc = "" +
 	"\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a'.switchyard.v1.ListAccessTokensResponse\x12f\n" +
 	"\x11RevokeAccessToken\x12'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12l\n" +
 	"\x13ConfirmAccessTokens\x12).switchyard.v1.ConfirmAccessTokensRequest\x1a*.switchyard.v1.ConfirmAccessTokensResponse\x12i\n" +
-	"\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
+	"\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseBU\n" +
+	"\x1aio.github.switchyardlog.v1B\vAccessProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
 var (
 	file_switchyard_v1_access_proto_rawDescOnce sync.Once

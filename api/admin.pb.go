@@ -2536,7 +2536,9 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponse\x12Q\n" +
 	"\n" +
-	"ConfirmLog\x12 .switchyard.v1.ConfirmLogRequest\x1a!.switchyard.v1.ConfirmLogResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
+	"ConfirmLog\x12 .switchyard.v1.ConfirmLogRequest\x1a!.switchyard.v1.ConfirmLogResponseBT\n" +
+	"\x1aio.github.switchyardlog.v1B\n" +
+	"AdminProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
 var (
 	file_switchyard_v1_admin_proto_rawDescOnce sync.Once

@@ -9,6 +9,7 @@ package api
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -152,7 +153,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -250,7 +251,10 @@ type Batch struct {
 	Fence uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Append only if this is the fence's generation; see ResetFence. A batch with a
 	// fence above 0 that names none is of generation 0.
-	Generation    *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	Generation *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// For a client that joins several callers' batches under one token, to save the log
+	// work: each of those has this many entries. Readers are then told their bounds.
+	EntriesEach   uint32 `protobuf:"varint,6,opt,name=entries_each,json=entriesEach,proto3" json:"entries_each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +320,13 @@ func (x *Batch) GetFence() uint64 {
 func (x *Batch) GetGeneration() uint64 {
 	if x != nil && x.Generation != nil {
 		return *x.Generation
+	}
+	return 0
+}
+
+func (x *Batch) GetEntriesEach() uint32 {
+	if x != nil {
+		return x.EntriesEach
 	}
 	return 0
 }
@@ -772,14 +783,23 @@ func (x *Outcome) GetError() *Error {
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	// By default the trim point.
+	// By default the trim point. A read has at most one of from, since and last.
 	From *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// The stream ends before this position, or at the tail if that comes first.
 	To *uint64 `protobuf:"varint,3,opt,name=to,proto3,oneof" json:"to,omitempty"`
 	// Wait at the tail for more instead of ending there.
 	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
 	// To resume a read, the log_id of its first response.
-	LogId         uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Start at the first entry whose time is this or later, or at the trim point if that
+	// is further. A read that follows waits for such an entry, and until then the
+	// position in its responses may rise.
+	Since *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
+	// Start this many entries before the tail, or before `to` if that comes first, but
+	// not among entries that are trimmed or lost. With follow, zero reads only what is new.
+	Last *uint64 `protobuf:"varint,7,opt,name=last,proto3,oneof" json:"last,omitempty"`
+	// End after this many entries, even when following.
+	Limit         *uint64 `protobuf:"varint,8,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +869,27 @@ func (x *ReadRequest) GetLogId() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetLast() uint64 {
+	if x != nil && x.Last != nil {
+		return *x.Last
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetLimit() uint64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the first response, which comes at once and says where reading
@@ -860,7 +901,9 @@ type ReadResponse struct {
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// In the first response of a read that does not follow, the position before
 	// which it ends. Give it as `to` when resuming, or the tail is taken anew.
-	End           *uint64 `protobuf:"varint,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	End *uint64 `protobuf:"varint,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	// They describe all the entries here, in order.
+	Spans         []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +966,106 @@ func (x *ReadResponse) GetEnd() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// A Span describes consecutive entries that have the same time and fence, and
+// whose atomic batches are of one size. The entry at position p is in the batch that
+// starts at p - (p - batch_start) % batch_size.
+type Span struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many entries it describes.
+	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// When they were given their positions, to the microsecond. It never falls along
+	// the log, and is never ahead of the clocks of a majority of the nodes.
+	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The fence that they were appended with, and its generation.
+	Fence      uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Where the first entry's atomic batch starts, which is before the span if the read
+	// began inside that batch, and how many entries each batch has.
+	BatchStart    uint64 `protobuf:"varint,5,opt,name=batch_start,json=batchStart,proto3" json:"batch_start,omitempty"`
+	BatchSize     uint32 `protobuf:"varint,6,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Span) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Span) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Span) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Span) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Span) GetBatchStart() uint64 {
+	if x != nil {
+		return x.BatchStart
+	}
+	return 0
+}
+
+func (x *Span) GetBatchSize() uint32 {
+	if x != nil {
+		return x.BatchSize
+	}
+	return 0
+}
+
 type TailRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -932,7 +1075,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1087,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1100,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TailRequest) GetLog() string {
@@ -988,7 +1131,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1143,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1156,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TailResponse) GetTail() uint64 {
@@ -1080,7 +1223,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1235,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1248,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResetFenceRequest) GetLog() string {
@@ -1146,7 +1289,7 @@ type ResetFenceResponse struct {
 
 func (x *ResetFenceResponse) Reset() {
 	*x = ResetFenceResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1301,7 @@ func (x *ResetFenceResponse) String() string {
 func (*ResetFenceResponse) ProtoMessage() {}
 
 func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1314,7 @@ func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
 func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResetFenceResponse) GetGeneration() uint64 {
@@ -1190,7 +1333,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1345,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1358,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -1236,7 +1379,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1391,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1404,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -1283,7 +1426,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1438,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1451,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -1343,7 +1486,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1498,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1511,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -1392,7 +1535,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1547,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1560,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -1456,7 +1599,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1611,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1624,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 type DeleteCursorRequest struct {
@@ -1496,7 +1639,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1651,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1664,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -1553,7 +1696,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1708,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1721,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -1593,7 +1736,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1748,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1761,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1646,13 +1789,13 @@ var File_switchyard_v1_log_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17switchyard/v1/log.proto\x12\rswitchyard.v1\"r\n" +
+	"\x17switchyard/v1/log.proto\x12\rswitchyard.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"r\n" +
 	"\x06Writer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\x05birth\x18\x02 \x01(\x04H\x00R\x05birth\x88\x01\x01\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x18\n" +
 	"\areplays\x18\x04 \x01(\bR\areplaysB\b\n" +
-	"\x06_birth\"\xbd\x01\n" +
+	"\x06_birth\"\xe0\x01\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
@@ -1661,7 +1804,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12#\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04H\x01R\n" +
-	"generation\x88\x01\x01B\x0e\n" +
+	"generation\x88\x01\x01\x12!\n" +
+	"\fentries_each\x18\x06 \x01(\rR\ventriesEachB\x0e\n" +
 	"\f_expect_tailB\r\n" +
 	"\v_generation\"\xd5\x01\n" +
 	"\rAppendRequest\x12\x10\n" +
@@ -1692,21 +1836,38 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x12sequencer_endpoint\x18\x01 \x01(\tR\x11sequencerEndpoint\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
-	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8c\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x85\x02\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x03 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x16\n" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x15\n" +
-	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\a\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x120\n" +
+	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x17\n" +
+	"\x04last\x18\a \x01(\x04H\x02R\x04last\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\b \x01(\x04H\x03R\x05limit\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
-	"\x03_to\"z\n" +
+	"\x03_toB\a\n" +
+	"\x05_lastB\b\n" +
+	"\x06_limit\"\xa5\x01\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x15\n" +
-	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01B\x06\n" +
-	"\x04_end\"\x1f\n" +
+	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01\x12)\n" +
+	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spansB\x06\n" +
+	"\x04_end\"\xc2\x01\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x1f\n" +
+	"\vbatch_start\x18\x05 \x01(\x04R\n" +
+	"batchStart\x12\x1d\n" +
+	"\n" +
+	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\"\xcc\x01\n" +
 	"\fTailResponse\x12\x12\n" +
@@ -1797,7 +1958,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"ResetFence\x12 .switchyard.v1.ResetFenceRequest\x1a!.switchyard.v1.ResetFenceResponse\x12?\n" +
 	"\x04Trim\x12\x1a.switchyard.v1.TrimRequest\x1a\x1b.switchyard.v1.TrimResponse\x12N\n" +
 	"\tSetCursor\x12\x1f.switchyard.v1.SetCursorRequest\x1a .switchyard.v1.SetCursorResponse\x12W\n" +
-	"\fDeleteCursor\x12\".switchyard.v1.DeleteCursorRequest\x1a#.switchyard.v1.DeleteCursorResponseB*Z(github.com/switchyard-log/switchyard/apib\x06proto3"
+	"\fDeleteCursor\x12\".switchyard.v1.DeleteCursorRequest\x1a#.switchyard.v1.DeleteCursorResponseBR\n" +
+	"\x1aio.github.switchyardlog.v1B\bLogProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
 var (
 	file_switchyard_v1_log_proto_rawDescOnce sync.Once
@@ -1812,7 +1974,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -1826,19 +1988,21 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*Outcome)(nil),               // 9: switchyard.v1.Outcome
 	(*ReadRequest)(nil),           // 10: switchyard.v1.ReadRequest
 	(*ReadResponse)(nil),          // 11: switchyard.v1.ReadResponse
-	(*TailRequest)(nil),           // 12: switchyard.v1.TailRequest
-	(*TailResponse)(nil),          // 13: switchyard.v1.TailResponse
-	(*ResetFenceRequest)(nil),     // 14: switchyard.v1.ResetFenceRequest
-	(*ResetFenceResponse)(nil),    // 15: switchyard.v1.ResetFenceResponse
-	(*IdentifyRequest)(nil),       // 16: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),      // 17: switchyard.v1.IdentifyResponse
-	(*TrimRequest)(nil),           // 18: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),          // 19: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),      // 20: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),     // 21: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),   // 22: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil),  // 23: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                 // 24: switchyard.v1.Error
+	(*Span)(nil),                  // 12: switchyard.v1.Span
+	(*TailRequest)(nil),           // 13: switchyard.v1.TailRequest
+	(*TailResponse)(nil),          // 14: switchyard.v1.TailResponse
+	(*ResetFenceRequest)(nil),     // 15: switchyard.v1.ResetFenceRequest
+	(*ResetFenceResponse)(nil),    // 16: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),       // 17: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 18: switchyard.v1.IdentifyResponse
+	(*TrimRequest)(nil),           // 19: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 20: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 21: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 22: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 23: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 24: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 25: switchyard.v1.Error
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -1846,33 +2010,36 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 2: switchyard.v1.AppendStreamRequest.writer:type_name -> switchyard.v1.Writer
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	9,  // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
-	24, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	0,  // 6: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	3,  // 7: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 8: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	7,  // 9: switchyard.v1.Log.AwaitTakeover:input_type -> switchyard.v1.AwaitTakeoverRequest
-	10, // 10: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	12, // 11: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	16, // 12: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	14, // 13: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	18, // 14: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	20, // 15: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	22, // 16: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 17: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 18: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	8,  // 19: switchyard.v1.Log.AwaitTakeover:output_type -> switchyard.v1.AwaitTakeoverResponse
-	11, // 20: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	13, // 21: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	17, // 22: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	15, // 23: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	19, // 24: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	21, // 25: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	23, // 26: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	17, // [17:27] is the sub-list for method output_type
-	7,  // [7:17] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	25, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	26, // 6: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	12, // 7: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
+	26, // 8: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	0,  // 9: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	3,  // 10: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 11: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	7,  // 12: switchyard.v1.Log.AwaitTakeover:input_type -> switchyard.v1.AwaitTakeoverRequest
+	10, // 13: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	13, // 14: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	17, // 15: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	15, // 16: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	19, // 17: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	21, // 18: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	23, // 19: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	4,  // 20: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 21: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	8,  // 22: switchyard.v1.Log.AwaitTakeover:output_type -> switchyard.v1.AwaitTakeoverResponse
+	11, // 23: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	14, // 24: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	18, // 25: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	16, // 26: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	20, // 27: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	22, // 28: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	24, // 29: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	20, // [20:30] is the sub-list for method output_type
+	10, // [10:20] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -1891,7 +2058,7 @@ func file_switchyard_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

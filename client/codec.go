@@ -40,6 +40,7 @@ const (
 	writerName, writerBirth, writerLogID, writerReplays                       = 1, 2, 3, 4
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
+	batchEntriesEach, responseSpans                                           = 6, 5
 )
 
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
@@ -81,7 +82,7 @@ func encodeRequest(greeting []byte, batches []*batch, sequence uint64, t terms) 
 	pieces := make(mem.BufferSlice, 0, 2*len(batches)+1)
 	glue := append(make([]byte, 0, len(greeting)+16*len(batches)+16), greeting...)
 	for i, b := range batches {
-		var scratch [44]byte
+		var scratch [48]byte
 		fields := appendNumber(scratch[:0], batchSequence, sequence+uint64(i))
 		if b.conditional {
 			fields = appendNumber(fields, batchExpectTail, b.expectTail)
@@ -93,6 +94,9 @@ func encodeRequest(greeting []byte, batches []*batch, sequence uint64, t terms) 
 			fields = appendNumber(fields, batchGeneration, b.generation)
 		} else if t.generation != nil {
 			fields = appendNumber(fields, batchGeneration, *t.generation)
+		}
+		if b.each < b.entries {
+			fields = appendNumber(fields, batchEntriesEach, uint64(b.each))
 		}
 		entries := b.share()
 		glue = protowire.AppendTag(glue, requestBatches, protowire.BytesType)
@@ -127,14 +131,14 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			r.lent.Free()
 		}
 		r.lent = data.MaterializeToBuffer(line.Buffers)
-		message, r.Chunk = r.lent.ReadOnlyData(), Chunk{Entries: r.Entries[:0]}
+		message, r.Chunk = r.lent.ReadOnlyData(), Chunk{Entries: r.Entries[:0], spans: r.spans[:0]}
 	} else {
 		pieces := make([][]byte, len(data))
 		for i, piece := range data {
 			pieces[i] = piece.ReadOnlyData()
 		}
 		message = bytes.Join(pieces, nil) // which, unlike make, does not clear first
-		r.Chunk = Chunk{Entries: make([][]byte, 0, len(r.Entries))}
+		r.Chunk = Chunk{Entries: make([][]byte, 0, len(r.Entries)), spans: make([]span, 0, len(r.spans))}
 	}
 	for rest := message; len(rest) > 0; {
 		field, kind, n := protowire.ConsumeTag(rest)
@@ -147,6 +151,16 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			var entry []byte
 			entry, n = protowire.ConsumeBytes(rest)
 			r.Entries = append(r.Entries, slices.Clip(entry))
+		case field == responseSpans && kind == protowire.BytesType:
+			var (
+				encoded []byte
+				s       span
+			)
+			encoded, n = protowire.ConsumeBytes(rest)
+			if failed := s.decode(encoded); failed < 0 {
+				n = failed
+			}
+			r.spans = append(r.spans, s)
 		case field == responsePosition && kind == protowire.VarintType:
 			r.Position, n = protowire.ConsumeVarint(rest)
 		case field == responseLogID && kind == protowire.VarintType:

@@ -337,6 +337,8 @@ func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) err
 	f.locked(func() { next, trimPoint, end = f.trimPoint, f.trimPoint, uint64(len(f.entries)) })
 	if request.From != nil {
 		next = *request.From
+	} else if request.Last != nil {
+		next = end - *request.Last
 	}
 	if next < trimPoint {
 		return api.Errorf(api.Error_TRIMMED, "trimmed").With(trimPoint)
@@ -346,6 +348,9 @@ func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) err
 	}
 	if request.To != nil {
 		end = min(end, *request.To)
+	}
+	if request.Limit != nil {
+		end = min(end, next+*request.Limit)
 	}
 	for first := true; first || next < end; first = false {
 		response := &api.ReadResponse{Position: next}
@@ -364,6 +369,7 @@ func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) err
 				return err
 			}
 		}
+		response.Spans = []*api.Span{{Count: uint32(len(response.Entries)), BatchStart: response.Position, BatchSize: 1}}
 		if err := stream.Send(response); err != nil {
 			return err
 		}

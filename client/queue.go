@@ -35,6 +35,7 @@ type batch struct {
 	shared            mem.Buffer // owns encoded from the first attempt on
 	bytes             int        // len(*encoded)
 	entries           int
+	each              int // how many entries each of its Sends has, other than those with none
 	fence, generation uint64
 	conditional       bool
 	expectTail        uint64
@@ -134,7 +135,7 @@ func (q *queue) push(in Batch, done func(uint64, error)) {
 		*b.encoded = appendBytes(*b.encoded, batchEntries, entry)
 	}
 	b.sends = append(b.sends, send{done, b.entries})
-	b.entries += len(in.Entries)
+	b.entries, b.each = b.entries+len(in.Entries), max(b.each, len(in.Entries))
 	b.bytes += size
 	q.bytes += size
 	q.sends++
@@ -155,6 +156,10 @@ func (q *queue) joinable(in Batch, size int) *batch {
 	b := q.batches[len(q.batches)-1]
 	if b.shared != nil || b.conditional || in.ExpectTail != nil || b.fence != in.Fence || b.generation != in.Generation ||
 		b.bytes+size > api.StepBytes || b.entries+len(in.Entries) > api.MaxBatchEntries {
+		return nil
+	}
+	// Readers are told the bounds of each Send, which one number can give only if they are of one size.
+	if b.each > 0 && len(in.Entries) > 0 && len(in.Entries) != b.each {
 		return nil
 	}
 	return b

@@ -11,21 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/switchyard-log/switchyard/api"
 )
-
-// An Entry is one entry of a log.
-type Entry struct {
-	Position uint64
-	Data     []byte
-}
-
-// A Chunk is one or more consecutive entries that arrived together. Its bounds
-// have nothing to do with those of batches.
-type Chunk struct {
-	Position uint64 // of the first entry
-	Entries  [][]byte
-}
 
 // A ReadOption configures a read.
 type ReadOption func(*reader)
@@ -33,6 +22,23 @@ type ReadOption func(*reader)
 // From starts the read at a position. By default it starts at the trim point.
 func From(position uint64) ReadOption {
 	return func(r *reader) { r.next, r.placed = position, true }
+}
+
+// Since starts the read at the first entry whose time is t or later. If some such
+// entries have been trimmed, it starts at the trim point. A read has at most one of From, Since and Last.
+func Since(t time.Time) ReadOption {
+	return func(r *reader) { r.since = timestamppb.New(t) }
+}
+
+// Last starts the read n entries before the tail, or before [To] if that comes first. There
+// are fewer if the others are trimmed or lost. With [Follow], Last(0) reads only what is new.
+func Last(n uint64) ReadOption {
+	return func(r *reader) { r.last = &n }
+}
+
+// Limit ends the read after n entries, even with [Follow].
+func Limit(n uint64) ReadOption {
+	return func(r *reader) { r.limit = &n }
 }
 
 // To ends the read before a position. Without [Follow] it ends at the tail, if
@@ -69,8 +75,8 @@ func (l *Log) Read(ctx context.Context, opts ...ReadOption) iter.Seq2[Entry, err
 				yield(Entry{}, err)
 				return
 			}
-			for i, data := range chunk.Entries {
-				if !yield(Entry{chunk.Position + uint64(i), data}, nil) {
+			for entry := range chunk.All() {
+				if !yield(entry, nil) {
 					return
 				}
 			}
@@ -96,6 +102,9 @@ type reader struct {
 	yield  func(Chunk, error) bool
 	follow bool
 	to     uint64
+	// These are dropped once the read is placed.
+	since       *timestamppb.Timestamp
+	last, limit *uint64
 
 	next     uint64
 	placed   bool // whether next is known
@@ -140,7 +149,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	dog := watchdog{cancel: cancel}
 	defer dog.stop()
 
-	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow, LogId: r.response.logID}
+	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow, LogId: r.response.logID, Since: r.since, Last: r.last, Limit: r.limit}
 	if r.placed {
 		request.From = new(r.next)
 	}
@@ -160,19 +169,21 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 		dog.stop()
 		chunk := r.response.Chunk
 		switch {
-		case errors.Is(err, io.EOF) && (!r.follow || r.next >= r.to):
+		case errors.Is(err, io.EOF) && (!r.follow || r.next >= r.to || r.limit != nil && *r.limit == 0):
 			return nil
 		case err != nil:
 			return reason(ctx, err)
 		case r.placed && chunk.Position != r.next:
 			return fmt.Errorf("the node sent position %d instead of %d", chunk.Position, r.next)
+		case !chunk.described():
+			return errors.New("the node sent spans that do not describe its entries")
 		}
 		r.next = chunk.Position + uint64(len(chunk.Entries))
+		if len(chunk.Entries) > 0 || r.last != nil {
+			r.place(chunk.Position)
+		}
 
 		if len(chunk.Entries) > 0 {
-			// The first entry fixes both ends. If each node took the tail anew,
-			// a reader slower than the log might never reach it.
-			r.placed, r.to = true, r.response.end
 			r.retry.succeeded(&r.log.readRetries)
 			idleSince = time.Time{}
 			if !r.yield(chunk, nil) {
@@ -196,6 +207,15 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			checks.Go(func() { r.checkTail(ctx) })
 		}
 	}
+}
+
+// place fixes both ends of the read, given the position of its first entry. If each node took the tail anew, a reader
+// slower than the log might never reach it, and a follower of the last entries would miss those that came as it failed over.
+func (r *reader) place(first uint64) {
+	if r.limit != nil && first < r.response.end {
+		r.response.end = first + min(*r.limit, r.response.end-first)
+	}
+	r.placed, r.to, r.since, r.last, r.limit = true, r.response.end, nil, nil, nil
 }
 
 func (r *reader) checkTail(ctx context.Context) {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/switchyard-log/switchyard/api"
 )
@@ -208,5 +210,59 @@ func TestAReadResumesAcrossAnUpgrade(t *testing.T) {
 			f.fill(10)
 			wantRange(t, f.dial(t).Log("log"), 0, test.end, nil)
 		})
+	}
+}
+
+// The stream breaks after every response, and the log grows each time. A reader that asked
+// again for the last entries would skip some, and one that asked again for its limit would never end.
+func TestTheLastEntriesAndALimitAreFixedOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		from, to uint64
+		opts     []ReadOption
+	}{
+		"the last":             {12, 20, []ReadOption{Last(8)}},
+		"a limit":              {0, 8, []ReadOption{Limit(8)}},
+		"a limit that follows": {18, 26, []ReadOption{From(18), Limit(8), Follow()}},
+		"only what is new":     {20, 28, []ReadOption{Last(0), Limit(8), Follow()}},
+		"nothing":              {0, 0, []ReadOption{Limit(0), Follow()}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFake(t, 1, func(f *fakeCluster) {
+				responses := 0
+				f.nodes[0].onRead = func(*api.ReadResponse) error {
+					if responses++; responses%3 != 2 {
+						return nil
+					}
+					f.fill(10)
+					return api.Errorf(api.Error_UNKNOWN, "broken")
+				}
+			})
+			f.fill(20)
+			wantRange(t, f.dial(t).Log("log"), test.from, test.to, nil, test.opts...)
+		})
+	}
+}
+
+func TestSpansCostABorrowingReaderNoAllocation(t *testing.T) {
+	response := &api.ReadResponse{Position: 7, Entries: make([][]byte, 300)}
+	for i := range uint64(100) {
+		response.Spans = append(response.Spans, &api.Span{Count: 3, Time: timestamppb.New(time.Unix(9, 8000)), Fence: i, BatchStart: 6 + 3*i, BatchSize: 2})
+	}
+	encoded, err := proto.Marshal(response)
+	must(t, err)
+	allocations := func(data mem.BufferSlice) float64 {
+		r := readResponse{borrow: true}
+		return testing.AllocsPerRun(100, func() {
+			must(t, r.decode(data))
+			for e := range r.All() {
+				if e.Fence != (e.Position-7)/3 || e.Time.Nanosecond() != 8000 || e.Position < e.BatchStart || e.Position >= e.BatchEnd {
+					t.Fatalf("decoded %+v", e)
+				}
+			}
+		})
+	}
+	// The race detector makes the pool of buffers drop some.
+	if n := allocations(mem.BufferSlice{mem.SliceBuffer(encoded)}); n > 3 {
+		t.Errorf("a response of 300 entries took %v allocations", n)
 	}
 }

@@ -32,7 +32,8 @@ func TestTheCommandsThroughALogsLife(t *testing.T) {
 	require.Equal(t, "a\n\nc\n\xff\n", sy.ok("read", "orders"))
 	require.Equal(t, "\nc\n", sy.ok("read", "orders", "--from", "1", "--to", "3"))
 	require.Empty(t, sy.ok("read", "orders", "--to", "0"))
-	require.Equal(t, `{"position":2,"text":"c"}`+"\n"+`{"position":3,"base64":"/w=="}`+"\n", sy.ok("read", "orders", "--from", "2", "--json"))
+	require.Regexp(t, `^\{"position":2,"text":"c","time":"[^"]+","fence":0,"generation":0,"batch_start":2,"batch_end":3}\n`+
+		`\{"position":3,"base64":"/w==","time":"[^"]+","fence":0,"generation":0,"batch_start":3,"batch_end":4}\n$`, sy.ok("read", "orders", "--from", "2", "--json"))
 
 	segments := sy.json("chain", "orders")["segments"].([]any)
 	require.Subset(t, segments[0], map[string]any{"start": 0.0, "protocol": "etcd"})

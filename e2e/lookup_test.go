@@ -37,7 +37,9 @@ func TestOneOldEntryCostsAtMost128KiBOfDiskReads(t *testing.T) {
 		position, count := rand.Uint64N(old), 0
 		for entry, err := range log.Read(ctx, client.From(position), client.To(position+1)) {
 			require.NoError(t, err)
-			require.Equal(t, client.Entry{Position: position, Data: numberedKilobyte(position)}, entry)
+			require.Equal(t, client.Entry{
+				Position: position, Data: numberedKilobyte(position), Time: entry.Time, BatchStart: position, BatchEnd: position + 1,
+			}, entry)
 			count++
 		}
 		require.Equal(t, 1, count)

@@ -78,3 +78,9 @@ func parseSpans(b []byte, entries int) (spans Spans, ok bool) {
 	}
 	return spans, len(b) == 0 && entries == 0
 }
+
+// Batch returns the bounds of the atomic batch of the span's entry at a position.
+func (s *Span) Batch(p Position) (start, end Position) {
+	start = p - (p-s.BatchStart)%Position(s.BatchSize)
+	return start, start + Position(s.BatchSize)
+}

@@ -142,9 +142,8 @@ func (f *inspectedFolder) print(w io.Writer) {
 
 type dumpedEntry struct {
 	apijson.Entry
-	Time     time.Time `json:"time"`
-	Writer   string    `json:"writer"`
-	Sequence uint64    `json:"sequence"`
+	Writer   string `json:"writer"`
+	Sequence uint64 `json:"sequence"`
 }
 
 func dumpCopy(cmd *cobra.Command, folder *node.StoppedFolder, name string, asJSON bool) error {
@@ -156,9 +155,15 @@ func dumpCopy(cmd *cobra.Command, folder *node.StoppedFolder, name string, asJSO
 	copies, err := inspectCopies(cmd, folder, id, func(b batch.Batch) {
 		position := b.Start().Position
 		for r := range b.Records() {
+			span := batch.Span{Attributes: r.Attributes(position)}
 			for entry := range r.Entries.All() {
 				if asJSON {
-					_ = apijson.NewEncoder(out).Encode(dumpedEntry{apijson.NewEntry(uint64(position), entry), b.Time().UTC(), fmt.Sprintf("%x", r.Writer), r.Sequence})
+					start, end := span.Batch(position)
+					described := apijson.Entry{
+						Position: uint64(position), Time: apijson.NewTime(b.Time().UTC()), Fence: r.Fence, Generation: r.Generation,
+						BatchStart: uint64(start), BatchEnd: uint64(end),
+					}
+					_ = apijson.NewEncoder(out).Encode(dumpedEntry{described.With(entry), fmt.Sprintf("%x", r.Writer), r.Sequence})
 				} else {
 					fmt.Fprintf(out, "%d\t%q\n", position, entry)
 				}

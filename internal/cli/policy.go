@@ -27,9 +27,9 @@ Cursors hold back all trimming, the policy's too, unless they are given a limit.
 If the log is already beyond a new limit, the command says what would be trimmed,
 and changes nothing without --yes. Raising a limit again saves whatever a cursor
 has held back meanwhile.`,
-		Example: `  switchyard log policy orders --retain-bytes 2TB --retain-age 168h
-  switchyard log policy orders --cursor-age 48h
-  switchyard log policy orders --archive-to s3://bucket/orders --archive-after 24h`,
+		Example: `  switchyard log policy orders --retain-bytes 2TB --retain-age 7d
+  switchyard log policy orders --cursor-age 2d
+  switchyard log policy orders --archive-to s3://bucket/orders --archive-after 1d`,
 		Args: takes("LOG"),
 	}
 	var edits []func(*api.Policy)
@@ -93,17 +93,17 @@ func printPolicy(w io.Writer, p *api.Policy) {
 	limit := func(bytes uint64, age time.Duration) string {
 		switch {
 		case bytes > 0 && age > 0:
-			return fmt.Sprintf("%s or %s, whichever is less", humanize.IBytes(bytes), age)
+			return fmt.Sprintf("%s or %s, whichever is less", humanize.IBytes(bytes), formatDuration(age))
 		case bytes > 0:
 			return humanize.IBytes(bytes)
 		case age > 0:
-			return age.String()
+			return formatDuration(age)
 		}
 		return "everything"
 	}
 	archive := "never"
 	if p.ArchiveTo != "" {
-		archive = fmt.Sprintf("to %s, after %s", p.ArchiveTo, p.ArchiveAfter.AsDuration())
+		archive = fmt.Sprintf("to %s, after %s", p.ArchiveTo, formatDuration(p.ArchiveAfter.AsDuration()))
 	}
 	if p.ArchiveMirror != "" {
 		archive += ", mirrored in " + p.ArchiveMirror
@@ -112,7 +112,7 @@ func printPolicy(w io.Writer, p *api.Policy) {
 	row(w, "cursors may hold:", limit(p.CursorBytes, p.CursorAge.AsDuration()))
 	row(w, "archive:", archive)
 	if window := p.DedupWindow.AsDuration(); window > 0 {
-		row(w, "dedup window:", window)
+		row(w, "dedup window:", formatDuration(window))
 	}
 	if p.DedupBytes > 0 {
 		row(w, "dedup table:", humanize.IBytes(p.DedupBytes))

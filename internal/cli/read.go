@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,23 +20,35 @@ func newReadCommand() *cobra.Command {
 		Long: `Print a log's entries, one to a line, by default from the trim point to the tail.
 
 With --json each line is an object with the entry's position and its text, or
-base64 instead if it is not UTF-8. Use that for entries that may hold a newline.`,
+base64 instead if it is not UTF-8. Use that for entries that may hold a newline.
+It also has the entry's time, its fence, and the bounds of its atomic batch.
+
+--since takes a time such as 2026-03-01T09:30:00Z, a local one such as 2026-03-01
+or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 		Example: `  switchyard read orders
   switchyard read orders --from 100 --to 110 --json
-  switchyard read orders --from $(switchyard tail orders) --follow`,
+  switchyard read orders --since 2d --limit 100 --verbose
+  switchyard read orders --last 10 --follow`,
 		Args: takes("LOG"),
 	}
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to read (default: the trim point)")
+	var since moment
+	cmd.Flags().Var(&since, "since", "start at the first entry of this time or later")
+	last := cmd.Flags().Uint64P("last", "n", 0, "start this `number` of entries before the tail, or before --to")
+	cmd.MarkFlagsMutuallyExclusive("from", "since", "last")
+	limit := cmd.Flags().Uint64("limit", 0, "stop after this `number` of entries")
+	verbose := cmd.Flags().BoolP("verbose", "v", false, "print each entry's position, time, fence and atomic batch before it, separated by tabs")
 	to := cmd.Flags().Uint64("to", 0, "stop before this `position`, or without --follow at the tail if that comes first")
 	follow := cmd.Flags().BoolP("follow", "f", false, "wait at the tail for more, until interrupted")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		options := []client.ReadOption{client.Borrow()}
-		if cmd.Flags().Changed("from") {
-			options = append(options, client.From(*from))
-		}
-		if cmd.Flags().Changed("to") {
-			options = append(options, client.To(*to))
+		for flag, option := range map[string]client.ReadOption{
+			"from": client.From(*from), "since": client.Since(since.Time), "last": client.Last(*last), "to": client.To(*to), "limit": client.Limit(*limit),
+		} {
+			if cmd.Flags().Changed(flag) {
+				options = append(options, option)
+			}
 		}
 		c, err := flags.dial()
 		if err != nil {
@@ -68,7 +81,7 @@ base64 instead if it is not UTF-8. Use that for entries that may hold a newline.
 				return flags.explain(ctx, err)
 			}
 			patience.Stop()
-			if err := printChunk(out, chunk, flags.json); err != nil {
+			if err := printChunk(out, chunk, flags.json, *verbose); err != nil {
 				return err
 			}
 			patience.Reset(flags.timeout)
@@ -91,14 +104,20 @@ func cancelWhenUnreachable(ctx context.Context, log *client.Log, timeout time.Du
 	}
 }
 
-func printChunk(out *bufio.Writer, chunk client.Chunk, asJSON bool) error {
-	for i, data := range chunk.Entries {
+func printChunk(out *bufio.Writer, chunk client.Chunk, asJSON, verbose bool) error {
+	encoder := apijson.NewEncoder(out)
+	for e := range chunk.All() {
 		if asJSON {
-			_ = apijson.NewEncoder(out).Encode(apijson.NewEntry(chunk.Position+uint64(i), data))
-		} else {
-			out.Write(data)
-			out.WriteByte('\n')
+			_ = encoder.Encode(apijson.Entry{
+				Position: e.Position, Time: apijson.NewTime(e.Time), Fence: e.Fence, Generation: e.Generation, BatchStart: e.BatchStart, BatchEnd: e.BatchEnd,
+			}.With(e.Data))
+			continue
 		}
+		if verbose {
+			fmt.Fprintf(out, "%d\t%s\tfence %d\tbatch %d-%d\t", e.Position, apijson.NewTime(e.Time), e.Fence, e.BatchStart, e.BatchEnd)
+		}
+		out.Write(e.Data)
+		out.WriteByte('\n')
 	}
 	return out.Flush() // which reports the failure of any write above
 }

@@ -74,6 +74,7 @@ func newRootCommand(version string) *cobra.Command {
 	root.SetFlagErrorFunc(withHelpHint)
 	root.AddCommand(commands()...)
 	passJSONFlag(root)
+	acceptDays(root)
 	return root
 }
 

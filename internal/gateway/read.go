@@ -17,6 +17,11 @@ import (
 // A Range says what to read. A nil From is the trim point, and a nil To is no limit.
 type Range struct {
 	From, To *batch.Position
+	// Instead of From, it may start at the first entry of a time or later, or so many entries before its end.
+	Since *batch.Time
+	Last  *uint64
+	// Limit, if set, is the most entries that it has.
+	Limit *uint64
 	// Follow waits at the tail instead of ending there.
 	Follow bool
 	// Client names the reader to operators.
@@ -25,7 +30,7 @@ type Range struct {
 	Evict func()
 }
 
-// A Chunk is consecutive entries.
+// A Chunk is consecutive entries. Its spans are valid only until the reader asks for the next.
 type Chunk struct {
 	Position batch.Position
 	Pieces   []batch.Entries
@@ -39,6 +44,9 @@ type Chunk struct {
 
 // chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
 const chunkBytes = 1 << 20
+
+// spanBytes is about the most that a span adds to a message.
+const spanBytes = 64
 
 // confirmPatience outlasts a swap, so that readers do not then all turn to the store.
 const confirmPatience = 100 * time.Millisecond
@@ -64,12 +72,9 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	if err != nil {
 		return err
 	}
-	first := Chunk{Position: from, LogID: log.Chain.ID}
-	if !r.Follow {
-		first.End = new(max(from, to))
-	}
-	if !yield(first) || from >= to {
-		return nil
+	from, more, err := begin(t, log, r, from, to, yield)
+	if to = r.limited(from, to); !more || from >= to {
+		return err
 	}
 	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Evict: r.Evict}); ; {
 		err := stream(t, log, &from, reading, yield)
@@ -92,7 +97,10 @@ func admit(log *virtuallog.Log, r Range) error {
 	if r.To != nil {
 		to = *r.To
 	}
-	return log.Admit(from, virtuallog.Reading{To: to, Follow: r.Follow})
+	if r.Last != nil {
+		from = r.lastBefore(log, min(to, log.Mark().Position))
+	}
+	return log.Admit(from, virtuallog.Reading{To: r.limited(from, to), Follow: r.Follow})
 }
 
 // errRebuilt means that a reader must find its place again. While a restored log is held, a segment that it
@@ -136,13 +144,13 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 			}
 			chunk.add(b, r.To)
 			next := chunk.Position + batch.Position(chunk.Count)
-			if chunk.Count == 0 || next < r.To && chunk.Bytes < chunkBytes && i+1 < len(page.Batches) {
+			if chunk.Count == 0 || next < r.To && chunk.Bytes+len(chunk.Spans)*spanBytes < chunkBytes && i+1 < len(page.Batches) {
 				continue
 			}
 			if !send(chunk) {
 				return trimmed
 			}
-			chunk = Chunk{Position: next}
+			chunk = Chunk{Position: next, Spans: chunk.Spans[:0]}
 		}
 	}
 	return nil
@@ -156,8 +164,11 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 	if r.To != nil {
 		to = *r.To
 	}
+	if r.From != nil {
+		to = r.limited(*r.From, to)
+	}
 	tail := log.Mark().Position
-	if !r.Follow && to > tail {
+	if (!r.Follow || r.Last != nil) && to > tail {
 		checked, err := g.Tail(t, log)
 		if err != nil {
 			return 0, 0, err
@@ -169,6 +180,8 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 	from = log.Chain.Trim
 	if r.From != nil {
 		from = *r.From
+	} else if r.Last != nil {
+		from = r.lastBefore(log, min(to, tail))
 	}
 	switch {
 	case from < log.Chain.Trim:

@@ -17,6 +17,7 @@ const (
 	ReadersAgree   Promise = "readers agree"
 	NoGaps         Promise = "no gaps"
 	AtMostOnce     Promise = "at most once"
+	TrueTime       Promise = "true time"
 	TailCovers     Promise = "tail covers"
 	ReadsFinish    Promise = "reads finish"
 	NoSilentDrop   Promise = "no silent drop"
@@ -36,7 +37,7 @@ const (
 
 // Promises lists them all.
 var Promises = []Promise{
-	FixedPosition, StaysReadable, ReadersAgree, NoGaps, AtMostOnce, TailCovers, ReadsFinish, NoSilentDrop,
+	FixedPosition, StaysReadable, ReadersAgree, NoGaps, AtMostOnce, TrueTime, TailCovers, ReadsFinish, NoSilentDrop,
 	WholeEntries, Order, NoGhost, HonestErrors, ConditionsHold, PipelineStops, Linearizable, ServiceResumes, NoOutage, TrueStatus,
 	NoneStopsAnother,
 }
@@ -164,6 +165,7 @@ func (l *Log) check(r *Report) {
 	c.checkWriters()
 	c.checkTails()
 	c.checkReads()
+	c.checkTimes()
 	c.checkSeals()
 	c.checkConditions()
 	c.crossCheck()

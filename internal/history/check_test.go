@@ -60,8 +60,21 @@ func (s *story) read(from uint64, entries [][]byte) { s.readUntil(nil, from, ent
 
 func (s *story) readUntil(err error, from uint64, entries [][]byte) {
 	r := s.BeginRead(s.now(), &api.ReadRequest{From: &from})
-	s.Got(r, s.now(), from, entries)
+	s.got(r, from, entries)
 	s.EndRead(r, s.now(), err)
+}
+
+// got describes the entries truly, all with the same time.
+func (s *story) got(r ReadID, from uint64, entries [][]byte) {
+	spans := make([]Span, len(entries))
+	for i, data := range entries {
+		spans[i] = Span{Count: 1, Time: s.Epoch, BatchSize: 1}
+		if e := s.identify(data); e != garbage && uint64(e.append()) < s.appends.len() {
+			spans[i].BatchStart, spans[i].BatchSize = from+uint64(i)-e.index(), max(uint64(s.appends.at(uint64(e.append())).Entries), 1)
+			spans[i].Fence = s.Conditions[e.append()].Fence
+		}
+	}
+	s.Got(r, s.now(), from, entries, spans)
 }
 
 func (s *story) chain(segments ...*api.Segment) { s.SawChain(s.now(), s.now(), segments) }
@@ -108,6 +121,12 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 			s.tail(&api.TailResponse{Tail: 2, TrimPoint: 2})
 			s.BeginTrim(s.now(), 2)
 		}},
+		{"an entry is dated after its acknowledgement", TrueTime, func(s *story) {
+			a := s.acked(one, 0)
+			r := s.BeginRead(s.now(), &api.ReadRequest{})
+			s.Got(r, s.now(), 0, s.entries(a), []Span{{Count: 1, Time: s.Epoch.Add(s.now()), BatchSize: 1}})
+			s.EndRead(r, s.now(), nil)
+		}},
 		{"two readers differ", ReadersAgree, func(s *story) {
 			a, b := s.lost(one), s.lost(one)
 			s.read(0, s.entries(a))
@@ -121,7 +140,7 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 			a, b := s.acked(one, 0), s.acked(one, 1)
 			s.read(0, s.entries(a, b))
 			r := s.BeginRead(s.now(), &api.ReadRequest{From: new(uint64(0))})
-			s.Got(r, s.now(), 1, s.entries(b))
+			s.got(r, 1, s.entries(b))
 			s.EndRead(r, s.now(), nil)
 		}},
 		{"an acknowledgement is absurd", NoGaps, func(s *story) { s.acked(two, 1<<64-1) }},
@@ -355,7 +374,7 @@ func long(n uint64, fences bool) *story {
 		}
 		id := s.BeginAppend(s.now(), b)
 		s.EndAppend(id, s.now(), p, nil)
-		s.Got(r, s.now(), p, s.Entries(id, 1, 0))
+		s.got(r, p, s.Entries(id, 1, 0))
 	}
 	s.EndRead(r, s.now(), nil)
 	return s

@@ -11,7 +11,7 @@ import (
 // A Log is the record of one log. Record the beginning of a call before making
 // it, and its end after it returns. It is safe for concurrent use.
 //
-// An append costs 32 bytes and a position 8, however many readers there are.
+// An append costs 32 bytes and a position 16, however many readers there are.
 type Log struct {
 	name string
 	salt uint32
@@ -22,6 +22,8 @@ type Log struct {
 	// firstSeen is what the first reader of each position got. What a later one
 	// got is kept, in Strays, only if it differs.
 	firstSeen list[entryID]
+	// times has the time that the first reader of each position was told, or never.
+	times list[time.Duration]
 	sparse
 }
 
@@ -38,6 +40,11 @@ type sparse struct {
 	Restores    []restore
 	// Losses are the positions from which an operator has given entries up.
 	Losses []uint64
+	// Misdescribed are the cases in which a reader was told something untrue of an entry.
+	Misdescribed []Violation
+	// Epoch is the date at which the history's clock showed zero, and a node's right clock may be Skew ahead.
+	Epoch time.Time
+	Skew  time.Duration
 }
 
 // The numbers by which the end of a call names its beginning.
@@ -126,9 +133,23 @@ type read struct {
 	Began, Ended time.Duration
 	HasFrom      bool
 	From, To     uint64
-	Follow       bool
-	Code         code
-	Value        uint64
+	// Started is set once a read without HasFrom has an entry. From is then the position of the first.
+	Started           bool
+	HasSince          bool
+	Since             time.Duration
+	HasLast, HasLimit bool
+	Last, Limit       uint64
+	Follow            bool
+	Code              code
+	Value             uint64
+}
+
+// end returns the position before which the read must stop. With a limit and no From, that is known once it has an entry.
+func (r read) end() uint64 {
+	if r.HasLimit && (r.HasFrom || r.Started) && r.From < r.To {
+		return r.From + min(r.Limit, r.To-r.From)
+	}
+	return r.To
 }
 
 type chunk struct {
@@ -222,6 +243,8 @@ func (l *Log) BeginRead(now time.Duration, request *api.ReadRequest) ReadID {
 	if request.To != nil {
 		r.To = request.GetTo()
 	}
+	r.HasSince, r.Since = request.Since != nil, request.Since.AsTime().Sub(l.Epoch)
+	r.HasLast, r.Last, r.HasLimit, r.Limit = request.Last != nil, request.GetLast(), request.Limit != nil, request.GetLimit()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.Reads = append(l.Reads, r)
@@ -229,7 +252,7 @@ func (l *Log) BeginRead(now time.Duration, request *api.ReadRequest) ReadID {
 }
 
 // Got records that a read returned entries, the first of them at position.
-func (l *Log) Got(id ReadID, now time.Duration, position uint64, entries [][]byte) {
+func (l *Log) Got(id ReadID, now time.Duration, position uint64, entries [][]byte, spans []Span) {
 	if len(entries) == 0 {
 		return
 	}
@@ -239,10 +262,14 @@ func (l *Log) Got(id ReadID, now time.Duration, position uint64, entries [][]byt
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if r := &l.Reads[id]; !r.Started && !r.HasFrom {
+		r.Started, r.From = true, position
+	}
 	l.chunks.add(chunk{Read: id, At: now, Position: position, Count: uint64(len(ids))})
 	for i, e := range ids {
 		l.saw(sighting{At: now, Position: position + uint64(i), Entry: e})
 	}
+	l.described(now, position, ids, spans)
 }
 
 // room bounds the positions that are tracked, so that an absurd one costs no

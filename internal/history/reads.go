@@ -11,13 +11,16 @@ func (c *checker) checkReads() {
 	}
 	for _, got := range c.chunks.all() {
 		c.report.EntriesRead += got.Count
-		if want := next[got.Read]; want == nowhere {
+		r := c.Reads[got.Read]
+		if want := next[got.Read]; want == nowhere && (r.HasSince || r.HasLast) {
+			c.checkStart(got.Read, r, got.At, got.Position)
+		} else if want == nowhere {
 			c.checkTrimPoint("a read", got.At, got.Position)
 		} else if got.Position != want {
 			c.fail(NoGaps, got.At, "read %d went on at position %d instead of %d", got.Read, got.Position, want)
 		}
 		next[got.Read] = got.Position + got.Count
-		if to := c.Reads[got.Read].To; next[got.Read] > to {
+		if to := r.end(); next[got.Read] > to {
 			c.fail(ReadsFinish, got.At, "read %d went past its end at %d, to %d", got.Read, to, next[got.Read])
 		}
 	}
@@ -28,6 +31,10 @@ func (c *checker) checkReads() {
 
 // checkReadEnd checks how a read ended, when next was the position due.
 func (c *checker) checkReadEnd(id ReadID, r read, next uint64) {
+	if next == nowhere && r.Code == ok && (r.HasSince || r.HasLast || r.HasLimit && r.Limit == 0) {
+		c.checkEmpty(id, r)
+		return
+	}
 	if next == nowhere {
 		// It got nothing, and may have started anywhere up to here.
 		next = min(c.trimAsked(r.Ended), c.tail)
@@ -40,7 +47,7 @@ func (c *checker) checkReadEnd(id ReadID, r read, next uint64) {
 	switch {
 	case r.Ended == never:
 		c.fail(ReadsFinish, r.Began, "read %d never got past position %d; the tail is %d", id, next, c.tail)
-	case r.Code == ok && next >= r.To, r.Code == unknown, r.Code == refused:
+	case r.Code == ok && next >= r.end(), r.Code == unknown, r.Code == refused:
 	case r.Code == ok && r.Follow:
 		c.fail(ReadsFinish, r.Ended, "read %d was to follow the log, and stopped at position %d", id, next)
 	case r.Code == ok:

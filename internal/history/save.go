@@ -9,7 +9,7 @@ import (
 
 // A saved history is a stream of gobs: a header, and for each log its sparse
 // part and then its lists, a page at a time.
-const format = "switchyard history 1"
+const format = "switchyard history 2"
 
 type header struct {
 	Format   string
@@ -30,7 +30,7 @@ func (h *History) Save(w io.Writer) error {
 	err := enc.Encode(head)
 	for _, l := range h.logs {
 		l.mu.Lock()
-		err = errors.Join(err, enc.Encode(l.sparse), l.appends.save(enc), l.chunks.save(enc), l.firstSeen.save(enc))
+		err = errors.Join(err, enc.Encode(l.sparse), l.appends.save(enc), l.chunks.save(enc), l.firstSeen.save(enc), l.times.save(enc))
 		l.mu.Unlock()
 	}
 	return err
@@ -46,7 +46,7 @@ func Load(r io.Reader) (*History, error) {
 	h := &History{events: head.Events, reported: head.Reported}
 	for _, name := range head.Logs {
 		l := h.Log(name)
-		if err := errors.Join(dec.Decode(&l.sparse), l.appends.load(dec), l.chunks.load(dec), l.firstSeen.load(dec)); err != nil {
+		if err := errors.Join(dec.Decode(&l.sparse), l.appends.load(dec), l.chunks.load(dec), l.firstSeen.load(dec), l.times.load(dec)); err != nil {
 			return nil, fmt.Errorf("the history of log %s is damaged: %w", name, err)
 		}
 	}

@@ -39,7 +39,7 @@ func (c *checker) traceTail() {
 	uncut := c.tail
 	for _, got := range c.chunks.all() {
 		end := got.Position + got.Count
-		if heard(got.At, end); end != c.Reads[got.Read].To {
+		if heard(got.At, end); end != c.Reads[got.Read].end() {
 			uncut = max(uncut, end)
 		}
 	}
@@ -55,6 +55,11 @@ func (c *checker) knownBeyond(p uint64) time.Duration {
 		return never
 	}
 	return c.reached[p+1]
+}
+
+// knownBefore returns the highest tail that a client knew before a time.
+func (c *checker) knownBefore(at time.Duration) uint64 {
+	return uint64(sort.Search(int(c.tail), func(p int) bool { return c.knownBeyond(uint64(p)) >= at }))
 }
 
 // checkTail checks a tail that was reported by a call that began at the given time.

@@ -60,6 +60,10 @@ const (
 	responsePosition = 2
 	responseLogID    = 3
 	responseEnd      = 4
+	responseSpans    = 5
+
+	spanCount, spanTime, spanFence, spanGeneration, spanBatchStart, spanBatchSize = 1, 2, 3, 4, 5, 6
+	timestampSeconds, timestampNanos                                              = 1, 2
 )
 
 // A readResponse is an api.ReadResponse that shares a chunk's memory.
@@ -86,7 +90,7 @@ func (r *readResponse) Put(b *[]byte) {
 func (r *readResponse) EncodedSize() int { return r.Bytes }
 
 func (r *readResponse) encode() mem.BufferSlice {
-	c, trailer := r.Chunk, r.Get(trailerBytes)
+	c, trailer := r.Chunk, r.Get(trailerBytes+len(r.Spans)*maxSpanBytes)
 	numbers := appendNumber((*trailer)[:0], responsePosition, uint64(c.Position))
 	if c.LogID != 0 {
 		numbers = appendNumber(numbers, responseLogID, c.LogID)
@@ -94,12 +98,31 @@ func (r *readResponse) encode() mem.BufferSlice {
 	if c.End != nil {
 		numbers = appendNumber(numbers, responseEnd, uint64(*c.End))
 	}
+	for i := range c.Spans {
+		numbers = appendSpan(numbers, &c.Spans[i])
+	}
 	pieces := make(mem.BufferSlice, 0, len(c.Pieces)+1)
 	for _, entries := range c.Pieces {
 		pieces = append(pieces, mem.SliceBuffer(entries))
 	}
 	*trailer = numbers
 	return append(pieces, mem.NewBuffer(trailer, r))
+}
+
+// maxSpanBytes bounds an encoded span. It is under 128, so each length in one takes a byte.
+const maxSpanBytes = 72
+
+func appendSpan(b []byte, s *batch.Span) []byte {
+	b = append(protowire.AppendTag(b, responseSpans, protowire.BytesType), 0)
+	span := len(b)
+	b = append(protowire.AppendTag(appendNumber(b, spanCount, uint64(s.Count)), spanTime, protowire.BytesType), 0)
+	timestamp, t := len(b), s.Time.UTC()
+	b = appendNumber(appendNumber(b, timestampSeconds, uint64(t.Unix())), timestampNanos, uint64(t.Nanosecond()))
+	b[timestamp-1] = byte(len(b) - timestamp)
+	b = appendNumber(appendNumber(b, spanFence, s.Fence), spanGeneration, s.Generation)
+	b = appendNumber(appendNumber(b, spanBatchStart, uint64(s.BatchStart)), spanBatchSize, uint64(s.BatchSize))
+	b[span-1] = byte(len(b) - span)
+	return b
 }
 
 func appendNumber(b []byte, field protowire.Number, value uint64) []byte {
@@ -172,8 +195,12 @@ func newRecord(entries batch.Entries, count, size int, b *api.Batch) (batch.Reco
 			"%d bytes in %d entries are over the limit of one append, %d bytes in %d entries",
 			size, count, api.MaxBatchBytes, api.MaxBatchEntries)
 	}
+	each := int(b.GetEntriesEach())
+	if each > 0 && (each > count || count%each != 0) {
+		return batch.Record{}, api.Errorf(api.Error_INVALID, "%d entries cannot be batches of %d entries each", count, b.GetEntriesEach())
+	}
 	r := batch.Record{
-		Sequence: b.GetSequence(), Fence: b.GetFence(), Count: count, Entries: entries.Append(b.GetEntries()...),
+		Sequence: b.GetSequence(), Fence: b.GetFence(), Count: count, Each: each, Entries: entries.Append(b.GetEntries()...),
 		ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b != nil && b.ExpectTail != nil,
 		Generation: b.GetGeneration(), HasGeneration: b.GetFence() > 0 || b != nil && b.Generation != nil,
 	}

@@ -45,6 +45,11 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 // ReadChunks is Read for any transport. An empty chunk is a heartbeat. Send must not return while it
 // has the chunk's memory, and must fail once the connection that ctx names is closed.
 func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func(*gateway.Chunk) error) error {
+	wanted, err := newRange(req)
+	if err != nil {
+		return public(err)
+	}
+	wanted.Client, wanted.Evict = caller(ctx), func() { go overload.From(ctx).Evict() }
 	starting := s.startingReads
 	if req.Follow {
 		starting = s.startingFollowers
@@ -66,10 +71,6 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	var task *loop.Task
 	s.Loop.Post(func() {
 		task = s.Loop.Go(func(t *loop.Task) {
-			wanted := gateway.Range{
-				From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Follow: req.Follow, Client: caller(ctx),
-				Evict: func() { go overload.From(ctx).Evict() },
-			}
 			defer started()
 			ended <- s.read(t, req, wanted, func(chunk gateway.Chunk) {
 				if chunk.Count > 0 || req.Follow {
@@ -116,6 +117,20 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 			s.Loop.Post(func() { taken(nil) })
 		}
 	}
+}
+
+func newRange(req *api.ReadRequest) (gateway.Range, error) {
+	r := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Last: req.Last, Limit: req.Limit, Follow: req.Follow}
+	if req.From != nil && (req.Since != nil || req.Last != nil) || req.Since != nil && req.Last != nil {
+		return r, api.Errorf(api.Error_INVALID, "a read takes only one of from, since and last")
+	}
+	if req.Since != nil {
+		if !req.Since.IsValid() {
+			return r, api.Errorf(api.Error_INVALID, "since is not a time between the years 1 and 9999")
+		}
+		r.Since = new(batch.TimeOf(req.Since.AsTime().Add(time.Microsecond - 1)))
+	}
+	return r, nil
 }
 
 func (s *Server) read(t *loop.Task, req *api.ReadRequest, wanted gateway.Range, deliver func(gateway.Chunk)) error {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
@@ -34,10 +36,14 @@ type client struct {
 	// birth is the highest that a tail check has given, and birthTime when that check began.
 	birth     uint64
 	birthTime time.Duration
+	// times are some that readers have been told.
+	times []batch.Time
 }
 
 func (w *world) newClient(name string) *client {
-	return &client{world: w, name: name, record: w.history.Log(name)}
+	record := w.history.Log(name)
+	record.SetClock(epoch, rightClocks)
+	return &client{world: w, name: name, record: record}
 }
 
 // ask runs f on a machine's node. If the caller gives up first, the node takes a while to notice.
@@ -111,7 +117,11 @@ func owe[T any](t *loop.Task, n *node, start func(*virtuallog.Log, func(T, error
 
 // read reads a range, and keeps next at the position that is due.
 func (c *client) read(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position) error {
-	id := c.record.BeginRead(c.now, &api.ReadRequest{From: (*uint64)(r.From), To: (*uint64)(r.To), Follow: r.Follow})
+	request := &api.ReadRequest{From: (*uint64)(r.From), To: (*uint64)(r.To), Last: r.Last, Limit: r.Limit, Follow: r.Follow}
+	if r.Since != nil {
+		request.Since = timestamppb.New(r.Since.UTC())
+	}
+	id := c.record.BeginRead(c.now, request)
 	listening, err := true, errors.New("the reader has left")
 	defer func() {
 		listening = false
@@ -127,7 +137,7 @@ func (c *client) read(t *loop.Task, m *machine, r gateway.Range, patience time.D
 			for _, piece := range chunk.Pieces {
 				entries = slices.AppendSeq(entries, piece.All())
 			}
-			c.record.Got(id, c.now, uint64(chunk.Position), entries)
+			c.record.Got(id, c.now, uint64(chunk.Position), entries, c.describe(chunk.Spans))
 			*next = chunk.Position + batch.Position(len(entries))
 		}
 		return nil, nil

@@ -38,6 +38,7 @@ func (l *workload) start() {
 	l.every(l.plan.ReadGap, func(t *loop.Task) { _, _ = l.checkTail(t, l.anyMachine(), l.patience()) })
 	l.every(l.plan.ReadGap, l.checkSequencersTail)
 	l.every(2*l.plan.ReadGap, l.readSome)
+	l.every(4*l.plan.ReadGap, l.readBack)
 	l.every(2*l.plan.ReadGap, func(t *loop.Task) { l.askChain(t, l.anyMachine(), l.patience()) })
 	l.startGreed()
 	l.every(l.plan.TrimGap, l.trimSome)

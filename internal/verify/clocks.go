@@ -14,6 +14,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
+// clockSteps is how far the machine's wall clock, which the nodes share, may be set forward during a run.
+const clockSteps = time.Second
+
 // longAge is an age that no entry reaches in the run, unless it is judged by a wrong clock.
 func (r *run) longAge() time.Duration { return r.Duration + 24*time.Hour }
 

@@ -136,7 +136,7 @@ func (h neighbourhood) readBesideStalledReads(ctx context.Context) error {
 	<-h.stall(ctx, h.door, &api.ReadRequest{Log: greedyLog})
 	var next uint64
 	return retry(ctx, func() error {
-		return h.gateway.readHere(ctx, &api.ReadRequest{Log: greedyLog, From: new(next)}, func(position uint64, entries [][]byte) {
+		return h.gateway.readHere(ctx, &api.ReadRequest{Log: greedyLog, From: new(next)}, func(position uint64, entries [][]byte, _ []history.Span) {
 			next = position + uint64(len(entries))
 		})
 	})

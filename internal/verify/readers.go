@@ -8,21 +8,28 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // A reader makes a read, and hands over the entries as they come.
-type reader func(ctx context.Context, request *api.ReadRequest, got func(position uint64, entries [][]byte)) error
+type reader func(ctx context.Context, request *api.ReadRequest, got func(position uint64, entries [][]byte, spans []history.Span)) error
 
 // readHere reads from this node alone.
-func (g *gateway) readHere(ctx context.Context, request *api.ReadRequest, got func(uint64, [][]byte)) error {
+func (g *gateway) readHere(ctx context.Context, request *api.ReadRequest, got func(uint64, [][]byte, []history.Span)) error {
 	stream, err := g.Read(ctx, request)
 	for err == nil {
 		var response *api.ReadResponse
 		if response, err = stream.Recv(); len(response.GetEntries()) > 0 {
-			got(response.GetPosition(), response.GetEntries())
+			var spans []history.Span
+			for _, s := range response.Spans {
+				spans = append(spans, history.Span{Count: int(s.Count), Time: s.Time.AsTime(), Fence: s.Fence, BatchStart: s.BatchStart, BatchSize: uint64(s.BatchSize)})
+			}
+			got(response.GetPosition(), response.GetEntries(), spans)
 		}
 	}
 	if errors.Is(err, io.EOF) {
@@ -32,13 +39,22 @@ func (g *gateway) readHere(ctx context.Context, request *api.ReadRequest, got fu
 }
 
 // readAnywhere reads through package client.
-func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, got func(uint64, [][]byte)) error {
+func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, got func(uint64, [][]byte, []history.Span)) error {
 	var options []client.ReadOption
 	if request.From != nil {
 		options = append(options, client.From(request.GetFrom()))
 	}
 	if request.To != nil {
 		options = append(options, client.To(request.GetTo()))
+	}
+	if request.Since != nil {
+		options = append(options, client.Since(request.Since.AsTime()))
+	}
+	if request.Last != nil {
+		options = append(options, client.Last(request.GetLast()))
+	}
+	if request.Limit != nil {
+		options = append(options, client.Limit(request.GetLimit()))
 	}
 	if request.GetFollow() {
 		options = append(options, client.Follow())
@@ -47,7 +63,11 @@ func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, go
 		if err != nil {
 			return err
 		}
-		got(chunk.Position, chunk.Entries)
+		spans := make([]history.Span, 0, len(chunk.Entries))
+		for e := range chunk.All() {
+			spans = append(spans, history.Span{Count: 1, Time: e.Time, Fence: e.Fence, BatchStart: e.BatchStart, BatchSize: e.BatchEnd - e.BatchStart})
+		}
+		got(chunk.Position, chunk.Entries, spans)
 	}
 	return nil
 }
@@ -56,8 +76,11 @@ func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, go
 func (w *workload) read(ctx context.Context, t *target, read reader, request *api.ReadRequest, reached *atomic.Uint64) error {
 	request.Log = t.name
 	id := t.BeginRead(w.now(), request)
-	err := read(ctx, request, func(position uint64, entries [][]byte) {
-		t.Got(id, w.now(), position, entries)
+	err := read(ctx, request, func(position uint64, entries [][]byte, spans []history.Span) {
+		t.Got(id, w.now(), position, entries, spans)
+		if len(spans) > 0 {
+			t.lastTime.Store(spans[len(spans)-1].Time.UnixMicro())
+		}
 		reached.Store(position + uint64(len(entries)))
 	})
 	if !w.gaveUp() {
@@ -88,7 +111,7 @@ func (w *workload) startFollowers(t *target) {
 	follow("any node", oneOf(w.seeds, w.gateways).readAnywhere)
 }
 
-// catchUp reads a short range, most often across the trim point or the tail.
+// catchUp reads a short range, most often across the trim point or the tail, or since a time, or the last entries.
 func (w *workload) catchUp(t *target, rng *rand.Rand) {
 	trimmed, tail := t.trimmed.Load(), t.tail.Load()
 	from := oneOf(rng, []uint64{trimmed, tail, trimmed + rng.Uint64N(max(tail, trimmed)-trimmed+1)})
@@ -96,6 +119,12 @@ func (w *workload) catchUp(t *target, rng *rand.Rand) {
 	request := &api.ReadRequest{From: &from, To: new(from + 1 + rng.Uint64N(2000))}
 	if oneIn(rng, 8) {
 		request = &api.ReadRequest{To: new(trimmed + 2000)}
+	} else if oneIn(rng, 8) {
+		request = &api.ReadRequest{Last: new(rng.Uint64N(100))}
+	} else if oneIn(rng, 4) {
+		// The time is at or just beside that of an entry, or some way back.
+		back := oneOf(rng, []int64{-1, 0, 1, rng.Int64N(w.now().Microseconds() + 1)})
+		request = &api.ReadRequest{Since: timestamppb.New(time.UnixMicro(t.lastTime.Load() - back)), Limit: new(rng.Uint64N(100))}
 	}
 	g := oneOf(rng, w.gateways)
 	if oneIn(rng, 4) {

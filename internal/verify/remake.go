@@ -12,6 +12,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
@@ -41,7 +42,7 @@ func (w *workload) liveOneLife(rng *rand.Rand) {
 	if !w.insist(err, "checking the tail of %s", remade) {
 		return
 	}
-	got := func(position uint64, entries [][]byte) {
+	got := func(position uint64, entries [][]byte, _ []history.Span) {
 		for i, data := range entries {
 			entry, err := strconv.ParseUint(string(data), 10, 64)
 			if err != nil {

@@ -70,6 +70,7 @@ type target struct {
 	expiresAfter time.Duration
 	// tail and trimmed are recent values, for choosing what to ask.
 	tail, trimmed atomic.Uint64
+	lastTime      atomic.Int64 // in microseconds
 	open          atomic.Pointer[api.Segment]
 	// followed has the position that each follower has reached.
 	followed map[string]*atomic.Uint64
@@ -139,7 +140,9 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 }
 
 func (w *workload) newTarget(name string, segmentBytes int) *target {
-	return &target{Log: w.history.Log(name), name: name, segmentBytes: uint64(segmentBytes), followed: map[string]*atomic.Uint64{}}
+	record := w.history.Log(name)
+	record.SetClock(w.began, clockSteps)
+	return &target{Log: record, name: name, segmentBytes: uint64(segmentBytes), followed: map[string]*atomic.Uint64{}}
 }
 
 func (w *workload) targets() []*target {

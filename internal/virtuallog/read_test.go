@@ -102,7 +102,7 @@ func (s *stage) change(edit func(*chain.Chain) *chain.Change) {
 // roll ends the open segment at the mark.
 func (s *stage) roll() {
 	open, end := s.Chain.Open().ID, s.mark
-	s.end, s.mark = batch.Edge{Position: end.Position}, batch.Edge{Position: end.Position}
+	s.end, s.mark = batch.Edge{Position: end.Position, Time: end.Time}, batch.Edge{Position: end.Position, Time: end.Time}
 	s.change(func(c *chain.Chain) *chain.Change { return extend(c, open, end, c.Layout, s.newSegment()) })
 }
 

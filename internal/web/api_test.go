@@ -39,7 +39,8 @@ func TestARetryAtAnotherNodeLandsOnceAcrossTheLossOfTheSequencer(t *testing.T) {
 	first := sites["n1"].ok(t, "POST /v1/logs/a/entries", `{"entries": ["", "<é>"]}`, "Idempotency-Key", "k")
 	cluster.Kill("n1")
 	assert.Equal(t, first, sites["n2"].ok(t, "POST /v1/logs/a/entries", `{"entries": ["", "<é>"]}`, "Idempotency-Key", "k"))
-	assert.Equal(t, `{"position":0,"text":""}`+"\n"+`{"position":1,"text":"<é>"}`+"\n", sites["n3"].ok(t, "GET /v1/logs/a/entries", ""))
+	const rest = `,"time":"[^"]+","fence":0,"generation":0,"batch_start":\d,"batch_end":\d}\n`
+	assert.Regexp(t, `^\{"position":0,"text":""`+rest+`\{"position":1,"text":"<é>"`+rest+`$`, sites["n3"].ok(t, "GET /v1/logs/a/entries", ""))
 }
 
 func TestBadRequestsGetTypedErrorsAndAppendNothing(t *testing.T) {

@@ -2,14 +2,19 @@ package web
 
 import (
 	"cmp"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/apijson"
+	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 )
 
@@ -42,14 +47,8 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 			}
 			_, _ = w.Write([]byte{'\n'}) // Flush fails if this does.
 		}
-		position := uint64(chunk.Position)
-		for _, piece := range chunk.Pieces {
-			for entry := range piece.All() {
-				if err := encoder.Encode(apijson.NewEntry(position, entry)); err != nil {
-					return err
-				}
-				position++
-			}
+		if err := encodeChunk(encoder, chunk); err != nil {
+			return err
 		}
 		wrote = time.Now()
 		return controller.Flush()
@@ -64,20 +63,54 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func encodeChunk(encoder *json.Encoder, chunk *gateway.Chunk) error {
+	var (
+		span      batch.Span // with the count that is left of it
+		described apijson.Entry
+	)
+	position, spans := chunk.Position, chunk.Spans
+	for _, piece := range chunk.Pieces {
+		for data := range piece.All() {
+			if span.Count == 0 {
+				span, spans = spans[0], spans[1:]
+				described = apijson.Entry{Time: apijson.NewTime(span.Time.UTC()), Fence: span.Fence, Generation: span.Generation}
+			}
+			start, end := span.Batch(position)
+			described.Position, described.BatchStart, described.BatchEnd = uint64(position), uint64(start), uint64(end)
+			if err := encoder.Encode(described.With(data)); err != nil {
+				return err
+			}
+			position, span.Count = position+1, span.Count-1
+		}
+	}
+	return nil
+}
+
 func readRequest(log string, query url.Values) (*api.ReadRequest, error) {
 	req := &api.ReadRequest{Log: log}
 	for name := range query {
 		value := query.Get(name)
-		position, err := strconv.ParseUint(value, 10, 64)
+		number, err := strconv.ParseUint(value, 10, 64)
 		switch name {
 		case "from":
-			req.From = &position
+			req.From = &number
 		case "to":
-			req.To = &position
+			req.To = &number
+		case "last":
+			req.Last = &number
+		case "limit":
+			req.Limit = &number
+		case "since":
+			// The plus of a time zone becomes a space unless it is escaped, and no time has a space of its own.
+			var since time.Time
+			if since, err = time.Parse(time.RFC3339, strings.ReplaceAll(value, " ", "+")); err != nil {
+				return nil, api.Errorf(api.Error_INVALID, "since takes a time like 2026-03-01T09:30:00Z, not %.50q", value)
+			}
+			req.Since = timestamppb.New(since)
 		case "follow":
 			req.Follow, err = strconv.ParseBool(value)
 		default:
-			return nil, api.Errorf(api.Error_INVALID, "a read takes from, to and follow, not %.50q", name)
+			return nil, api.Errorf(api.Error_INVALID, "a read takes from, since, last, to, limit and follow, not %.50q", name)
 		}
 		if err != nil {
 			return nil, api.Errorf(api.Error_INVALID, "%s cannot be %.50q", name, value)

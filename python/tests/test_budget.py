@@ -27,7 +27,8 @@ def test_refused_reads_are_retried_within_a_budget_and_all_pass_when_the_overloa
             detail.Pack(log_pb2.Error(code=log_pb2.Error.REFUSED))
             details = Status(code=8, details=[detail]).SerializeToString()
             await context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "", (("grpc-status-details-bin", details),))
-        yield log_pb2.ReadResponse(entries=[b"entry"], end=1).SerializeToString()
+        span = log_pb2.Span(count=1, batch_size=1)
+        yield log_pb2.ReadResponse(entries=[b"entry"], spans=[span], end=1).SerializeToString()
 
     async def run() -> None:
         nonlocal over

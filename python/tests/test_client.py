@@ -3,6 +3,7 @@ import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -18,7 +19,7 @@ def test_the_readme_runs(cluster: Cluster) -> None:
     program = re.sub(r'"127\.0\.0\.1:7400[^"]*"', repr(cluster.endpoints()), "\n".join(programs))
     ran = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert (ran.returncode, ran.stderr) == (0, "")
-    assert ran.stdout == "0 b'hello'\n1 b'order 0'\n2 b'order 1'\nEntry(position=1100, data=b'hi')\n"
+    assert ran.stdout == "0 b'hello'\n1 b'order 0'\n2 b'order 1'\n1100 b'hi' range(1100, 1101)\n"
 
 
 def test_every_code_of_the_api_has_an_error() -> None:
@@ -28,7 +29,7 @@ def test_every_code_of_the_api_has_an_error() -> None:
 def test_threads_share_a_log_and_batches_stay_whole(log: switchyard.Log) -> None:
     with ThreadPoolExecutor(16) as threads:
         positions = list(threads.map(lambda i: log.append(b"%d a" % i, b"%d b" % i), range(300)))
-    read = dict(log.read())
+    read = {entry.position: entry.data for entry in log.read()}
     assert len(read) == log.tail() == 600
     assert [(read[p], read[p + 1]) for p in positions] == [(b"%d a" % i, b"%d b" % i) for i in range(300)]
 
@@ -61,7 +62,7 @@ def test_a_cursor_holds_a_trim_back(log: switchyard.Log) -> None:
     log.append(b"a", b"b", b"c", b"d")
     log.set_cursor("backup", 2)
     assert log.trim(3) == 2
-    assert list(log.read(stop=3)) == [(2, b"c")]
+    assert [entry[:2] for entry in log.read(stop=3)] == [(2, b"c")]
     with pytest.raises(errors.Trimmed) as trimmed:
         list(log.read(0))
     assert trimmed.value.value == 2
@@ -78,7 +79,7 @@ def test_a_bad_send_uses_no_token(log: switchyard.Log) -> None:
         with pytest.raises(errors.Invalid):
             writer.send(b"x", fence=-1)
         assert writer.append(bytes(1 << 20)) == 0
-    assert list(log.read()) == [(0, bytes(1 << 20))]
+    assert [entry[:2] for entry in log.read()] == [(0, bytes(1 << 20))]
 
 
 def test_logs_come_and_go(cluster: Cluster) -> None:
@@ -113,3 +114,29 @@ def test_without_a_cluster_a_full_buffer_refuses_and_the_rest_is_unknown() -> No
             with pytest.raises(errors.Unknown, match="no answer in time"):
                 list(client.log("orders").read())
     assert isinstance(held.exception(0), errors.Unknown)
+
+
+def test_a_reader_sees_each_send_as_its_own_batch_with_its_fence_and_time(log: switchyard.Log) -> None:
+    sizes = [1, 1, 1, 0, 3, 3, 0, 3, 2, 1] * 50
+    with log.writer() as writer:
+        answers = [writer.send(*[b"x"] * size, fence=i // 100) for i, size in enumerate(sizes)]
+    entries = list(log.read())
+    assert [(entry.batch, entry.fence) for entry in entries] == [
+        (range(answer.result(0), answer.result(0) + size), i // 100)
+        for i, (answer, size) in enumerate(zip(answers, sizes, strict=True))
+        for _ in range(size)
+    ]
+    times = [entry.time for entry in entries]
+    assert times == sorted(times)
+    assert datetime.now(UTC) - timedelta(hours=1) < times[0] <= times[-1] <= datetime.now(UTC)
+
+    for time in set(times):
+        assert list(log.read(since=time, limit=5)) == entries[times.index(time) :][:5]
+    assert not list(log.read(since=times[-1] + timedelta(microseconds=1)))
+    assert list(log.read(last=4)) == entries[-4:]
+    assert list(log.read(stop=20, last=4, limit=3, follow=True)) == entries[16:19]
+    assert not list(log.read(limit=0, follow=True))
+    with pytest.raises(errors.Invalid, match="time zone"):
+        next(log.read(since=times[0].replace(tzinfo=None)))
+    with pytest.raises(errors.Invalid, match="only one of"):
+        next(log.read(0, last=1))

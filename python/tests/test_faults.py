@@ -71,12 +71,14 @@ def test_nothing_is_lost_doubled_or_reordered_through_a_swap_a_kill_and_a_freeze
                 end = await log.append(b"the end")
                 await follower
 
-            expected = [switchyard.Entry(end, b"the end")]
+            expected = [(end, b"the end")]
             for load in loads:
-                landed = [switchyard.Entry(answer.result(), data) for data, answer in load.answers.items()]
+                landed = [(answer.result(), data) for data, answer in load.answers.items()]
                 assert landed == sorted(landed)
                 expected += landed
-            assert followed == sorted(expected) == [entry async for entry in log.read()]
+            assert [(entry.position, entry.data) for entry in followed] == sorted(expected)
+            assert followed == [entry async for entry in log.read()]
+            assert [entry.time for entry in followed] == sorted(entry.time for entry in followed)
             assert [entry.position for entry in followed] == list(range(await log.tail()))
 
     with dev(tmp_path) as cluster:
@@ -93,7 +95,7 @@ def test_every_kind_of_call_leaves_a_frozen_node(cluster: Cluster) -> None:
         with cluster.frozen("n3"):
             assert writer.append(b"during") == 1
             assert checker.tail() == 2
-            assert list(reader.read()) == [(0, b"before"), (1, b"during")]
+            assert [entry[:2] for entry in reader.read()] == [(0, b"before"), (1, b"during")]
             assert swapper.swap(Layout(protocol="etcd")).protocol == "etcd"
         assert writer.append(b"after") == 2
 

@@ -105,7 +105,7 @@ def test_no_answer_is_wrong_through_bad_links_swaps_and_services_that_die(
                 assert await client.log(log.name).tail() >= floor
                 due = max(0, floor - 3000)
                 async for entry in client.log(log.name).read(due):
-                    assert entry == (due, seen.setdefault(due, entry.data))
+                    assert entry[:2] == (due, seen.setdefault(due, entry.data))
                     due += 1
                 assert due >= floor
                 await asyncio.sleep(0.1)

@@ -34,6 +34,32 @@ var bugs = []bug{
 		{"loglet/quorum/append.go", "need := majority(a.placement); synced >= need", "need := majority(a.placement); synced >= need || synced > 0 && synced+possible < need"},
 	}},
 
+	// What a reader is told of an entry.
+	{"entries-go-by-own-clock", "", []edit{
+		{sequencer, "s.next, s.host.peers.Time(), s.records", "s.next, s.host.Now(), s.records"},
+	}},
+	{"time-by-the-fastest-clock", "", []edit{
+		{"internal/peers/time.go", "lows[len(lows)-majority]", "lows[len(lows)-1]"},
+	}},
+	{"time-falls-within-a-segment", "", []edit{
+		{"internal/batch/batch.go", "max(TimeOf(now), at.Time)", "TimeOf(now)"},
+	}},
+	{"time-starts-afresh-in-a-segment", "", []edit{
+		{"internal/chain/successor.go", "end.Position, end.Time, nil", "end.Position, 0, nil"},
+	}},
+	{"since-skips-its-own-time", "", []edit{
+		{"internal/virtuallog/time.go", "2*uint64(since)-1", "2*uint64(since)+1"},
+	}},
+	{"last-entries-by-a-stale-tail", "", []edit{
+		{"internal/gateway/read.go", "r.lastBefore(log, min(to, tail))", "r.lastBefore(log, min(to, tail, log.Chain.Open().Start))"},
+	}},
+	{"spans-ignore-the-fence", "", []edit{
+		{"internal/batch/span.go", " && last.Fence == a.Fence", ""},
+	}},
+	{"read-inside-a-batch-moves-its-start", "", []edit{
+		{"internal/batch/span.go", "first - (first-a.BatchStart)%Position(a.BatchSize)", "first"},
+	}},
+
 	// Older disks.
 	{"part-put-back-unnoticed", "", []edit{
 		{"internal/disk/extents.go", "c.index.end = int64(end)", "_ = end"},

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import datetime
 import threading
 from collections.abc import Coroutine, Generator, Sequence
 from types import TracebackType
@@ -113,16 +114,33 @@ class Log:
     def append(self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int = 0) -> int:
         return _run(self._log.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))
 
-    def read(self, start: int | None = None, stop: int | None = None, *, follow: bool = False) -> Generator[Entry]:
-        with contextlib.closing(self.read_chunks(start, stop, follow=follow)) as chunks:
+    def read(
+        self,
+        start: int | None = None,
+        stop: int | None = None,
+        *,
+        follow: bool = False,
+        since: datetime.datetime | None = None,
+        last: int | None = None,
+        limit: int | None = None,
+    ) -> Generator[Entry]:
+        chunks = self.read_chunks(start, stop, follow=follow, since=since, last=last, limit=limit)
+        with contextlib.closing(chunks):
             for chunk in chunks:
                 yield from chunk
 
     def read_chunks(
-        self, start: int | None = None, stop: int | None = None, *, follow: bool = False
+        self,
+        start: int | None = None,
+        stop: int | None = None,
+        *,
+        follow: bool = False,
+        since: datetime.datetime | None = None,
+        last: int | None = None,
+        limit: int | None = None,
     ) -> Generator[list[Entry]]:
         # Once this is dropped, the event loop closes the stream: waiting for that here could block a finalizer.
-        chunks = self._log.read_chunks(start, stop, follow=follow)
+        chunks = self._log.read_chunks(start, stop, follow=follow, since=since, last=last, limit=limit)
 
         async def next_chunk() -> list[Entry] | None:
             return await anext(chunks, None)

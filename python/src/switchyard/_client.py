@@ -1,6 +1,7 @@
 """The handles on a cluster and on its logs."""
 
 import contextlib
+import datetime
 import random
 import secrets
 from collections.abc import AsyncGenerator, Callable, Sequence
@@ -141,23 +142,42 @@ class Log:
         return await self._shared.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation)
 
     async def read(
-        self, start: int | None = None, stop: int | None = None, *, follow: bool = False
+        self,
+        start: int | None = None,
+        stop: int | None = None,
+        *,
+        follow: bool = False,
+        since: datetime.datetime | None = None,
+        last: int | None = None,
+        limit: int | None = None,
     ) -> AsyncGenerator[Entry]:
         """Yields entries in order, each once and without gaps, from `start` or the trim point to before `stop`.
 
         It ends at the tail, having covered every append that was acknowledged before it began, unless told to `follow`.
         The client's timeout bounds only the time for which the cluster does not answer.
+
+        Instead of at `start`, it may begin at the first entry whose time is `since` or later, or with the `last` so
+        many before the tail or `stop`. Either leaves out what has been trimmed. It ends after `limit` entries.
         """
-        async with contextlib.aclosing(self.read_chunks(start, stop, follow=follow)) as chunks:
+        chunks = self.read_chunks(start, stop, follow=follow, since=since, last=last, limit=limit)
+        async with contextlib.aclosing(chunks):
             async for chunk in chunks:
                 for entry in chunk:
                     yield entry
 
     def read_chunks(
-        self, start: int | None = None, stop: int | None = None, *, follow: bool = False
+        self,
+        start: int | None = None,
+        stop: int | None = None,
+        *,
+        follow: bool = False,
+        since: datetime.datetime | None = None,
+        last: int | None = None,
+        limit: int | None = None,
     ) -> AsyncGenerator[list[Entry]]:
         """`read`, in the chunks that arrive. Their bounds have nothing to do with those of batches."""
-        return Reader(self._nodes, self.name, start, stop, follow=follow).chunks()
+        reader = Reader(self._nodes, self.name, start, stop, follow=follow, since=since, last=last, limit=limit)
+        return reader.chunks()
 
     async def tail(self) -> int:
         """The first unwritten position. It covers every append that was acknowledged, to anyone, before the call."""

@@ -47,6 +47,7 @@ class Batch:
     conditions: Conditions
     entries: list[bytes] = dataclasses.field(default_factory=list)
     size: int = 0
+    each: int = 0  # how many entries each of its sends has, other than those with none
     # Each send's answer, and the offset of its first entry.
     sends: list[tuple[asyncio.Future[int], int]] = dataclasses.field(default_factory=list)
     attempts: int = 0  # those that may have landed
@@ -107,10 +108,13 @@ class Queue:
             or conditions.expect_tail is not None
             or last.size + size > _FULL_BYTES
             or len(last.entries) + len(entries) > MAX_BATCH_ENTRIES
+            # Readers are told the bounds of each send, which one number can give only if they are of one size.
+            or (last.each > 0 and len(entries) not in (0, last.each))
         ):
             self.due.append(last := Batch(conditions))
         last.sends.append((answer, len(last.entries)))
         last.entries += entries
+        last.each = max(last.each, len(entries))
         last.size += size
         self._bytes += size
         self.pushed += 1
@@ -145,6 +149,7 @@ class Queue:
                 expect_tail=expect_tail,
                 fence=fence,
                 generation=generation if fence or generation else self.generation,
+                entries_each=batch.each if batch.each < len(batch.entries) else 0,
             )
             if batch.attempts == 0:
                 batch.first_sent = now

@@ -1,6 +1,8 @@
 """Reading in order and without gaps, from whichever node is up."""
 
 import contextlib
+import datetime
+import itertools
 import math
 import time
 from collections.abc import AsyncGenerator
@@ -12,16 +14,54 @@ from switchyard._failures import RETRYABLE, Stalled
 from switchyard._nodes import READ_SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
 from switchyard.v1 import log_pb2
 
+_NO_END = 2**64 - 1
+
 
 class Entry(NamedTuple):
     """One entry of a log."""
 
     position: int
     data: bytes
+    time: datetime.datetime
+    """When it was given its position, in UTC. It never falls along the log, nor is ahead of most nodes' clocks."""
+    fence: int
+    """The one that it was appended with."""
+    generation: int
+    batch: range
+    """The positions of its atomic batch, which is one call of `append` or `send`."""
+
+
+def _entries(response: log_pb2.ReadResponse) -> list[Entry]:
+    entries: list[Entry] = []
+    rest = enumerate(response.entries, response.position)
+    for span in response.spans:
+        when, fence, generation, size = span.time.ToDatetime(datetime.UTC), span.fence, span.generation, span.batch_size
+        batch = range(span.batch_start, span.batch_start + size)
+        for position, data in itertools.islice(rest, span.count):
+            if position == batch.stop:
+                batch = range(position, position + size)
+            entries.append(Entry(position, data, when, fence, generation, batch))
+    if len(entries) != len(response.entries):
+        raise errors.Unknown("the spans of a response do not describe its entries")
+    return entries
 
 
 class Reader:
-    def __init__(self, nodes: Nodes, log: str, start: int | None, stop: int | None, *, follow: bool) -> None:
+    def __init__(
+        self,
+        nodes: Nodes,
+        log: str,
+        start: int | None,
+        stop: int | None,
+        *,
+        follow: bool,
+        since: datetime.datetime | None,
+        last: int | None,
+        limit: int | None,
+    ) -> None:
+        if since is not None and since.utcoffset() is None:
+            raise errors.Invalid("since needs a time zone, as in datetime.now(UTC)")
+        self._since, self._last, self._limit = since, last, limit  # until the read is placed
         self._nodes, self._log, self._stop, self._follow = nodes, log, stop, follow
         self._next = start  # None until an entry has shown where the trim point is
         self._log_id = 0  # until the first response
@@ -47,7 +87,11 @@ class Reader:
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
         """Reads from one node, and ends only when the read is over."""
         nodes = self._nodes
-        request = log_pb2.ReadRequest(log=self._log, to=self._stop, follow=self._follow, log_id=self._log_id)
+        request = log_pb2.ReadRequest(
+            log=self._log, to=self._stop, follow=self._follow, log_id=self._log_id, last=self._last, limit=self._limit
+        )
+        if self._since is not None:
+            request.since.FromDatetime(self._since)
         if self._next is not None:
             setattr(request, "from", self._next)  # a keyword in Python
         stream = connection.log.Read(request, metadata=nodes.credentials.metadata())
@@ -58,7 +102,7 @@ class Reader:
                 with running(anext(responses, None)) as reading:
                     await outwait(reading, nodes.patience(READ_SILENCE, self._retry.timeouts))
                 if (response := result(reading)) is None:
-                    if self._follow and not self._reached(position):
+                    if self._follow and not self._reached(position) and self._limit != 0:
                         raise errors.Unknown("the node ended the stream")
                     return
                 if self._next not in (None, response.position):
@@ -67,11 +111,16 @@ class Reader:
                 if response.HasField("end"):
                     end = response.end
                 position = response.position + len(response.entries)
-                if response.entries:
-                    # The first entry fixes both ends. If each node took the tail anew,
-                    # a reader slower than the log might never reach it.
+                entries = _entries(response)
+                if entries or self._last is not None:
+                    # This fixes both ends. If each node took the tail anew, a reader slower than the log might never
+                    # reach it, and a follower of the last entries would miss those that came as it failed over.
+                    if self._limit is not None:
+                        end = min(response.position + self._limit, _NO_END if end is None else end)
                     self._next, self._stop = position, end
-                    yield [Entry(*entry) for entry in enumerate(response.entries, response.position)]
+                    self._since = self._last = self._limit = None
+                if entries:
+                    yield entries
                     if self._reached(position):
                         return
                     idle_since = time.monotonic()

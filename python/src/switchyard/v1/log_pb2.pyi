@@ -6,6 +6,7 @@ isort:skip_file
 from collections import abc as _abc
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
+from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 import builtins as _builtins
@@ -76,6 +77,7 @@ class Batch(_message.Message):
     EXPECT_TAIL_FIELD_NUMBER: _builtins.int
     FENCE_FIELD_NUMBER: _builtins.int
     GENERATION_FIELD_NUMBER: _builtins.int
+    ENTRIES_EACH_FIELD_NUMBER: _builtins.int
     sequence: _builtins.int
     """Counts the writer's batches from 0. Only the next one is accepted; an earlier
     one gets its original answer. A failed condition uses its number up, and a
@@ -91,6 +93,10 @@ class Batch(_message.Message):
     """Append only if this is the fence's generation; see ResetFence. A batch with a
     fence above 0 that names none is of generation 0.
     """
+    entries_each: _builtins.int
+    """For a client that joins several callers' batches under one token, to save the log
+    work: each of those has this many entries. Readers are then told their bounds.
+    """
     @_builtins.property
     def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
         """Up to 1 MiB in all, and up to 8,192 of them. There may be none, to raise the fence."""
@@ -103,10 +109,11 @@ class Batch(_message.Message):
         expect_tail: _builtins.int | None = ...,
         fence: _builtins.int = ...,
         generation: _builtins.int | None = ...,
+        entries_each: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "expect_tail", b"expect_tail", "generation", b"generation"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "entries", b"entries", "expect_tail", b"expect_tail", "fence", b"fence", "generation", b"generation", "sequence", b"sequence"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "entries", b"entries", "entries_each", b"entries_each", "expect_tail", b"expect_tail", "fence", b"fence", "generation", b"generation", "sequence", b"sequence"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expect_tail: _TypeAlias = _typing.Literal["expect_tail"]  # noqa: Y015
     _WhichOneofArgType__expect_tail: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail"]  # noqa: Y015
@@ -353,6 +360,9 @@ class ReadRequest(_message.Message):
     TO_FIELD_NUMBER: _builtins.int
     FOLLOW_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    SINCE_FIELD_NUMBER: _builtins.int
+    LAST_FIELD_NUMBER: _builtins.int
+    LIMIT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     to: _builtins.int
     """The stream ends before this position, or at the tail if that comes first."""
@@ -360,6 +370,19 @@ class ReadRequest(_message.Message):
     """Wait at the tail for more instead of ending there."""
     log_id: _builtins.int
     """To resume a read, the log_id of its first response."""
+    last: _builtins.int
+    """Start this many entries before the tail, or before `to` if that comes first, but
+    not among entries that are trimmed or lost. With follow, zero reads only what is new.
+    """
+    limit: _builtins.int
+    """End after this many entries, even when following."""
+    @_builtins.property
+    def since(self) -> _timestamp_pb2.Timestamp:
+        """Start at the first entry whose time is this or later, or at the trim point if that
+        is further. A read that follows waits for such an entry, and until then the
+        position in its responses may rise.
+        """
+
     def __init__(
         self,
         *,
@@ -367,17 +390,28 @@ class ReadRequest(_message.Message):
         to: _builtins.int | None = ...,
         follow: _builtins.bool = ...,
         log_id: _builtins.int = ...,
+        since: _timestamp_pb2.Timestamp | None = ...,
+        last: _builtins.int | None = ...,
+        limit: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_to", b"_to", "from", b"from", "to", b"to"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "from", b"from", "last", b"last", "limit", b"limit", "since", b"since", "to", b"to"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_to", b"_to", "follow", b"follow", "from", b"from", "log", b"log", "log_id", b"log_id", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "follow", b"follow", "from", b"from", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "since", b"since", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__from: _TypeAlias = _typing.Literal["from"]  # noqa: Y015
     _WhichOneofArgType__from: _TypeAlias = _typing.Literal["_from", b"_from"]  # noqa: Y015
+    _WhichOneofReturnType__last: _TypeAlias = _typing.Literal["last"]  # noqa: Y015
+    _WhichOneofArgType__last: _TypeAlias = _typing.Literal["_last", b"_last"]  # noqa: Y015
+    _WhichOneofReturnType__limit: _TypeAlias = _typing.Literal["limit"]  # noqa: Y015
+    _WhichOneofArgType__limit: _TypeAlias = _typing.Literal["_limit", b"_limit"]  # noqa: Y015
     _WhichOneofReturnType__to: _TypeAlias = _typing.Literal["to"]  # noqa: Y015
     _WhichOneofArgType__to: _TypeAlias = _typing.Literal["_to", b"_to"]  # noqa: Y015
     @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__from) -> _WhichOneofReturnType__from | None: ...
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__last) -> _WhichOneofReturnType__last | None: ...
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__limit) -> _WhichOneofReturnType__limit | None: ...
     @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__to) -> _WhichOneofReturnType__to | None: ...
 
@@ -391,6 +425,7 @@ class ReadResponse(_message.Message):
     POSITION_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
     END_FIELD_NUMBER: _builtins.int
+    SPANS_FIELD_NUMBER: _builtins.int
     position: _builtins.int
     """The position of the first entry here, or of the next one to come."""
     log_id: _builtins.int
@@ -405,6 +440,10 @@ class ReadResponse(_message.Message):
         starts, and in one sent every 250 ms while there is nothing else to send.
         """
 
+    @_builtins.property
+    def spans(self) -> _containers.RepeatedCompositeFieldContainer[Global___Span]:
+        """They describe all the entries here, in order."""
+
     def __init__(
         self,
         *,
@@ -412,16 +451,66 @@ class ReadResponse(_message.Message):
         position: _builtins.int = ...,
         log_id: _builtins.int = ...,
         end: _builtins.int | None = ...,
+        spans: _abc.Iterable[Global___Span] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "position", b"position"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "position", b"position", "spans", b"spans"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType__end) -> _WhichOneofReturnType__end | None: ...
 
 Global___ReadResponse: _TypeAlias = ReadResponse  # noqa: Y015
+
+@_typing.final
+class Span(_message.Message):
+    """A Span describes consecutive entries that have the same time and fence, and
+    whose atomic batches are of one size. The entry at position p is in the batch that
+    starts at p - (p - batch_start) % batch_size.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    COUNT_FIELD_NUMBER: _builtins.int
+    TIME_FIELD_NUMBER: _builtins.int
+    FENCE_FIELD_NUMBER: _builtins.int
+    GENERATION_FIELD_NUMBER: _builtins.int
+    BATCH_START_FIELD_NUMBER: _builtins.int
+    BATCH_SIZE_FIELD_NUMBER: _builtins.int
+    count: _builtins.int
+    """How many entries it describes."""
+    fence: _builtins.int
+    """The fence that they were appended with, and its generation."""
+    generation: _builtins.int
+    batch_start: _builtins.int
+    """Where the first entry's atomic batch starts, which is before the span if the read
+    began inside that batch, and how many entries each batch has.
+    """
+    batch_size: _builtins.int
+    @_builtins.property
+    def time(self) -> _timestamp_pb2.Timestamp:
+        """When they were given their positions, to the microsecond. It never falls along
+        the log, and is never ahead of the clocks of a majority of the nodes.
+        """
+
+    def __init__(
+        self,
+        *,
+        count: _builtins.int = ...,
+        time: _timestamp_pb2.Timestamp | None = ...,
+        fence: _builtins.int = ...,
+        generation: _builtins.int = ...,
+        batch_start: _builtins.int = ...,
+        batch_size: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["time", b"time"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch_size", b"batch_size", "batch_start", b"batch_start", "count", b"count", "fence", b"fence", "generation", b"generation", "time", b"time"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Span: _TypeAlias = Span  # noqa: Y015
 
 @_typing.final
 class TailRequest(_message.Message):

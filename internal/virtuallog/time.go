@@ -1,0 +1,48 @@
+package virtuallog
+
+import (
+	"errors"
+	"sort"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// byTime is twice an edge's time, so that a search for an odd key ends between two times, however many batches have each.
+func byTime(e batch.Edge) uint64 { return 2 * uint64(e.Time) }
+
+// SeekTime returns the first readable position from which every entry has that time or a later one. If
+// the log has not reached the time, as far as this node knows, it returns how far the log has got instead.
+//
+// Times never fall along a log, so this is two searches and needs no index. One is among the segments' ends,
+// which the chain has. The other reads a few batches of one segment, however long the log is.
+func (l *Log) SeekTime(t *loop.Task, since batch.Time) (p batch.Position, reached bool, err error) {
+	pool := &l.logs.pools[lookupPool]
+	if pool.full(l.Chain.ID) {
+		return 0, false, overloaded(l)
+	}
+	defer pool.take(t, l.Chain.ID, lookupBytes, nil).release()
+	for l.mark.Time >= since {
+		segments := l.Chain.Segments
+		s := segments.At(sort.Search(segments.Len()-1, func(i int) bool { return segments.At(i).End.Time >= since }))
+		before := s.Beginning()
+		if s.StartTime < since && l.end(s).Position > l.Chain.Trim {
+			_, before, err = l.search(t, s.Number, byTime, 2*uint64(since)-1, loglet.History)
+		}
+		if !errors.Is(err, l.Chain.Trimmed(0)) { // Otherwise the segment has been dropped meanwhile.
+			return max(before.Position, l.Chain.Trim), true, err
+		}
+		err = nil
+	}
+	return max(l.mark.Position, l.Chain.Trim), false, nil
+}
+
+// AwaitTime waits until the log has reached a time or, once d has passed, has moved at all.
+func (l *Log) AwaitTime(t *loop.Task, since batch.Time, d time.Duration) (err error) {
+	for began := t.Now(); err == nil && l.mark.Time < since && t.Since(began) < d; {
+		err = l.awaitMore(t)
+	}
+	return err
+}
