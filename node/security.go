@@ -69,6 +69,7 @@ func (s security) guardClients(connections *overload.Connections) (credentials.T
 		options = append(options, grpc.ReadBufferSize(1<<10))
 	}
 	guards.Unary, guards.Stream, guards.Reserve = overload.Unary(guards.Unary), overload.Stream(guards.Stream), overload.Reserve
+	guards.Park = func(call context.Context, hangUp func()) line.Meter { return overload.From(call).Park(hangUp) }
 	metering := []grpc.ServerOption{
 		experimental.BufferPool(connections.Buffers()), grpc.ChainUnaryInterceptor(overload.Unary(nil)), grpc.ChainStreamInterceptor(overload.Stream(nil)),
 	}

@@ -61,10 +61,21 @@ func From(ctx context.Context) *Caller {
 // Bind returns a context that carries the caller and ends when its token lapses.
 // The request must end ctx when it is over.
 func (c *Caller) Bind(ctx context.Context) context.Context {
+	if c == nil {
+		return ctx
+	}
 	bound, cut := context.WithCancel(context.WithValue(ctx, callerKey{}, c))
 	stop := context.AfterFunc(c.valid, cut)
 	context.AfterFunc(bound, func() { stop() })
 	return bound
+}
+
+// OnLapse calls f, in a goroutine of its own, if the caller's token lapses before stop is called.
+func (c *Caller) OnLapse(f func()) (stop func() bool) {
+	if c == nil {
+		return func() bool { return true }
+	}
+	return context.AfterFunc(c.valid, f)
 }
 
 // Explain gives the reason if a request failed because its token lapsed while it ran.

@@ -121,7 +121,7 @@ func (id *Identity) accept(raw net.Conn, adjust func(*tls.Config)) (_ *tls.Conn,
 // close it with input unread would reset it, and the reason could be lost.
 func linger(raw net.Conn) {
 	defer raw.Close()
-	if socket, ok := raw.(*net.TCPConn); ok && socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(time.Second)) == nil {
-		_, _ = io.CopyN(io.Discard, socket, 256<<10)
+	if socket, ok := raw.(interface{ CloseWrite() error }); ok && socket.CloseWrite() == nil && raw.SetReadDeadline(time.Now().Add(time.Second)) == nil {
+		_, _ = io.CopyN(io.Discard, raw, 256<<10)
 	}
 }

@@ -12,7 +12,7 @@
 //
 // A client sends a call, its messages, and for a stream of them an end. A server
 // sends its messages and a status. The line then takes another call, unless the
-// client was streaming.
+// client was streaming. The server may serve such a stream without a goroutine: see [Parked].
 package line
 
 import (
@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 
 	"google.golang.org/grpc/encoding"
@@ -65,6 +66,23 @@ func Carries(method string) bool {
 
 var errTooLarge = errors.New("a frame is over the limit")
 
+func tooLarge(limit int) error {
+	return api.Errorf(api.Error_TOO_LARGE, "%v of %d bytes", errTooLarge, limit)
+}
+
+func notAMessage(kind byte) error {
+	return api.Errorf(api.Error_INVALID, "a frame of kind %d is not a message", kind)
+}
+
+func parseHeader(header []byte) (kind byte, size int) {
+	return header[0], int(min(binary.LittleEndian.Uint32(header[1:]), math.MaxInt32))
+}
+
+func putHeader(header []byte, kind byte, size int) {
+	header[0] = kind
+	binary.LittleEndian.PutUint32(header[1:], uint32(size))
+}
+
 // A line is either end of a connection. One goroutine may read while another writes.
 type line struct {
 	conn  net.Conn // perhaps through TLS
@@ -96,7 +114,7 @@ func (l *line) read(limit int, pool mem.BufferPool) (kind byte, payload mem.Buff
 	if err != nil {
 		return 0, nil, err
 	}
-	kind, size := header[0], int(binary.LittleEndian.Uint32(header[1:]))
+	kind, size := parseHeader(header)
 	if size > limit {
 		return 0, nil, fmt.Errorf("%w of %d bytes", errTooLarge, limit)
 	}
@@ -138,7 +156,8 @@ func (l *line) decode(payload mem.Buffer, message any) error {
 type frames mem.BufferSlice
 
 func (f frames) add(kind byte, payload ...mem.Buffer) frames {
-	header := binary.LittleEndian.AppendUint32(append(make([]byte, 0, headerSize), kind), uint32(mem.BufferSlice(payload).Len()))
+	header := make([]byte, headerSize)
+	putHeader(header, kind, mem.BufferSlice(payload).Len())
 	return append(append(f, mem.SliceBuffer(header)), payload...)
 }
 

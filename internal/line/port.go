@@ -23,7 +23,12 @@ type sharedPort struct {
 func (p sharedPort) Clone() credentials.TransportCredentials { return p }
 
 func (p sharedPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, auth, err := p.TransportCredentials.ServerHandshake(raw)
+	l, beneath := &serverLine{raw: raw}, raw
+	if plain, ok := raw.(*net.TCPConn); ok && p.Info().SecurityProtocol == "tls" {
+		l.beneathTLS = &switchable{halfCloser: plain}
+		beneath = l.beneathTLS
+	}
+	conn, auth, err := p.TransportCredentials.ServerHandshake(beneath)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -31,7 +36,7 @@ func (p sharedPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	if err != nil || first != preface[0] {
 		return conn, auth, err
 	}
-	p.lines.adopt(raw, conn, auth)
+	p.lines.adopt(l, conn, auth)
 	return nil, nil, credentials.ErrConnDispatched
 }
 

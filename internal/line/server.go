@@ -44,6 +44,8 @@ type Guards struct {
 	Ready func(ctx context.Context, method string) error
 	// Reserve is told of each large buffer before it is made for a call's message, and is given zero when the message is whole.
 	Reserve func(ctx context.Context, bytes int)
+	// Park is told that a call's connection lives on as a parked line, and is given the way to hang that up.
+	Park func(ctx context.Context, hangUp func()) Meter
 }
 
 // A Server answers the lines that arrive at a gRPC server's port. See [Server.Beside].
@@ -51,6 +53,9 @@ type Guards struct {
 // Nobody reads a line while its handler does not, so a handler learns that its
 // caller has gone only when it next sends or receives.
 type Server struct {
+	// Post runs the work of parked lines' sessions, in order. It must be set before any line is parked.
+	Post func(work func())
+
 	codec     encoding.CodecV2
 	guards    Guards
 	methods   map[string]method
@@ -60,6 +65,17 @@ type Server struct {
 	cancel  context.CancelFunc
 	mu      sync.Mutex // orders the start of a line with Stop
 	serving sync.WaitGroup
+	pollers []*poller
+	parked  int // lines, ever
+}
+
+// A serverLine is the server's end of a line.
+type serverLine struct {
+	line
+	server     *Server
+	raw        net.Conn
+	beneathTLS *switchable // nil in the clear
+	parked     *Parked     // set once a handler has parked it
 }
 
 type method struct {
@@ -112,7 +128,8 @@ func (s *Server) Stop() {
 }
 
 // adopt takes over a connection that has made its handshake.
-func (s *Server) adopt(raw, conn net.Conn, auth credentials.AuthInfo) {
+func (s *Server) adopt(l *serverLine, conn net.Conn, auth credentials.AuthInfo) {
+	raw := l.raw
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
@@ -123,7 +140,7 @@ func (s *Server) adopt(raw, conn net.Conn, auth credentials.AuthInfo) {
 	s.serving.Go(func() {
 		defer raw.Close()
 		defer context.AfterFunc(s.ctx, func() { raw.Close() })()
-		l := newLine(conn, s.codec)
+		l.line, l.server = newLine(conn, s.codec), s
 		// A deadline would not do: gRPC clears it as it lets go of the connection.
 		hangUp := time.AfterFunc(firstCallLimit, func() { raw.Close() })
 		defer hangUp.Stop()
@@ -136,7 +153,7 @@ func (s *Server) adopt(raw, conn net.Conn, auth credentials.AuthInfo) {
 		ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: auth})
 		for {
 			kind, call, err := l.read(maxCallBytes, nil)
-			if err != nil || kind != kindCall || !hangUp.Stop() || !s.serveCall(ctx, &l, string(call.ReadOnlyData()), hangUp) {
+			if err != nil || kind != kindCall || !hangUp.Stop() || !s.serveCall(ctx, l, string(call.ReadOnlyData()), hangUp) {
 				return
 			}
 		}
@@ -144,12 +161,12 @@ func (s *Server) adopt(raw, conn net.Conn, auth credentials.AuthInfo) {
 }
 
 // serveCall reports whether the line can take another. It sets the timer that hangs up as soon as the handler returns.
-func (s *Server) serveCall(ctx context.Context, l *line, call string, hangUp *time.Timer) bool {
+func (s *Server) serveCall(ctx context.Context, l *serverLine, call string, hangUp *time.Timer) bool {
 	fields := strings.Split(call, "\x00")
 	if len(fields)%2 != 1 {
 		return false
 	}
-	stream := &serverStream{line: l}
+	stream := &serverStream{line: &l.line}
 	stream.ctx, stream.cancel = context.WithCancel(context.WithValue(ctx, lineKey{}, l))
 	m, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
 	if err == nil {
@@ -162,7 +179,9 @@ func (s *Server) serveCall(ctx context.Context, l *line, call string, hangUp *ti
 			err = stream.ctx.Err()
 		}
 	}
-	stream.cancel()
+	if stream.cancel(); l.parked != nil {
+		return false
+	}
 	if err == nil && !m.streaming {
 		hangUp.Reset(idleLimit)
 		return stream.sendStatus(nil) == nil
@@ -200,16 +219,6 @@ func (s *Server) admit(stream *serverStream, name string, headers metadata.MD) (
 
 type lineKey struct{}
 
-// Interrupter returns a function that fails a call's RecvMsg, now and from then on.
-// It is nil if the call did not come by line.
-func Interrupter(call context.Context) func() {
-	l, ok := call.Value(lineKey{}).(*line)
-	if !ok {
-		return nil
-	}
-	return func() { l.conn.SetReadDeadline(time.Now()) }
-}
-
 type serverStream struct {
 	*line
 	ctx    context.Context
@@ -237,15 +246,19 @@ func (s *serverStream) SendMsg(message any) error {
 }
 
 func (s *serverStream) sendStatus(err error) error {
+	return s.send(s.unsent.add(kindStatus, mem.SliceBuffer(encodeStatus(err))))
+}
+
+func encodeStatus(err error) []byte {
 	verdict, ok := status.FromError(err)
 	if !ok {
 		verdict = status.FromContextError(err)
 	}
 	encoded, err := proto.Marshal(verdict.Proto())
-	if err != nil {
-		return err
+	if err != nil { // The message is not UTF-8.
+		return encodeStatus(status.Error(verdict.Code(), strings.ToValidUTF8(verdict.Message(), "?")))
 	}
-	return s.send(s.unsent.add(kindStatus, mem.SliceBuffer(encoded)))
+	return encoded
 }
 
 func (s *serverStream) send(f frames) error {
@@ -266,14 +279,14 @@ func (s *serverStream) RecvMsg(message any) error {
 	}
 	switch kind, payload, err := s.read(api.MaxMessageBytes, nil); {
 	case errors.Is(err, errTooLarge):
-		return api.Errorf(api.Error_TOO_LARGE, "%v", err)
+		return tooLarge(api.MaxMessageBytes)
 	case err != nil:
 		s.cancel()
 		return status.Errorf(codes.Canceled, "the caller has gone: %v", err)
 	case kind == kindEnd:
 		return io.EOF
 	case kind != kindMessage:
-		return api.Errorf(api.Error_INVALID, "a frame of kind %d is not a message", kind)
+		return notAMessage(kind)
 	default:
 		if err := s.decode(payload, message); err != nil {
 			return api.Errorf(api.Error_INVALID, "the message is malformed: %v", err)

@@ -54,8 +54,7 @@ func endsOf(local, remote net.Addr) ends {
 // A Conn is one client's connection. A nil one does nothing.
 type Conn struct {
 	all    *Connections
-	conn   *net.TCPConn
-	socket syscall.RawConn
+	ends   ends
 	number uint64 // in order of arrival
 	// metered is set if the connection's calls report their messages. See [Stream].
 	metered bool
@@ -64,6 +63,11 @@ type Conn struct {
 	reserved atomic.Int64
 
 	mu sync.Mutex
+	// A connection has either its socket or, once its line is parked, the way to hang that up.
+	conn   *net.TCPConn
+	socket syscall.RawConn
+	hangUp func()
+	unsent int64 // by a parked line
 	// consumed is about how many of the bytes that were read from the socket are done with, and
 	// queued how many it has been given to send.
 	consumed, queued int64
@@ -86,7 +90,7 @@ func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if conn, ok := conn.(*net.TCPConn); ok {
 		if socket, err := conn.SyscallConn(); err == nil {
-			l.all.add(&Conn{all: l.all, conn: conn, socket: socket, metered: l.metered})
+			l.all.add(&Conn{all: l.all, ends: endsOf(conn.LocalAddr(), conn.RemoteAddr()), conn: conn, socket: socket, metered: l.metered})
 		}
 	}
 	return conn, err
@@ -98,18 +102,25 @@ func (c *Connections) add(conn *Conn) {
 	defer c.mu.Unlock()
 	c.accepted++
 	conn.number = c.accepted
-	if c.open[endsOf(conn.conn.LocalAddr(), conn.conn.RemoteAddr())] = conn; len(c.open) > c.sweepAt {
+	if c.open[conn.ends] = conn; len(c.open) > c.sweepAt {
 		c.sweep()
 	}
 }
 
 func (c *Connections) sweep() {
 	for key, conn := range c.open {
-		if conn.socket.Control(func(uintptr) {}) != nil {
+		if conn.isClosed() {
 			delete(c.open, key)
 		}
 	}
 	c.sweepAt = 2 * len(c.open)
+}
+
+// isClosed is never true of a parked line, which says so itself.
+func (c *Conn) isClosed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.socket != nil && c.socket.Control(func(uintptr) {}) != nil
 }
 
 // list returns the connections that are open.
@@ -149,9 +160,18 @@ func (c *Conn) Evict() {
 	if c == nil {
 		return
 	}
-	_ = c.conn.SetLinger(0) // Otherwise the kernel would keep what is unsent.
-	if c.conn.Close() == nil {
+	c.mu.Lock()
+	conn, hangUp := c.conn, c.hangUp
+	c.hangUp = nil
+	c.mu.Unlock()
+	if hangUp != nil {
 		c.all.closed.Add(1)
+		hangUp()
+	} else if conn != nil {
+		_ = conn.SetLinger(0) // Otherwise the kernel would keep what is unsent.
+		if conn.Close() == nil {
+			c.all.closed.Add(1)
+		}
 	}
 }
 
@@ -184,6 +204,9 @@ func (c *Conn) note(consumed, queued int) {
 // The counts err in the client's favour, for they cannot see framing and encryption. So that
 // no client can save up that favour, a backlog is never left below zero.
 func (c *Conn) backlog() int64 {
+	if c.socket == nil {
+		return c.unsent
+	}
 	read, written, known := tcp.Traffic(c.socket)
 	if c.unchecked = 0; !known {
 		return 0

@@ -67,9 +67,12 @@ func (b buffers) Get(length int) *[]byte {
 }
 
 // Reserve is called before a call's line makes a buffer for a message, and with zero once that has arrived.
-func Reserve(call context.Context, bytes int) {
-	if conn := From(call); conn != nil {
-		conn.all.intake.take(bytes)
-		conn.reserved.Store(int64(bytes))
+func Reserve(call context.Context, bytes int) { From(call).Reserve(bytes) }
+
+// Reserve is [Reserve] for a parked line.
+func (c *Conn) Reserve(bytes int) {
+	if c != nil {
+		c.all.intake.take(bytes)
+		c.reserved.Store(int64(bytes))
 	}
 }

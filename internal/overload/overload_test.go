@@ -102,3 +102,31 @@ func TestAConnectionHoardsWhatItsCallsHaveNotConsumed(t *testing.T) {
 	require.Zero(t, all.Count())
 	require.EqualValues(t, 1, all.Evictions())
 }
+
+func TestAParkedLineCountsItsOwnMemoryAndIsEvictedThroughItsOwner(t *testing.T) {
+	all := New()
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer plain.Close()
+	client, err := net.Dial("tcp", plain.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+	server, err := all.Listen(plain, true).Accept()
+	require.NoError(t, err)
+
+	conn := From(all.Attach(t.Context(), server.LocalAddr(), server.RemoteAddr()))
+	conn.Park(conn.Closed)
+	server.Close() // as the line does, once it has its own descriptor
+	require.Equal(t, 1, all.Count())
+	require.Zero(t, conn.hoard())
+	conn.Reserve(mib)
+	require.EqualValues(t, mib, conn.hoard())
+	conn.Reserve(0)
+	conn.Unsent(2 * mib)
+	require.EqualValues(t, 2*mib, conn.hoard())
+
+	conn.Evict()
+	conn.Evict()
+	require.Zero(t, all.Count())
+	require.EqualValues(t, 1, all.Evictions())
+}

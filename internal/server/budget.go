@@ -66,6 +66,13 @@ func newBudget(kind string, held, waiting int, patience time.Duration) *budget {
 	}
 }
 
+// tryAcquire is acquire for a caller that cannot wait.
+func (b *budget) tryAcquire(log logKey, bytes int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }) && b.held.Take(log, bytes)
+}
+
 func (b *budget) acquire(ctx context.Context, log logKey, bytes int) error {
 	b.mu.Lock()
 	i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })

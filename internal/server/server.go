@@ -94,6 +94,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 // Lines returns a server for the calls that the Go client sends by line.
 func (s *Server) Lines(guards line.Guards) *line.Server {
 	l := line.NewServer(codec{}, guards)
+	l.Post = s.Loop.Post
 	api.RegisterLogServer(l, s)
 	grpc_health_v1.RegisterHealthServer(l, health.NewServer())
 	return l

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -21,12 +20,14 @@ const (
 	patientHeartbeat = 240 * time.Millisecond
 )
 
-// An appendStream is one call of AppendStream. One goroutine receives, the loop
-// answers, and another goroutine is started whenever there is something to send.
-// A node has tens of thousands of these, and the collector's work is in their stacks.
+// A waker is what sends a stream's responses. After Wake it calls [appendStream.take] until that has nothing.
+type waker interface{ Wake() }
+
+// An appendStream is one call of AppendStream, whichever transport carries it: see [parkedStream]
+// and [blockingStream]. One goroutine at a time lets requests in, the loop answers, and the sender sends.
 type appendStream struct {
 	*Server
-	stream api.Log_AppendStreamServer
+	sender waker
 	log    *virtuallog.Log
 	logKey logKey
 	writer *writer
@@ -37,17 +38,12 @@ type appendStream struct {
 
 	sequencer, standby string // the nodes that the client was last told of; used on the loop
 
-	// stop ends the stream, and interrupt the wait for its next request.
-	stop      context.CancelCauseFunc
-	interrupt func()
-	sender    sync.WaitGroup
-	room      chan struct{}
-
 	mu       sync.Mutex
 	response *api.AppendStreamResponse // what is answered and not yet sent
 	// heldBytes and heldBatches are what has been received and not yet answered to the client.
 	heldBytes, heldBatches    int
-	answeredBytes             int // the part of heldBytes that is in response
+	answeredBytes             int           // the part of heldBytes that is in response
+	room                      chan struct{} // closed when those fall; nil if nobody waits
 	receiving, sending, ended bool
 	heartbeat                 *time.Timer
 	interval                  time.Duration
@@ -62,36 +58,45 @@ type appendStream struct {
 
 // AppendStream implements [api.LogServer].
 func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
-	ctx, stop := context.WithCancelCause(stream.Context())
-	defer stop(nil)
-	a := &appendStream{Server: s, stream: stream, stop: stop, interrupt: line.Interrupter(ctx), room: make(chan struct{}, 1)}
+	first := new(appendRequest)
+	if err := stream.RecvMsg(first); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return public(err)
+	}
+	if parked := line.Park(stream.Context()); parked != nil {
+		s.serveParked(stream.Context(), parked, first)
+		return nil
+	}
+	return s.serveBlocking(stream, first)
+}
+
+func (a *appendStream) init(s *Server, sender waker) {
+	a.Server, a.sender = s, sender
 	a.heartbeat = time.AfterFunc(time.Hour, func() { a.update(func() { a.beatDue = true }) })
 	a.heartbeat.Stop()
-	receive := func() {
-		err := a.receive(ctx)
-		a.update(func() { a.closing = err })
-	}
-	if a.interrupt != nil {
-		receive()
-	} else {
-		go receive() // Only the handler's return frees a goroutine that waits for gRPC.
-	}
-	<-ctx.Done()
+}
+
+// end stops the heartbeat, and has nothing more sent.
+func (a *appendStream) end() {
 	a.update(func() {
 		a.ended = true
 		a.pace(false)
 	})
-	a.sender.Wait()
+}
+
+// status is what the caller is told of why the stream ended.
+func (a *appendStream) status(ctx context.Context, why error) error {
 	a.mu.Lock()
 	unproven := a.unproven
 	a.mu.Unlock()
-	switch err := context.Cause(ctx); {
-	case errors.Is(err, io.EOF):
+	switch {
+	case errors.Is(why, io.EOF):
 		return nil
 	case unproven != nil:
-		return s.unlessReplaced(stream.Context(), unproven, err)
+		return a.unlessReplaced(ctx, unproven, why)
 	default:
-		return public(err)
+		return public(why)
 	}
 }
 
@@ -101,29 +106,21 @@ func (a *appendStream) update(f func()) {
 	defer a.mu.Unlock()
 	if f(); !a.sending && !a.ended {
 		a.sending = true
-		a.sender.Go(a.send)
+		a.sender.Wake()
 	}
 }
 
-func (a *appendStream) receive(ctx context.Context) error {
-	for {
-		req := new(appendRequest)
-		err := a.stream.RecvMsg(req)
-		if err != nil {
-			return err
-		}
-		a.setReceiving(req)
-		if a.log == nil {
-			err = a.open(ctx, req)
-		}
-		if err == nil {
-			err = a.submit(ctx, req)
-		}
-		a.setReceiving(nil)
-		if err != nil {
-			return err
-		}
+// receive lets a request in, and waits for whatever that takes. No request may follow one that fails.
+func (a *appendStream) receive(ctx context.Context, req *appendRequest) (err error) {
+	a.setReceiving(req)
+	defer a.setReceiving(nil)
+	if a.log == nil {
+		err = a.open(ctx, req)
 	}
+	if err == nil {
+		err = a.submit(ctx, req)
+	}
+	return err
 }
 
 // setReceiving keeps up the heartbeat while a request waits to be let in. It is nil after that.
@@ -131,13 +128,18 @@ func (a *appendStream) setReceiving(req *appendRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.receiving = req != nil; a.receiving {
-		interval := eagerHeartbeat
-		if req.Patient {
-			interval = patientHeartbeat
-		}
-		a.beating, a.interval = a.beating && interval >= a.interval, interval
+		a.adoptInterval(req)
 	}
 	a.pace(false)
+}
+
+// adoptInterval gives the heartbeat the interval that a request asks for. The lock is held.
+func (a *appendStream) adoptInterval(req *appendRequest) {
+	interval := eagerHeartbeat
+	if req.Patient {
+		interval = patientHeartbeat
+	}
+	a.beating, a.interval = a.beating && interval >= a.interval, interval
 }
 
 // pace starts, restarts or stops the heartbeat. The lock is held.
@@ -189,22 +191,47 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	if err != nil {
 		return err
 	}
+	if err := a.budget.acquire(ctx, a.logKey, req.cost()); err != nil {
+		return err
+	}
+	a.Loop.Post(a.accept(req, held))
+	return req.invalid
+}
+
+// trySubmit is [appendStream.receive] for the usual request, which has nothing to wait for.
+// It returns the work for the loop, or nil if it has done nothing.
+func (a *appendStream) trySubmit(req *appendRequest) (work func()) {
+	held, full := a.holding(len(req.records))
+	if full != nil || len(req.records) == 0 || req.invalid != nil || a.needsOwnWriter(req, held) || !a.budget.tryAcquire(a.logKey, req.cost()) {
+		return nil
+	}
+	return a.accept(req, held)
+}
+
+// cost is what the request counts against the budget.
+func (req *appendRequest) cost() (bytes int) {
+	for i := range req.records {
+		bytes += len(req.records[i].Entries) + requestOverhead
+	}
+	return bytes
+}
+
+// accept takes a request that has its share of the budget, behind so many unanswered batches. It returns the work for the loop.
+func (a *appendStream) accept(req *appendRequest, held int) (work func()) {
+	records, cost := req.records, req.cost()
 	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
 	if w.own {
 		terms.settled, terms.pipelineStart = w.next-min(uint64(held), w.next), 0
 	}
-	cost := 0
 	for i := range records {
 		w.stamp(&records[i], terms)
-		cost += len(records[i].Entries) + requestOverhead
-	}
-	if err := a.budget.acquire(ctx, a.logKey, cost); err != nil {
-		return err
 	}
 	a.mu.Lock()
 	a.heldBytes, a.heldBatches = a.heldBytes+cost, a.heldBatches+len(records)
+	a.adoptInterval(req)
+	a.pace(false)
 	a.mu.Unlock()
-	a.Loop.Post(func() {
+	return func() {
 		deleted := a.log.Deleted
 		a.Engine.Gateway.Append(a.log, records, func(answers []writers.Answer, err error) {
 			a.budget.release(a.logKey, cost)
@@ -213,8 +240,7 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 			}
 			a.answer(w, cost, answers, err)
 		})
-	})
-	return req.invalid
+	}
 }
 
 // needsOwnWriter reports whether a caller that sends no tokens is due a new writer.
@@ -230,18 +256,29 @@ func (a *appendStream) needsOwnWriter(req *appendRequest, held int) bool {
 // awaitRoom stops reading while the stream has its share in hand, which pushes back on the client.
 func (a *appendStream) awaitRoom(ctx context.Context, batches int) (held int, err error) {
 	for {
-		a.mu.Lock()
-		held, full := a.heldBatches, a.heldBytes >= streamBudget || a.heldBatches+batches > api.MaxUnanswered
-		a.mu.Unlock()
-		if !full {
+		held, full := a.holding(batches)
+		if full == nil {
 			return held, nil
 		}
 		select {
-		case <-a.room:
+		case <-full:
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
 	}
+}
+
+// holding returns how many batches are unanswered and, if there is no room for more, a channel that says when to look again.
+func (a *appendStream) holding(more int) (held int, full <-chan struct{}) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.heldBytes < streamBudget && a.heldBatches+more <= api.MaxUnanswered {
+		return a.heldBatches, nil
+	}
+	if a.room == nil {
+		a.room = make(chan struct{})
+	}
+	return a.heldBatches, a.room
 }
 
 // answer runs on the loop.
@@ -281,35 +318,16 @@ func (a *appendStream) answer(w *writer, cost int, answers []writers.Answer, err
 	})
 }
 
-// send returns when there is nothing to send, or has ended the stream.
-func (a *appendStream) send() {
-	for {
-		response, end := a.take()
-		if response == nil && end == nil {
-			return
-		}
-		if response != nil {
-			end = cmp.Or(a.stream.Send(response), end)
-			select {
-			case a.room <- struct{}{}:
-			default:
-			}
-		}
-		if end != nil {
-			if a.stop(end); a.interrupt != nil {
-				a.interrupt()
-			}
-			return
-		}
-	}
-}
-
 // take returns what to send next, and why the stream ends after that if it does.
 func (a *appendStream) take() (response *api.AppendStreamResponse, end error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	response, end = a.response, a.failure
 	a.heldBytes, a.heldBatches = a.heldBytes-a.answeredBytes, a.heldBatches-len(response.GetOutcomes())
+	if a.room != nil && response != nil {
+		close(a.room)
+		a.room = nil
+	}
 	if end == nil && a.heldBatches == 0 {
 		end = a.closing
 	}

@@ -1,0 +1,37 @@
+# Append streams without goroutines
+
+**Question.** What does a node spend on 12,000 connections that each append a few times a second, and how much of that can a design avoid?
+**Answer.** A few epoll loops serve every append stream of the direct transport. A stream has a goroutine only while one of its requests must wait.
+**Commits.** `line, server: append streams are served by a few pollers, without goroutines`.
+
+## The problem
+
+[With a goroutine for each connection](crowds.md), 150,000 appends a second only just fitted on one machine, and the heap was allowed to grow by ten times the stacks so that
+collections were rare. The [memory limit](overload.md) then took that room away, and its guard asked every socket for its backlog. The case had become [slower than before](successor.md).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Raise the memory limit, and make the guard cheaper | Not tried. It gives back the old latency at best, which missed the target, and a node must stay under a gigabyte |
+| Start a goroutine whenever a socket is readable | Not tried. It saves the stacks, but keeps a wake-up for each message, and hands appends to the loop one at a time |
+| A library such as gnet or netpoll | Not tried. They bring their own listeners, and this port's handshake and TLS are shared with gRPC |
+| **A few pollers, and a goroutine only to wait** | Chosen |
+
+The call begins as before, in a goroutine, behind the access gate. After the first request the handler *parks* the line: the socket leaves Go's poller for an epoll set, and the call's contexts, headers and buffer are dropped.
+A poller reads every socket that is ready, and posts the round's appends to the loop at once. A second goroutine writes the answers. A request that needs a lookup, a writer or room in a budget pauses its line, and gets a goroutine
+that runs the same code as a gRPC stream does. So there is one append stream with two drivers, and not the second copy that [was feared](lines.md).
+
+TLS needed no code of its own. `crypto/tls` goes on after a temporary error from a read, and the socket beneath it keeps what a write could not send.
+
+A poller with thousands of lines starts its rounds up to 0.4 ms apart. Go's timers are too coarse for that, and its poller would wake a thread for each message meanwhile, so the set lies behind a second epoll instance that is shut while the poller sleeps.
+
+## Measurements
+
+Five nodes and five load processes shared one 32-core machine, whose host was contended. One run each, of the case `crowd`: 60,000 connections at 150,000/s.
+
+| | Before (`083d2c1`) | Parked |
+|---|--:|--:|
+| Latency: p50; p99 (ms) | 1,775; 4,633 | 43; 171 |
+| The nodes' cores | 17.2 | 12.2 |
+| Resident memory that the load added, for each connection (KiB) | 43 | 12 |
