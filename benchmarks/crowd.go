@@ -17,6 +17,11 @@ const crowdProcesses = 5
 
 // startCrowd returns once all the clients are connected and warm. The nth has a share of peak in proportion to 1/n^skew.
 func (r *rig) startCrowd(clients int, skew float64) (*fleet, error) {
+	return r.startCrowdWith(clients, skew, func(int) []string { return nil })
+}
+
+// startCrowdWith gives each process further arguments.
+func (r *rig) startCrowdWith(clients int, skew float64, more func(process int) []string) (*fleet, error) {
 	if err := r.client.CreateLog(r.ctx, logName, &api.Layout{Nodes: rotation(0, 4)}); err != nil {
 		return nil, err
 	}
@@ -26,6 +31,7 @@ func (r *rig) startCrowd(clients int, skew float64) (*fleet, error) {
 			"--sources", fmt.Sprintf("127.0.%d.1,127.0.%[1]d.2", i+1), "--clients", fmt.Sprint(clients / crowdProcesses),
 			"--rate", fmt.Sprint(*rate / crowdProcesses), "--skew", fmt.Sprint(skew), "--cursor", fmt.Sprint("crowd-", i),
 		})
+		each[i] = append(each[i], more(i)...)
 	}
 	each[0] = append(each[0], "--retain", (3 * retain).String()) // It trims for all, as far as their cursors allow.
 	return r.startFleet(2**warmup, each...)

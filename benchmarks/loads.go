@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -24,8 +25,9 @@ type fleet struct {
 }
 
 type loadProcess struct {
-	cmd    *exec.Cmd
-	output bytes.Buffer
+	cmd      *exec.Cmd
+	output   bytes.Buffer
+	commands io.Writer // its standard input
 	// beat is when it last printed a second's figures, which it does as a slot of its timeline ends.
 	beat    atomic.Pointer[time.Time]
 	hasQuit chan struct{}
@@ -43,6 +45,9 @@ func (r *rig) startFleet(warmup time.Duration, each ...[]string) (*fleet, error)
 		p.cmd.Args, p.cmd.Stdout = append(append(p.cmd.Args, r.cluster.ClientFlags()...), args...), &p.output
 		progress, err := p.cmd.StderrPipe()
 		if err != nil {
+			return nil, err
+		}
+		if p.commands, err = p.cmd.StdinPipe(); err != nil {
 			return nil, err
 		}
 		if err := p.cmd.Start(); err != nil {

@@ -33,6 +33,7 @@ type Load struct {
 	writers     []*writer
 	tailClients []*client.Client
 	lookups     lookups
+	steering    steering
 
 	found          violations
 	unacknowledged atomic.Uint64
@@ -183,6 +184,7 @@ func (l *Load) report() {
 func (l *Load) summarize() *Result {
 	r := l.meter.result()
 	r.Unacknowledged, r.Failure = l.unacknowledged.Load(), l.failure
+	l.steering.summarize(r)
 	r.LookupsFailed = l.lookups.failed.Load()
 	r.Violations, r.Examples = l.found.count, l.found.examples
 	for _, log := range l.logs {

@@ -39,6 +39,12 @@ type Config struct {
 	// the rate in proportion to 1/n^Skew.
 	Clients int
 	Skew    float64
+	// Named makes the writers named ones. TokenEach makes an access token for each client, which takes the cluster grant.
+	Named, TokenEach bool
+	// Buffer, if set, is how many bytes the writers may hold unanswered, all together. Each may hold one append in any case.
+	Buffer int
+	// Steered allows [Load.Multiply] and [Load.Reconnect], and counts the bytes that the writers send.
+	Steered bool
 
 	// The load runs for Warmup, which the result leaves out, and then for
 	// Duration, or if that is zero until it is stopped.
@@ -85,7 +91,7 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("name the log to load")
 	case c.Size < headerBytes || c.Size > api.MaxBatchBytes:
 		return c, fmt.Errorf("the size must be from %d to %d bytes", headerBytes, api.MaxBatchBytes)
-	case min(c.Rate, c.TailRate, c.LookupRate, c.Skew) < 0 || min(c.Logs, c.Readers) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
+	case min(c.Rate, c.TailRate, c.LookupRate, c.Skew) < 0 || min(c.Logs, c.Readers, c.Buffer) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
 		return c, errors.New("rates, counts and durations cannot be negative")
 	case c.LookupRate > 0 && c.LookupLog == "" && c.Retain > 0:
 		return c, errors.New("trimming would remove what is to be looked up: name another log for the lookups")

@@ -8,11 +8,19 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/tcp"
 )
+
+// tokenLife is how long the clients' own access tokens outlast the load's planned end, or its start if it has none.
+const tokenLife = 24 * time.Hour
 
 // tailClients is how many connections the tail checks are spread over. Checks
 // that share a connection share requests too.
@@ -34,18 +42,26 @@ func (l *Load) connect(ctx context.Context) error {
 		return err
 	}
 
+	tokens, err := l.makeTokens(ctx, admin)
+	if err != nil {
+		return err
+	}
 	for i, share := range shares(c.Clients, c.Skew) {
-		var opts []client.Option
-		if len(c.Sources) > 0 {
-			opts = append(opts, from(c.Sources[i%len(c.Sources)]))
+		opts := l.dialerOf(i)
+		if c.TokenEach {
+			opts = append(opts, client.WithAccessToken(tokens[i]))
 		}
 		own, err := l.dial(opts...)
 		if err != nil {
 			return err
 		}
 		log := l.logs[i%c.Logs]
+		kind := []client.WriterOption{client.BufferBytes(c.bufferBytes(share))}
+		if c.Named {
+			kind = append(kind, client.Named(l.nameOf(i), 0))
+		}
 		w := &writer{
-			Writer: own.Log(log.Name()).NewWriter(client.BufferBytes(c.bufferBytes(share))),
+			Writer: own.Log(log.Name()).NewWriter(kind...),
 			load:   l, log: log, index: i, number: uint32(len(log.told)), share: share,
 		}
 		l.writers, log.told = append(l.writers, w), append(log.told, &w.told)
@@ -123,11 +139,46 @@ func (l *Load) dialReady(ctx context.Context, n int) (clients []*client.Client, 
 	})
 }
 
-func from(source netip.Addr) client.Option {
-	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), Control: deferPortChoice}
-	return client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", endpoint)
+func (l *Load) nameOf(writer int) string { return fmt.Sprintf("bench-%x-%d", l.id, writer) }
+
+// makeTokens returns an access token for each client, if they are to have their own. Each has its own principal.
+func (l *Load) makeTokens(ctx context.Context, admin *client.Client) ([]string, error) {
+	c := l.config
+	if !c.TokenEach {
+		return nil, nil
+	}
+	tokens := make([]string, c.Clients)
+	return tokens, l.each(ctx, c.Clients, func(ctx context.Context, i int) error {
+		request := &api.CreateAccessTokenRequest{
+			Principal: l.nameOf(i), Grants: []string{"append:" + c.logName(i%c.Logs)}, Ttl: durationpb.New(c.Warmup + c.Duration + tokenLife),
+		}
+		return admin.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+			response, err := api.NewAccessClient(conn).CreateAccessToken(ctx, request)
+			tokens[i] = response.GetText()
+			return err
+		})
 	})
+}
+
+// dialerOf returns the option that makes a writer's connections, unless the load's own options will do.
+func (l *Load) dialerOf(writer int) []client.Option {
+	c, dial := l.config, tcp.Dial
+	if len(c.Sources) > 0 {
+		dial = from(c.Sources[writer%len(c.Sources)])
+	} else if !c.Steered {
+		return nil
+	}
+	if c.Steered {
+		dial = l.steering.track(dial)
+	}
+	return []client.Option{client.WithDialer(dial)}
+}
+
+func from(source netip.Addr) dialFunc {
+	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), Control: deferPortChoice}
+	return func(ctx context.Context, endpoint string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", endpoint)
+	}
 }
 
 // each calls f for 0 to n, some at a time, and returns the first error.

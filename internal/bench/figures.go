@@ -85,6 +85,12 @@ type Result struct {
 	// so when it is large the load measures its own machine.
 	SendDelay Quantiles `json:"send_delay_ms"`
 
+	// These are of a steered load, the warm-up included: how long the writers took to come back after each
+	// cut, the bytes of the entries that they were given, and the bytes that they wrote to their connections.
+	Reconnects   []float64 `json:"reconnects_ms,omitempty"`
+	OfferedBytes uint64    `json:"offered_bytes,omitempty"`
+	WrittenBytes uint64    `json:"written_bytes,omitempty"`
+
 	Started  time.Time `json:"started"`
 	Timeline []Point   `json:"timeline"` // the warm-up included
 }

@@ -51,7 +51,9 @@ func shares(n int, skew float64) []float64 {
 }
 
 func (c Config) bufferBytes(share float64) int {
-	if c.Rate == 0 {
+	if c.Buffer > 0 {
+		return int(share * float64(c.Buffer))
+	} else if c.Rate == 0 {
 		return int(share * unpacedBufferBytes)
 	}
 	return max(int(share*pacedBufferBytes), 128<<10)
@@ -118,14 +120,17 @@ func (l *Load) pace(ctx context.Context, writers []*writer) error {
 	}
 	from := newSource(l.config.Size, l.config.Mixed)
 	return schedule{rate: share * l.config.Rate, burst: l.config.Burst, end: l.end}.pace(ctx, l.meter, func(due time.Duration) {
-		i, _ := slices.BinarySearch(upTo, rand.Float64()*share)
-		w := writers[i]
-		// A refused append's sequence number is used again, so it would show as a
-		// duplicate if it landed.
-		if w.TrySend(w.prepare(from, due)) == nil {
-			w.sent++
-		} else {
-			l.meter.refuse(due)
+		for range 1 + l.steering.extra.Load() {
+			i, _ := slices.BinarySearch(upTo, rand.Float64()*share)
+			w := writers[i]
+			// A refused append's sequence number is used again, so it would show as a
+			// duplicate if it landed.
+			batch, done := w.prepare(from, due)
+			if w.TrySend(batch, done) != nil {
+				l.meter.refuse(due)
+			} else if w.sent++; l.config.Steered {
+				l.steering.offered.Add(uint64(len(batch.Entries[0])))
+			}
 		}
 	})
 }

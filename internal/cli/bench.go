@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -38,9 +39,9 @@ finish.`,
 	}
 	config := bench.Config{Layout: addLayoutFlags(cmd, "protocol")}
 	var (
-		size     byteSize
-		sources  []string
-		onlyGRPC bool
+		size, buffer byteSize
+		sources      []string
+		onlyGRPC     bool
 	)
 	f := cmd.Flags()
 	f.StringVar(&config.Log, "log", "bench", "the `name` of the log")
@@ -53,6 +54,10 @@ finish.`,
 	f.DurationVar(&config.Warmup, "warmup", 0, "how long to run before measuring")
 	f.IntVar(&config.Clients, "clients", 0, "how many writers, each with its own connection (default one for each log)")
 	f.Float64Var(&config.Skew, "skew", 0, "give the nth client a share of the rate in proportion to 1/n^skew")
+	f.BoolVar(&config.Named, "named", false, "use named writers")
+	f.BoolVar(&config.TokenEach, "token-each", false, "make an access token for each client, which expires a day later")
+	f.Var(&buffer, "buffer", "what the writers may hold unanswered, all together (default 512MiB, or 32MiB with --rate 0)")
+	f.BoolVar(&config.Steered, "commands", false, "obey lines of standard input: 'times N' multiplies the rate, and 'reconnect' cuts every writer's connection")
 	f.StringSliceVar(&sources, "sources", nil, "local `addresses` that the clients connect from, in turn")
 	f.IntVar(&config.Readers, "readers", 0, "how many readers follow each log")
 	f.DurationVar(&config.Behind, "behind", 0, "have the readers replay what is at least this old, instead of following")
@@ -74,6 +79,7 @@ finish.`,
 		}
 		config.Options = options
 		config.Endpoints, config.Timeout, config.Size = flags.endpoints, flags.timeout, int(size)
+		config.Buffer = int(buffer)
 		for _, text := range sources {
 			source, err := netip.ParseAddr(text)
 			if err != nil {
@@ -100,6 +106,9 @@ finish.`,
 			return flags.explain(ctx, err)
 		}
 		defer context.AfterFunc(cmd.Context(), load.Stop)()
+		if config.Steered {
+			go steer(ctx, cmd, load) // A read of standard input cannot be interrupted, so this ends with the process.
+		}
 
 		result, err := load.Wait()
 		if err != nil {
@@ -110,6 +119,20 @@ finish.`,
 		return errors.Join(err, flags.print(cmd, result, func(w io.Writer) { printBench(w, config, result) }))
 	}
 	return cmd
+}
+
+// steer carries out the commands of --commands.
+func steer(ctx context.Context, cmd *cobra.Command, load *bench.Load) {
+	for lines := bufio.NewScanner(cmd.InOrStdin()); lines.Scan(); {
+		var times int
+		if _, err := fmt.Sscanf(lines.Text(), "times %d", &times); err == nil && times >= 0 {
+			load.Multiply(times)
+		} else if lines.Text() != "reconnect" {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%q is neither 'times N' nor 'reconnect'\n", lines.Text())
+		} else if err := load.Reconnect(ctx); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "reconnect:", err)
+		}
+	}
 }
 
 func printProgress(w io.Writer, f bench.Figures) {
@@ -138,6 +161,9 @@ func printBench(w io.Writer, config bench.Config, r *bench.Result) {
 	}
 	if config.LookupRate > 0 {
 		fmt.Fprintf(w, "lookups\t%.0f/s, %d failed  %s\n", r.LookupsPerSecond, r.LookupsFailed, r.LookupLatency)
+	}
+	for _, took := range r.Reconnects {
+		fmt.Fprintf(w, "all reconnected\t%.0f ms\n", took)
 	}
 	row(w, "refused", r.Refused)
 	row(w, "unacknowledged", r.Unacknowledged)
