@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/pipeline"
 )
 
 func TestTailLeavesAFrozenNode(t *testing.T) {
@@ -41,7 +42,7 @@ func TestTailSharesOnlyChecksThatStartLater(t *testing.T) {
 			}
 		})
 	}
-	for i := range int64(maxTailChecks) {
+	for i := range int64(pipeline.MaxOut) {
 		wantAtLeast(0)
 		eventually(t, "the check has read the tail", func() bool { return f.nodes[0].tails.Load() == i+1 })
 	}
@@ -56,7 +57,7 @@ func TestTailSharesOnlyChecksThatStartLater(t *testing.T) {
 	})
 	slow.open()
 	callers.Wait()
-	if checks := f.nodes[0].tails.Load(); checks != maxTailChecks+1 {
+	if checks := f.nodes[0].tails.Load(); checks != pipeline.MaxOut+1 {
 		t.Errorf("made %d checks", checks)
 	}
 }

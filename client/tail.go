@@ -3,21 +3,20 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/pipeline"
 )
-
-// maxTailChecks is how many checks of one log run at once. With only one, a
-// caller would usually sit out most of a round trip before its own began.
-const maxTailChecks = 2
 
 // tailChecks lets callers share tail checks. A caller only ever joins one that
 // has not started: an earlier one could miss an append that it must cover.
 type tailChecks struct {
 	mu      sync.Mutex
-	running int
+	pacer   pipeline.Pacer
+	delayed bool       // the next check has a timer
 	next    *tailCheck // not started; nil if nobody is waiting
 }
 
@@ -62,11 +61,8 @@ func (l *Log) joinTailCheck(done func(uint64, error)) (*tailCheck, error) {
 	t := &l.checks
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.running < maxTailChecks {
-		if !l.client.spawn(l.runTailChecks) {
-			return nil, ErrClosed
-		}
-		t.running++
+	if l.client.ctx.Err() != nil {
+		return nil, ErrClosed
 	}
 	if t.next == nil {
 		t.next = &tailCheck{done: make(chan struct{})}
@@ -75,7 +71,9 @@ func (l *Log) joinTailCheck(done func(uint64, error)) (*tailCheck, error) {
 	if t.next.callers++; done != nil {
 		t.next.callbacks = append(t.next.callbacks, done)
 	}
-	return t.next, nil
+	check := t.next
+	l.startTailCheck()
+	return check, nil
 }
 
 func (l *Log) checkTail(ctx context.Context) (*api.TailResponse, error) {
@@ -100,26 +98,43 @@ func (l *Log) checkTail(ctx context.Context) (*api.TailResponse, error) {
 	return nil, l.client.gaveUp(ctx)
 }
 
-func (l *Log) runTailChecks() {
+// startTailCheck starts the next check as soon as the pacer allows. The caller holds the lock.
+func (l *Log) startTailCheck() {
 	t := &l.checks
-	for {
-		t.mu.Lock()
+	switch delay, ok := t.pacer.Delay(time.Now()); {
+	case t.next == nil || !ok:
+	case delay == 0:
 		check := t.next
 		t.next = nil
-		if check == nil {
-			t.running--
-			t.mu.Unlock()
-			return
+		t.pacer.Start(time.Now())
+		if run := func() { l.runTailCheck(check) }; !l.client.spawn(run) {
+			go run() // It fails at once, and tells its callers.
 		}
-		t.mu.Unlock()
-
-		check.response, check.err = query(check.ctx, l.client, func(ctx context.Context, to *conn) (*api.TailResponse, error) {
-			return api.NewLogClient(to).Tail(ctx, &api.TailRequest{Log: l.name})
+	case !t.delayed:
+		t.delayed = true
+		time.AfterFunc(delay, func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.delayed = false
+			l.startTailCheck()
 		})
-		check.cancel()
-		close(check.done)
-		for _, done := range check.callbacks {
-			done(check.response.GetTail(), check.err)
-		}
+	}
+}
+
+func (l *Log) runTailCheck(check *tailCheck) {
+	began := time.Now()
+	check.response, check.err = query(check.ctx, l.client, func(ctx context.Context, to *conn) (*api.TailResponse, error) {
+		return api.NewLogClient(to).Tail(ctx, &api.TailRequest{Log: l.name})
+	})
+	t := &l.checks
+	t.mu.Lock()
+	t.pacer.End(time.Since(began))
+	l.startTailCheck()
+	t.mu.Unlock()
+
+	check.cancel()
+	close(check.done)
+	for _, done := range check.callbacks {
+		done(check.response.GetTail(), check.err)
 	}
 }

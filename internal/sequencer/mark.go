@@ -70,12 +70,23 @@ func (s *Sequencer) check() {
 		s.answer(s.checks, s.deposed)
 		s.checks = nil
 	}
-	if s.checking || len(s.checks) == 0 || s.Started.IsZero() {
+	delay, ok := s.rounds.Delay(s.host.Now())
+	if !ok || len(s.checks) == 0 || s.Started.IsZero() {
 		return
 	}
-	s.checking = true
+	if delay > 0 {
+		if !s.roundDelayed {
+			s.roundDelayed = true
+			s.host.After(delay, func() {
+				s.roundDelayed = false
+				s.check()
+			})
+		}
+		return
+	}
+	s.rounds.Start(s.host.Now())
 	s.host.Go(func(t *loop.Task) {
-		round := s.checks
+		round, began := s.checks, t.Now()
 		s.checks = nil
 		err := s.protocol.CheckOpen(t, s.Segment.Placement)
 		if errors.Is(err, loglet.ErrSealed) {
@@ -83,7 +94,7 @@ func (s *Sequencer) check() {
 		}
 		// A segment that was closed here can be succeeded while its loglet is still open.
 		s.answer(round, errors.Join(err, s.deposed))
-		s.checking = false
+		s.rounds.End(t.Since(began))
 		s.check()
 	})
 }

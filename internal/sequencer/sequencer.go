@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/pipeline"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/window"
 	"github.com/switchyard-log/switchyard/internal/writers"
@@ -86,9 +87,10 @@ type Sequencer struct {
 	partOut         bool
 	checkpointBytes uint64
 
-	followers []*follower
-	checks    []func(*Tail, error) // waiting for the next round
-	checking  bool
+	followers    []*follower
+	checks       []func(*Tail, error) // waiting for the next round
+	rounds       pipeline.Pacer
+	roundDelayed bool // the next round has a timer
 
 	// Err says why the sequencer stopped, and Stopped when.
 	Err     error

@@ -1,0 +1,21 @@
+# Tail checks share overlapping rounds
+
+**Question.** Why did a tail check through a gateway take 4.8 round trips, when its messages need three?
+**Answer.** It waited for the round in progress at each of three places. Now up to 32 rounds are out, a sixteenth of a round apart.
+**Commits.** `pipeline: tail checks share rounds that overlap`.
+
+A check may share only a round that starts after it arrived, or it could miss an append. The gateway had one question out, which takes two round trips, and the sequencer
+one round, which takes one. The Go client had two. Under load a check therefore waited, on average, for half of a round at each.
+
+| Option | Mean wait for a round | Messages |
+|---|---|---|
+| One round at a time | Half a round | Fewest |
+| A round for each check | None | Grow with the load, without bound |
+| A fixed number of rounds, started as soon as one is free | Nearly half a round, since they start in a bunch and end in a bunch | Bounded |
+| **Rounds spaced by a sixteenth of the last one's time, and at least 500 µs** | A thirty-second of a round | At most 2,000 rounds a second |
+
+The table is arithmetic; only the first and the last were built. One [pacer](../internal/pipeline/pipeline.go) serves the client, the gateway and the sequencer. A round
+always starts at once when none is out, so on one machine, where a round takes less than the gap, nothing changes.
+
+In the simulator, with a round trip of 40 ms and 770 checks a second over three gateways, a check takes 3.07 to 3.09 round trips, counting one for the client's own.
+The client's pacing adds up to 0.1, which the simulator does not see. The Python client makes a call for each check, and waits for none.
