@@ -903,7 +903,11 @@ type ReadResponse struct {
 	// which it ends. Give it as `to` when resuming, or the tail is taken anew.
 	End *uint64 `protobuf:"varint,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	// They describe all the entries here, in order.
-	Spans         []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Advice to a follower of a busy log: the endpoints of nodes that have more room
+	// for it, best first. A client should resume at the first that it may use. This
+	// stream goes on meanwhile, and for good if the client stays.
+	MoveTo        []string `protobuf:"bytes,6,rep,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +973,13 @@ func (x *ReadResponse) GetEnd() uint64 {
 func (x *ReadResponse) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetMoveTo() []string {
+	if x != nil {
+		return x.MoveTo
 	}
 	return nil
 }
@@ -1849,13 +1860,14 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_lastB\b\n" +
-	"\x06_limit\"\xa5\x01\n" +
+	"\x06_limit\"\xbe\x01\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x15\n" +
 	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01\x12)\n" +
-	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spansB\x06\n" +
+	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spans\x12\x17\n" +
+	"\amove_to\x18\x06 \x03(\tR\x06moveToB\x06\n" +
 	"\x04_end\"\xc2\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12.\n" +

@@ -56,6 +56,8 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Filling early](early-fill.md) | A swap could be 2 ms shorter, but would leak data |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
 | [Separate machines](separate-machines.md) | What changes when links cost something, and power really goes |
+| [The readers' tree](readers-tree.md) | Nodes feed each other, and readers move to the leaves |
+| [Tail rounds](tail-rounds.md) | Several rounds are out at once, evenly spaced |
 | [Slow machines](slow-machines.md) | Telling a slow sequencer from a slow replica, and from too much load |
 | [Silence](silence.md) | How long to wait for a sequencer that has stopped answering |
 

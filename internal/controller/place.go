@@ -43,7 +43,7 @@ func (c *Controller) fitness(name string) fitness {
 		return unwell
 	case c.Since(c.penalty(name).last) < probation:
 		return onProbation
-	case c.offencesOf(name).serving(c.Now()):
+	case c.offencesOf(name).serving(c.Now()) || p.Lagging:
 		return distrusted
 	}
 	return fit
@@ -69,6 +69,8 @@ type Candidate struct {
 	Zone string
 	Free uint64
 	Load int
+	// Followers is how many readers of busy logs it feeds.
+	Followers int
 
 	fitness fitness
 }
@@ -85,7 +87,10 @@ func (c *Controller) Candidates(preferred ...string) []Candidate {
 	var all []Candidate
 	for _, n := range c.logs.Store.Nodes() {
 		p := c.peers.Get(n.Name)
-		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, c.fitness(n.Name)}
+		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, 0, c.fitness(n.Name)}
+		for _, n := range p.Followers {
+			candidate.Followers += max(0, n)
+		}
 		if p.Up {
 			candidate.Run, candidate.Disk = p.Run, p.Disk
 		}
@@ -117,6 +122,10 @@ func (c *Controller) crowded(p loglet.Placement) bool {
 	return zones.Crowded(own, spares) >= 0 || slices.ContainsFunc(p.Children, c.crowded)
 }
 
+// A node that feeds a busy log's readers would have to send them away to make room for a replica's traffic. So it
+// is drawn this much less often for each. That is still now and then, after which its disk fills like the others.
+const followerWeight = 50
+
 // rank puts first the nodes that work. It orders them so as to spread over zones, then by
 // penalty, and then by a draw that favours free space and a light load.
 //
@@ -126,7 +135,7 @@ func (c *Controller) crowded(p loglet.Placement) bool {
 func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate {
 	draws, taken := map[string]float64{}, map[string]int{}
 	for _, n := range nodes {
-		draws[n.Node] = random.ExpFloat64() * math.Sqrt(float64(1+n.Load)) / math.Pow(float64(1+n.Free), 2)
+		draws[n.Node] = random.ExpFloat64() * math.Sqrt(float64(1+n.Load)) * float64(1+followerWeight*n.Followers) / math.Pow(float64(1+n.Free), 2)
 	}
 	preference := func(n Candidate) int {
 		if i := slices.Index(preferred, n.Node); i >= 0 && n.fitness != down {

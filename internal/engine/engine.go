@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/controller"
 	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/feed"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/metastore"
@@ -56,6 +57,7 @@ type Engine struct {
 	Store      *metastore.Store
 	Logs       *virtuallog.Logs
 	Sequencers *sequencer.Host
+	Feeds      *feed.Feeds
 	Gateway    *gateway.Gateway
 	Controller *controller.Controller
 	Keeper     *keeper.Keeper
@@ -86,7 +88,8 @@ func New(config Config) *Engine {
 	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Source{Endpoint: endpoint, Peers: e.Peers})
 	// Each of these hears of a change to a chain after those above it.
 	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, e.Peers, config.Limits)
-	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers)
+	e.Feeds = feed.New(endpoint, e.Logs, e.Peers, config.Logger)
+	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Feeds)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
 	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
 	e.Notebook = rebuild.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
@@ -185,6 +188,7 @@ func (e *Engine) report() peers.Report {
 		Run: e.Run, Disk: e.config.Self.Disk, Free: health.Free, Used: health.Used,
 		Load: e.Sequencers.Load(), Strained: e.Controller.Strained(), Draining: e.draining,
 	}
+	e.Feeds.Report(&report)
 	e.disk.judge(&report, e.Now(), health, e.Peers.All())
 	return report
 }

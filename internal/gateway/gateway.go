@@ -11,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/feed"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
@@ -27,6 +28,7 @@ const patience = 5 * time.Second
 type Gateway struct {
 	endpoint *rpc.Endpoint
 	peers    *peers.Table
+	feeds    *feed.Feeds
 	doors    map[*virtuallog.Log]*door
 	traffic  Traffic
 	readers  list.List // of *Reader
@@ -46,8 +48,8 @@ type door struct {
 }
 
 // New returns a node's gateway.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table) *Gateway {
-	g := &Gateway{endpoint: e, peers: peers, doors: map[*virtuallog.Log]*door{}}
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, feeds *feed.Feeds) *Gateway {
+	g := &Gateway{endpoint: e, peers: peers, feeds: feeds, doors: map[*virtuallog.Log]*door{}}
 	logs.OnChange(func(log *virtuallog.Log) {
 		if d := g.doors[log]; d != nil {
 			d.outbox.chainChanged()

@@ -40,6 +40,8 @@ type Chunk struct {
 	// LogID is set in the first chunk of a read, and so is End unless the read follows.
 	LogID uint64
 	End   *batch.Position
+	// MoveTo, if set, has the addresses of nodes with more room for a follower, best first.
+	MoveTo []string
 }
 
 // chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
@@ -75,6 +77,15 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	from, more, err := begin(t, log, r, from, to, yield)
 	if to = r.limited(from, to); !more || from >= to {
 		return err
+	}
+	if r.Follow {
+		follower, deliver := g.feeds.Follow(log, from), yield
+		defer follower.Leave()
+		yield = func(c Chunk) bool {
+			defer follower.Reached(c.Position + batch.Position(c.Count))
+			c.MoveTo = follower.Advice()
+			return deliver(c)
+		}
 	}
 	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Evict: r.Evict}); ; {
 		err := stream(t, log, &from, reading, yield)

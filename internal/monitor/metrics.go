@@ -37,6 +37,8 @@ var (
 	tailChecks    = counter("tail_checks_total", "Tail checks asked of this node's gateway.")
 	readEntries   = counter("read_entries_total", "Entries given to readers.")
 	readBytes     = counter("read_bytes_total", "Bytes given to readers.")
+	peerSent      = counter("peer_sent_bytes_total", "Bytes sent to other nodes, but for the embedded etcd's.")
+	peerReceived  = counter("peer_received_bytes_total", "Bytes received from other nodes, but for the embedded etcd's.")
 	connections   = gauge("connections", "Open connections of clients, by gRPC or by line.")
 	readers       = gauge("readers", "Reads in progress.")
 
@@ -152,6 +154,8 @@ func (m *Monitor) sampleGateway() (s sample) {
 	add(&s, tailChecks, t.TailChecks)
 	add(&s, readEntries, t.ReadEntries)
 	add(&s, readBytes, t.ReadBytes)
+	add(&s, peerSent, m.server.Engine.Sent)
+	add(&s, peerReceived, m.server.Engine.Received)
 
 	buckets, count := map[float64]uint64{}, uint64(0)
 	for i, n := range t.Waits {

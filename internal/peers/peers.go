@@ -36,6 +36,9 @@ type Report struct {
 	FailedFor, Fsync time.Duration
 	// Strained is set if its sequencers have lately had more to send than it could.
 	Strained bool
+	// Followers is how many readers it feeds with each busy log, by the log's ID. Lagging is set if it has lately failed to keep up with that.
+	Followers map[uint64]int `cbor:",omitempty"`
+	Lagging   bool           `cbor:",omitempty"`
 	// Draining is set once it has been told to stop.
 	Draining bool
 	// Unreachable names the nodes that it takes to be down.
@@ -62,7 +65,7 @@ const (
 // A ping names the nodes that its sender takes to be down, so that the receiver checks on them too.
 type pingRequest struct {
 	Unreachable []string `cbor:",omitempty"`
-	// News is set if the sender's disk has changed its state, so that the receiver asks at once.
+	// News is set if the sender's report has changed in a way that cannot wait, so that the receiver asks at once.
 	News bool `cbor:",omitempty"`
 }
 
@@ -238,14 +241,14 @@ func (t *Table) ownReport() *Report {
 	report.Unreachable = t.unreachable()
 	if report.DiskState != t.announced {
 		t.announced = report.DiskState
-		t.endpoint.Soon(t.announce)
+		t.endpoint.Soon(t.Announce)
 	}
 	return &report
 }
 
-// announce tells every node to ask for a new report. A gateway that pings this node only twice
+// Announce tells every node to ask for a new report. A gateway that pings this node only twice
 // a second would otherwise go on sending appends to a full disk until its reserve was gone.
-func (t *Table) announce() {
+func (t *Table) Announce() {
 	for _, p := range t.peers {
 		if p.Name == t.endpoint.Name {
 			t.ping(p)

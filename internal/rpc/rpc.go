@@ -24,6 +24,8 @@ const (
 	Control Lane = iota
 	Stream
 	Bulk
+	// Feed carries committed batches to the nodes whose clients follow a log.
+	Feed
 	Lanes = iota
 )
 
@@ -54,6 +56,15 @@ func (f Frame) Parse() (kind byte, call uint64, name, body []byte) {
 	return f.Head[0], binary.LittleEndian.Uint64(f.Head[1:]), rest[:f.Head[9]], rest[f.Head[9]:]
 }
 
+// Size is that of the head and the blobs together.
+func (f Frame) Size() int {
+	size := len(f.Head)
+	for _, blob := range f.Blobs {
+		size += len(blob)
+	}
+	return size
+}
+
 // A Transport carries frames to other nodes, without blocking.
 type Transport interface {
 	Send(to string, f Frame)
@@ -67,6 +78,8 @@ type Endpoint struct {
 	*loop.Loop
 	// Name is the name of this node.
 	Name string
+	// Sent and Received count the bytes of the frames to and from other nodes.
+	Sent, Received uint64
 
 	transport Transport
 	handlers  map[string]func(from string, call uint64, body []byte, blobs [][]byte)
@@ -94,6 +107,7 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 
 // Receive takes a frame from the transport. It drops one that makes no sense.
 func (e *Endpoint) Receive(from string, f Frame) {
+	e.Received += uint64(f.Size())
 	kind, id, name, body := f.Parse()
 	if kind == kindRequest {
 		if handle, ok := e.handlers[string(name)]; ok {
@@ -121,8 +135,13 @@ func (e *Endpoint) Broken(node string) {
 	}
 }
 
+func (e *Endpoint) send(to string, f Frame) {
+	e.Sent += uint64(f.Size())
+	e.transport.Send(to, f)
+}
+
 func (e *Endpoint) fail(to string, call uint64, err error) {
-	e.transport.Send(to, Frame{Head: append(head(kindFailure, call, ""), err.Error()...)})
+	e.send(to, Frame{Head: append(head(kindFailure, call, ""), err.Error()...)})
 }
 
 func head(kind byte, call uint64, name string) []byte {
@@ -168,7 +187,7 @@ func (m Method[Req, Resp]) Handle(e *Endpoint, h Handler[Req, Resp]) {
 			if err != nil {
 				e.fail(from, call, err)
 			} else {
-				e.transport.Send(from, m.frame(head(kindReply, call, ""), resp))
+				e.send(from, m.frame(head(kindReply, call, ""), resp))
 			}
 		})
 	}
@@ -207,7 +226,7 @@ func (m Method[Req, Resp]) Go(e *Endpoint, to string, req *Req, timeout time.Dur
 		}
 	}}
 	if to != e.Name {
-		e.transport.Send(to, m.frame(head(kindRequest, id, m.Name), req))
+		e.send(to, m.frame(head(kindRequest, id, m.Name), req))
 		return
 	}
 	e.Soon(func() {

@@ -60,6 +60,7 @@ const (
 	responsePosition = 2
 	responseLogID    = 3
 	responseEnd      = 4
+	responseMoveTo   = 6
 	responseSpans    = 5
 
 	spanCount, spanTime, spanFence, spanGeneration, spanBatchStart, spanBatchSize = 1, 2, 3, 4, 5, 6
@@ -97,6 +98,11 @@ func (r *readResponse) encode() mem.BufferSlice {
 	}
 	if c.End != nil {
 		numbers = appendNumber(numbers, responseEnd, uint64(*c.End))
+	}
+	for _, endpoint := range c.MoveTo {
+		if len(numbers)+len(endpoint) < trailerBytes/2 { // The last choices matter least.
+			numbers = protowire.AppendString(protowire.AppendTag(numbers, responseMoveTo, protowire.BytesType), endpoint)
+		}
 	}
 	for i := range c.Spans {
 		numbers = appendSpan(numbers, &c.Spans[i])

@@ -21,7 +21,10 @@ import (
 // forever is a patience that outlasts any run.
 const forever = time.Hour
 
-var errDown = errors.New("the node is down")
+var (
+	errDown  = errors.New("the node is down")
+	errMoved = errors.New("the reader has moved to another node")
+)
 
 // A client makes calls on one log, as package server would for it, and records them.
 // Its methods run on the outside process.
@@ -117,6 +120,11 @@ func owe[T any](t *loop.Task, n *node, start func(*virtuallog.Log, func(T, error
 
 // read reads a range, and keeps next at the position that is due.
 func (c *client) read(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position) error {
+	return c.readOrMove(t, m, r, patience, next, func([]string) bool { return false })
+}
+
+// readOrMove is read, which ends early if moves takes the node's advice.
+func (c *client) readOrMove(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position, moves func(to []string) bool) error {
 	request := &api.ReadRequest{From: (*uint64)(r.From), To: (*uint64)(r.To), Last: r.Last, Limit: r.Limit, Follow: r.Follow}
 	if r.Since != nil {
 		request.Since = timestamppb.New(r.Since.UTC())
@@ -137,8 +145,17 @@ func (c *client) read(t *loop.Task, m *machine, r gateway.Range, patience time.D
 			for _, piece := range chunk.Pieces {
 				entries = slices.AppendSeq(entries, piece.All())
 			}
+			if m.link != nil {
+				t.Sleep(m.link.carry(c.now, chunk.Bytes))
+			}
+			if !listening {
+				return nil, nil
+			}
 			c.record.Got(id, c.now, uint64(chunk.Position), entries, c.describe(chunk.Spans))
 			*next = chunk.Position + batch.Position(len(entries))
+			if moves(chunk.MoveTo) {
+				return nil, errMoved
+			}
 		}
 		return nil, nil
 	})
@@ -154,6 +171,7 @@ type follower struct {
 	machine *machine
 	next    batch.Position
 	task    *loop.Task
+	moves   int
 }
 
 func (c *client) follow(m *machine) *follower {
@@ -162,6 +180,28 @@ func (c *client) follow(m *machine) *follower {
 		for {
 			_ = c.read(t, m, gateway.Range{From: new(f.next), Follow: true}, forever, &f.next)
 			t.Sleep(10 * time.Millisecond)
+		}
+	})
+	return f
+}
+
+// roam is follow for a reader that moves when it is advised to, among the machines that it may use.
+func (c *client) roam(m *machine, mayUse func(*machine) bool) *follower {
+	f := &follower{machine: m}
+	moves := func(to []string) bool {
+		i := slices.IndexFunc(to, func(address string) bool { return mayUse(c.machine(address)) })
+		if i >= 0 {
+			f.machine = c.machine(to[i])
+			f.moves++
+			c.reach(ReaderMoved)
+		}
+		return i >= 0
+	}
+	f.task = c.outside.loop.Go(func(t *loop.Task) {
+		for {
+			if c.readOrMove(t, f.machine, gateway.Range{From: new(f.next), Follow: true}, forever, &f.next, moves) != errMoved {
+				t.Sleep(10 * time.Millisecond)
+			}
 		}
 	})
 	return f

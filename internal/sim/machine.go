@@ -29,6 +29,8 @@ type machine struct {
 	// A machine that is powered refuses connections while no node runs. Any other is silent.
 	powered bool
 	node    *node
+	// link, if set, limits what it sends to other nodes and to readers.
+	link *link
 	// lossy is set once its disk has lost something that it had synced.
 	lossy bool
 	// clockError is how wrong the wall clock of its next node will be.
@@ -133,6 +135,9 @@ func (m *machine) start() {
 	})
 	if w.plan.ReaderBytes > 0 {
 		n.engine.Logs.LimitReaders(w.plan.ReaderBytes)
+	}
+	if w.plan.Trees {
+		n.engine.Feeds.BusyRate = 0
 	}
 	w.audit.watchMirror(n)
 	n.loop.Go(func(t *loop.Task) {

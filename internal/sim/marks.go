@@ -68,6 +68,7 @@ var (
 	Overtaken     = mark("a reader was refused what had been trimmed")
 	NoRoom        = mark("a gateway refused an append")
 	Evicted       = mark("a reader that had stalled was evicted")
+	ReaderMoved   = mark("a follower moved to a node with more room")
 	GaveUp        = mark("a gateway gave up")
 
 	RebuiltFromBackup = mark("the logs went on after a restore from an old backup")

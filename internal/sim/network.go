@@ -34,6 +34,18 @@ type route struct {
 	lane     rpc.Lane
 }
 
+// A link sends so many bytes a second, one payload after another.
+type link struct {
+	rate int
+	free time.Duration // when it has sent all that it was given
+}
+
+// carry returns how long it is until some more bytes have been sent.
+func (l *link) carry(now time.Duration, bytes int) time.Duration {
+	l.free = max(l.free, now) + time.Duration(bytes)*time.Second/time.Duration(l.rate)
+	return l.free - now
+}
+
 // A rule sees each message as it is sent, and may take it out of the network.
 type rule struct{ takes func(*message) bool }
 
@@ -62,7 +74,11 @@ func (n *network) send(m *message) {
 		last = new(time.Duration)
 		n.links[r] = last
 	}
-	*last = max(*last, n.w.now+n.w.around(n.w.plan.Latency))
+	delay := n.w.around(n.w.plan.Latency)
+	if from := n.w.machine(m.from); len(m.frame.Blobs) > 0 && from != nil && from.link != nil {
+		delay += from.link.carry(n.w.now, m.frame.Size())
+	}
+	*last = max(*last, n.w.now+delay)
 	n.deliverAfter(*last-n.w.now, m)
 }
 

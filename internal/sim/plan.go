@@ -36,6 +36,8 @@ type plan struct {
 	// GreedGap is for bursts of single reads, and for reads that stall. ReaderBytes, if set, is the size of each pool for readers.
 	GreedGap    time.Duration
 	ReaderBytes int
+	// Trees is set if every log counts as busy, so that nodes feed each other and followers are sent from node to node.
+	Trees bool
 	// Aim is the share of faults that wait for a step of a handover.
 	Aim float64
 	// Vouching is unset in a run in which no disk is ever vouched for.
@@ -102,6 +104,7 @@ func drawPlan(random *rand.Rand) plan {
 		}
 	}
 	p.Restores = pick(d, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2)
+	p.Trees = d.chance(0.4)
 	return p
 }
 

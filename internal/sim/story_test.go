@@ -37,6 +37,8 @@ type setting struct {
 	limits          writers.Limits
 	// large is set for a story that is too slow to tell more than once.
 	large bool
+	// trees is as in a plan.
+	trees bool
 }
 
 // tell runs a script with several seeds, which vary its timing.
@@ -47,7 +49,10 @@ func tell(t *testing.T, in setting, script func(*story)) {
 	}
 	p := plan{
 		Nodes: max(3, in.nodes), Zones: in.zones, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
-		Vouching: true, Scrutiny: 1,
+		Trees: in.trees, Vouching: true, Scrutiny: 1,
+	}
+	if in.trees {
+		p.Scrutiny = 0.02 // Each check reads the whole segment, and these stories have thousands of commits.
 	}
 	for seed := range uint64(3) {
 		var trace bytes.Buffer

@@ -18,6 +18,8 @@ const (
 	// readPatience is how long a reader is kept waiting on failures, before it is
 	// told to try another node.
 	readPatience = 3 * time.Second
+	// A node that is fed asks the sequencer for the commit point only to notice when the feed has stopped, so it pauses between questions.
+	fedPollPause = 10 * time.Millisecond
 )
 
 // A Log is one log, as one node sees it.
@@ -89,6 +91,20 @@ func (l *Log) Publish(segment uint64, mark batch.Edge) {
 	}
 }
 
+// Deliver takes consecutive batches of the segment with that ID, which are checked and committed.
+func (l *Log) Deliver(segment uint64, batches []batch.Batch) {
+	l.logs.cache.add(segment, batches)
+	l.Publish(segment, batches[len(batches)-1].End())
+}
+
+// Cached returns the first batches of a committed range of the segment with that ID, as far as they are in memory.
+func (l *Log) Cached(segment uint64, r loglet.Range) []batch.Batch {
+	return l.logs.cache.get(segment, r)
+}
+
+// AwaitChange waits until the commit point or the chain may have changed. It asks nobody.
+func (l *Log) AwaitChange(t *loop.Task) { l.advanced.Wait(t) }
+
 // Progress notes that the sequencer has served this node.
 func (l *Log) Progress() { l.troubleFrom = time.Time{} }
 
@@ -133,14 +149,19 @@ func (l *Log) awaitMore(t *loop.Task) error {
 	if l.Deleted {
 		return l.Gone()
 	}
-	if !l.poll.Running() {
-		l.poll = l.logs.Go(l.pollMark)
-	}
+	l.Poll()
 	l.advanced.Wait(t)
 	if l.Troubled() > readPatience {
 		return api.Errorf(api.Error_UNKNOWN, "this node cannot follow the sequencer of log %q", l.Name())
 	}
 	return nil
+}
+
+// Poll asks the sequencer for a later commit point, unless this node is doing so already.
+func (l *Log) Poll() {
+	if !l.poll.Running() {
+		l.poll = l.logs.Go(l.pollMark)
+	}
 }
 
 func (l *Log) pollMark(t *loop.Task) {
@@ -154,6 +175,9 @@ func (l *Log) pollMark(t *loop.Task) {
 	}
 	l.Progress()
 	l.Publish(open, mark)
+	if l.logs.Feeder != nil {
+		t.Sleep(fedPollPause)
+	}
 }
 
 // Seal seals a segment's loglet and returns an end for it. It is only a

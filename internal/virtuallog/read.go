@@ -73,6 +73,7 @@ type scan struct {
 	*Log
 	Reading
 	critical bool
+	pooled   bool   // its memory is taken from the pools for clients
 	until    uint64 // the segment at whose beginning it ends
 
 	at    batch.Position // of the next entry that it is due
@@ -88,7 +89,7 @@ type scan struct {
 // lie beyond the reading's end, but it is for the caller to stop there. Read ends after any error.
 func (l *Log) Read(t *loop.Task, from Bookmark, at batch.Position, r Reading) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		(&scan{Log: l, Reading: r, until: Forever, at: at, next: from}).run(t, yield)
+		(&scan{Log: l, Reading: r, pooled: true, until: Forever, at: at, next: from}).run(t, yield)
 	}
 }
 
@@ -97,6 +98,14 @@ func (l *Log) Read(t *loop.Task, from Bookmark, at batch.Position, r Reading) it
 func (l *Log) ReadUrgently(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		(&scan{Log: l, Reading: Reading{To: math.MaxUint64}, critical: true, until: until, next: from}).run(t, yield)
+	}
+}
+
+// ReadForNode is [Log.Read] for another node, whose own clients follow the log. It ends with the segment.
+// There are few such reads, and a client that hoards this node's memory must not hold them up, so they take from no pool.
+func (l *Log) ReadForNode(t *loop.Task, from Bookmark) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		(&scan{Log: l, Reading: Reading{To: math.MaxUint64, Follow: true}, until: from.Segment + 1, at: l.mark.Position, next: from}).run(t, yield)
 	}
 }
 
@@ -178,7 +187,7 @@ func (s *scan) fill(t *loop.Task) error {
 		if sp == nil {
 			return err
 		}
-		if !s.critical {
+		if s.pooled {
 			// Readers at the tail share their batches. Any other may get a whole batch, however large, for itself.
 			shared := s.recent(sp)
 			pool, bytes := &s.logs.pools[poolFor(sp.class, shared)], spanBytes
@@ -250,10 +259,24 @@ func (l *Log) shape(s *chain.Segment) shape {
 
 // class returns that of a client's read at a position of a segment.
 func (l *Log) class(s *chain.Segment, p batch.Position, r Reading) loglet.Class {
-	if usual := l.shape(s); r.Follow && uint64(max(l.mark.Position, p)-p)/usual.entries <= followerBytes/usual.bytes {
+	if r.Follow && l.bytesAfter(s, p) <= followerBytes {
 		return loglet.Follow
 	}
 	return loglet.History
+}
+
+// BytesAfter estimates how much of the log is committed beyond a position.
+func (l *Log) BytesAfter(p batch.Position) uint64 {
+	return l.bytesAfter(l.Chain.Holding(max(min(p, l.mark.Position), l.Chain.Trim)), p)
+}
+
+// bytesAfter goes by the size of the entries in the position's segment.
+func (l *Log) bytesAfter(s *chain.Segment, p batch.Position) uint64 {
+	if s == nil || p >= l.mark.Position {
+		return 0
+	}
+	end := l.end(s)
+	return uint64(min(float64(l.mark.Position-p)*float64(end.Bytes)/float64(max(end.Position-s.Start, 1)), math.MaxInt64))
 }
 
 func poolFor(class loglet.Class, atTail bool) poolKind {
@@ -266,8 +289,7 @@ func poolFor(class loglet.Class, atTail bool) poolKind {
 	return followPool
 }
 
-// recent reports whether a span is so near the tail that all followers want it, and that the
-// replicas have it in memory. A reader far behind would only flush such batches out of the cache.
+// recent reports whether a span is so near the tail that all followers want it, and that the replicas have it in memory.
 func (l *Log) recent(sp *span) bool {
 	s := l.Chain.Segment(sp.from.Segment)
 	return s != nil && s.Number+1 >= l.Chain.Open().Number && sp.to+recentBatches >= l.end(s).Offset
@@ -305,7 +327,13 @@ func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
 		if recent {
 			r.Class = min(r.Class, loglet.Follow) // Followers will be waiting for this read.
 		}
-		batches, err := l.logs.cache.load(t, s.ID, r, recent, func() ([]batch.Batch, error) { return l.logs.ReadSegment(t, s, r) })
+		follows := want.class == loglet.Follow
+		batches, err := l.logs.cache.load(t, s.ID, r, recent || follows, func(r loglet.Range) ([]batch.Batch, error) {
+			if follows && l.logs.Feeder != nil {
+				return l.logs.Feeder.Read(t, l, s, r)
+			}
+			return l.logs.ReadSegment(t, s, r)
+		})
 		switch refused := errors.Is(err, loglet.ErrOverloaded); {
 		case err == nil:
 			return batches, nil
@@ -332,9 +360,14 @@ func (ls *Logs) ReadSegment(t *loop.Task, s *chain.Segment, r loglet.Range) ([]b
 	if len(raw) == 0 || loglet.Offset(len(raw)) > r.To-r.From {
 		return nil, fmt.Errorf("the loglet gave %d batches for offsets %d to %d", len(raw), r.From, r.To)
 	}
-	batches := make([]batch.Batch, len(raw))
+	return CheckBatches(s, r.From, raw)
+}
+
+// CheckBatches returns raw as batches if they are intact, and are those of a segment from an offset on.
+func CheckBatches(s *chain.Segment, from loglet.Offset, raw [][]byte) (batches []batch.Batch, err error) {
+	batches = make([]batch.Batch, len(raw))
 	for i := range raw {
-		if batches[i], err = batch.Check(raw[i], s.ID, r.From+loglet.Offset(i)); err != nil {
+		if batches[i], err = batch.Check(raw[i], s.ID, from+loglet.Offset(i)); err != nil {
 			return nil, err
 		}
 		end := batches[i].End()

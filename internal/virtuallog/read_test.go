@@ -153,7 +153,7 @@ func TestEachReaderHasItsClass(t *testing.T) {
 			return s.shelf.class
 		}
 		require.Equal(t, loglet.Critical, class(s.ReadUrgently(s.Task, virtuallog.Bookmark{}, 1)))
-		require.Equal(t, loglet.Follow, class(s.Read(s.Task, virtuallog.Bookmark{}, 0, following)))
+		require.Equal(t, loglet.Follow, class(s.Read(s.Task, virtuallog.Bookmark{Segment: 1}, 1, following)))
 		require.Equal(t, loglet.History, class(s.Read(s.Task, virtuallog.Bookmark{}, 0, scanning)))
 
 		s.mark.Offset, s.mark.Position = 1, 1<<30

@@ -54,6 +54,9 @@ func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch
 		if end := l.end(s); p == end.Position {
 			return Bookmark{s.Number, end.Offset}, nil
 		}
+		if offset, ok := l.logs.cache.find(s.ID, p, l.end(s).Offset); ok && r.Follow {
+			return Bookmark{s.Number, offset}, nil // A follower that has just come from another node costs no replica a lookup.
+		}
 		more := false
 		next, err := l.lookUp(t, s, p, r, func(piece batch.Piece) {
 			p += batch.Position(piece.Count)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -50,11 +51,20 @@ type Source interface {
 	AskSuccessor(t *loop.Task, log *Log)
 }
 
+// A Feeder brings the batches at the end of a log to this node, more cheaply than reading each from the loglet.
+// It tells of those that come unasked by [Log.Deliver], and of a commit point by [Log.Publish].
+type Feeder interface {
+	// Read is [Logs.ReadSegment] for a follower.
+	Read(t *loop.Task, log *Log, s *chain.Segment, r loglet.Range) ([]batch.Batch, error)
+}
+
 // Logs is every log, as one node sees it.
 type Logs struct {
 	*loop.Loop
 	Store     *metastore.Store
 	Protocols Protocols
+	// Feeder, if set, is where followers get what is not in the cache.
+	Feeder Feeder
 
 	source   Source
 	logs     map[string]*Log
@@ -66,6 +76,7 @@ type Logs struct {
 // New follows the chains of store.
 func New(l *loop.Loop, store *metastore.Store, protocols Protocols, source Source) *Logs {
 	logs := &Logs{Loop: l, Store: store, Protocols: protocols, source: source, logs: map[string]*Log{}}
+	logs.cache.loop = l
 	for kind, size := range poolBytes {
 		logs.pools[kind].loop, logs.pools[kind].quota.Size = l, size
 	}

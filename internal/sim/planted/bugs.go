@@ -189,7 +189,7 @@ var bugs = []bug{
 		{mark, "	if s.deposed != nil {\n		s.answer(s.checks", "if s.deposed != nil && s.deposed != ErrClosed {\ns.answer(s.checks"},
 	}},
 	{"gateway-shares-earlier-tail", "", []edit{
-		{"internal/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(max(sharing, len(c.waiting)), tail, nil)"},
+		{"internal/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(c.arrived(), tail, nil)"},
 	}},
 	{"read-uncommitted", "BUG_READ_UNCOMMITTED", []edit{
 		{sequencer, "	s.appender.Append(b, ", "s.log.Publish(s.Segment.ID, b.End()); s.appender.Append(b, "},
@@ -202,6 +202,35 @@ var bugs = []bug{
 	}},
 	{"trim-stops-a-reader-at-its-point", "", []edit{
 		{"internal/gateway/read.go", "|| from < log.Chain.Trim {\n			return err", "|| from <= log.Chain.Trim {\nreturn err"},
+	}},
+
+	// The readers' tree.
+	{"feed-ignores-the-segment", "", []edit{
+		{"internal/virtuallog/log.go", "l.Publish(segment, batches[len(batches)-1].End())", "l.Publish(l.Chain.Open().ID, batches[len(batches)-1].End())"},
+	}},
+	{"feed-leaves-a-gap", "", []edit{
+		{"internal/feed/outlet.go", "Offset: o.From}", "Offset: o.From + 1}"},
+	}},
+	{"frozen-parent-is-kept", "", []edit{
+		{"internal/feed/intake.go", "if !answered && !t.Now().Before(silentAt)", "if !answered && !t.Now().Before(silentAt) && false"},
+	}},
+	{"mute-parent-is-kept", "", []edit{
+		{"internal/feed/intake.go", "if !t.Now().Before(stuckAt)", "if !t.Now().Before(stuckAt) && false"},
+	}},
+	{"sequencer-feeds-readers", "", []edit{
+		{"internal/feed/tree.go", "p.name == s.Sequencer || p.name == f.log.Chain.Open().Sequencer || ", ""},
+	}},
+	{"weak-node-keeps-its-readers", "", []edit{
+		{"internal/feed/tree.go", "peer.Lagging && !p.closed", "peer.Lagging && p.closed"},
+	}},
+	{"replicas-displace-readers", "", []edit{
+		{"internal/controller/place.go", "followerWeight = 50", "followerWeight = 0"},
+	}},
+	{"lagging-readers-fetch-alone", "", []edit{
+		{"internal/virtuallog/read.go", "recent || follows", "recent"},
+	}},
+	{"one-tail-round-at-a-time", "", []edit{
+		{"internal/pipeline/pipeline.go", "p.out < MaxOut", "false"},
 	}},
 
 	// Greedy clients.
