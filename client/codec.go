@@ -41,6 +41,7 @@ const (
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
 	batchEntriesEach, responseSpans                                           = 6, 5
+	responseMoveTo                                                            = 6
 )
 
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
@@ -119,8 +120,9 @@ func encodeRequest(greeting []byte, batches []*batch, sequence uint64, t terms) 
 // A readResponse is an api.ReadResponse whose entries lie in one buffer.
 type readResponse struct {
 	Chunk
-	logID, end uint64 // kept until a message has others
-	borrow     bool   // each message overwrites the last
+	logID, end uint64   // kept until a message has others
+	moveTo     []string // kept until the reader has acted on it
+	borrow     bool     // each message overwrites the last
 	lent       mem.Buffer
 }
 
@@ -167,6 +169,10 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			r.logID, n = protowire.ConsumeVarint(rest)
 		case field == responseEnd && kind == protowire.VarintType:
 			r.end, n = protowire.ConsumeVarint(rest)
+		case field == responseMoveTo && kind == protowire.BytesType:
+			var endpoint string
+			endpoint, n = protowire.ConsumeString(rest)
+			r.moveTo = append(r.moveTo, endpoint)
 		default:
 			n = protowire.ConsumeFieldValue(field, kind, rest)
 		}

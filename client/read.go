@@ -110,17 +110,22 @@ type reader struct {
 	placed   bool // whether next is known
 	response readResponse
 	retry    retrier
+	move     move
 	tail     atomic.Uint64 // the highest that a check has shown
 }
 
 func (r *reader) run(ctx context.Context) error {
 	c := r.log.client
+	defer r.move.abandon()
 	for {
-		from, err := c.nodes.acquire()
+		from, err := r.move.next(c.nodes)
 		if err != nil {
 			return err
 		}
-		err = r.stream(ctx, from)
+		if err = r.stream(ctx, from); err == errMoving {
+			from.release()
+			continue
+		}
 		if err == nil || expired(ctx) || final(err) != nil {
 			from.release()
 			switch {
@@ -193,6 +198,13 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 				dog.start(ns.silence)
 				_ = stream.RecvMsg(&r.response) // The status is next, and a line left before it is hung up.
 				return nil
+			}
+			if advice := r.response.moveTo; len(advice) > 0 {
+				r.response.moveTo = nil
+				r.move.consider(ctx, from, advice, &checks)
+			}
+			if r.move.ready() {
+				return errMoving
 			}
 		} else if idleSince.IsZero() {
 			idleSince = time.Now()

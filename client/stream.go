@@ -14,7 +14,7 @@ import (
 
 // The reasons for ending a stream that are no fault of the node.
 var (
-	errMoving  = errors.New("moving to the sequencer's node")
+	errMoving  = errors.New("moving to a better node")
 	errSpent   = errors.New("the writer needs a new identity")
 	errRestart = errors.New("the writer starts afresh")
 )

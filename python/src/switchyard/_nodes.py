@@ -63,13 +63,14 @@ class Nodes:
         self._failed_at = -math.inf
 
     @contextlib.contextmanager
-    def use(self) -> Iterator[Connection]:
+    def use(self, endpoint: str | None = None) -> Iterator[Connection]:
+        """Lends the connection to the current node, or one of its own to another endpoint."""
         if self.closed:
             raise errors.Closed("the client is closed")
-        if self._current is None:
-            self._current = Connection(self.endpoints[0], self.credentials.dial(self.endpoints[0]))
-            self._open.add(self._current)
-        connection = self._current
+        if endpoint is not None and endpoint != self.endpoints[0]:
+            connection = self._dial(endpoint)
+        else:
+            connection = self._current = self._current or self._dial(self.endpoints[0])
         connection.users += 1
         try:
             yield connection
@@ -77,6 +78,11 @@ class Nodes:
             connection.users -= 1
             if connection.users == 0 and connection is not self._current:
                 self._hang_up(connection)
+
+    def _dial(self, endpoint: str) -> Connection:
+        connection = Connection(endpoint, self.credentials.dial(endpoint))
+        self._open.add(connection)
+        return connection
 
     def fail(self, connection: Connection, why: errors.Error) -> None:
         """Moves on to the next node. The caller is still using the connection."""

@@ -68,24 +68,30 @@ class Reader:
         self._retry = Retrier(nodes, f"read {log}")
         self._tail = 0  # the highest that a check has shown
         self._progress = time.monotonic()
+        self._move_to: str | None = None  # where a node has advised the read to go on
+        self._failed_move: str | None = None  # the last such endpoint that failed, which is not tried again
 
     async def chunks(self) -> AsyncGenerator[list[Entry]]:
         nodes = self._nodes
         while nodes.timeout is None or time.monotonic() - self._progress < nodes.timeout:
-            with nodes.use() as connection:
+            endpoint, self._move_to = self._move_to, None
+            with nodes.use(endpoint) as connection:
                 try:
                     async with contextlib.aclosing(self._stream(connection)) as stream:
                         async for chunk in stream:
                             self._made_progress()  # The caller may take no more.
                             yield chunk
                             self._progress = time.monotonic()
-                    return
+                    if self._move_to is None:
+                        return
                 except RETRYABLE as error:
+                    if endpoint is not None:
+                        self._failed_move = endpoint
                     await self._retry.failed(connection, error, self._progress + (nodes.timeout or math.inf))
         raise nodes.gave_up(self._progress)
 
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
-        """Reads from one node, and ends only when the read is over."""
+        """Reads from one node, and ends only when the read is over or is to move."""
         nodes = self._nodes
         request = log_pb2.ReadRequest(
             log=self._log, to=self._stop, follow=self._follow, log_id=self._log_id, last=self._last, limit=self._limit
@@ -122,6 +128,10 @@ class Reader:
                 if entries:
                     yield entries
                     if self._reached(position):
+                        return
+                    usable = (e for e in response.move_to if e in nodes.endpoints and e != self._failed_move)
+                    self._move_to = next(usable, None)
+                    if self._move_to is not None:
                         return
                     idle_since = time.monotonic()
                 elif time.monotonic() - idle_since > nodes.patience(STALL, self._retry.timeouts):

@@ -426,6 +426,7 @@ class ReadResponse(_message.Message):
     LOG_ID_FIELD_NUMBER: _builtins.int
     END_FIELD_NUMBER: _builtins.int
     SPANS_FIELD_NUMBER: _builtins.int
+    MOVE_TO_FIELD_NUMBER: _builtins.int
     position: _builtins.int
     """The position of the first entry here, or of the next one to come."""
     log_id: _builtins.int
@@ -444,6 +445,13 @@ class ReadResponse(_message.Message):
     def spans(self) -> _containers.RepeatedCompositeFieldContainer[Global___Span]:
         """They describe all the entries here, in order."""
 
+    @_builtins.property
+    def move_to(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Advice to a follower of a busy log: the endpoints of nodes that have more room
+        for it, best first. A client should resume at the first that it may use. This
+        stream goes on meanwhile, and for good if the client stays.
+        """
+
     def __init__(
         self,
         *,
@@ -452,10 +460,11 @@ class ReadResponse(_message.Message):
         log_id: _builtins.int = ...,
         end: _builtins.int | None = ...,
         spans: _abc.Iterable[Global___Span] | None = ...,
+        move_to: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "position", b"position", "spans", b"spans"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "move_to", b"move_to", "position", b"position", "spans", b"spans"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
