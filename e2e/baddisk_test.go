@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/local"
 	"github.com/switchyard-log/switchyard/internal/local/localtest"
 )
@@ -98,4 +102,25 @@ func TestTheEtcdProtocolDeposesALeaderWithAVerySlowDisk(t *testing.T) {
 		require.NoError(t, p.Disk.Heal())
 	}
 	c.requireAgreement(t, "orders", load.finish())
+}
+
+// Cutting the file short makes its pages fault just as a dead disk does, whatever the kernel has cached.
+func TestANodeWhoseDiskFailsUnderEtcdsMemoryMapStopsAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("elsewhere the node crashes")
+	}
+	c := start(t, small)
+	log, bad := c.createLog(t, "orders", nil, "before"), c.Node("n3")
+	c.awaitHealthy(t)
+	require.NoError(t, os.Truncate(filepath.Join(bad.Dir, "metadata", "member", "snap", "db"), 0))
+	await(t, "the node has stopped", func() bool { swap(t, log, "quorum"); return !bad.Running() })
+	require.Equal(t, etcd.ExitDiskFault, bad.Wait().ExitCode())
+	require.Contains(t, string(must(os.ReadFile(bad.Log))(t)), "repair or replace the disk")
+	requireAppend(t, log, "after", 1)
+
+	require.NoError(t, bad.Wipe())
+	c.restart(t, bad)
+	c.awaitHealthy(t)
+	c.requireAgreement(t, "orders", []string{"before", "after"})
 }

@@ -31,8 +31,7 @@ break. Its penalty keeps the logs from coming straight back.
 ## One penalty for each node
 
 The controller kept separate records for a node that had dropped out, had come back, or had been too slow. They are now one `penalty`, which a bad disk
-also feeds. The damping of repeated takeovers went too: see [zones](zones.md). Still separate are the evidence against a choked sequencer and the pace at which a log may move
-for it ([slow machines](slow-machines.md)), because those are about a log and its load rather than about a node.
+also feeds. The damping of repeated takeovers went too: see [zones](zones.md). [One penalty](penalty.md) finishes that.
 
 ## What the tests found
 
@@ -47,4 +46,20 @@ for it ([slow machines](slow-machines.md)), because those are about a log and it
   A test that slows each of three disks in turn took 66 s with handovers alone, and takes 24 s now; one run each, on a busy machine.
 - **A dead disk can end the process.** etcd's bbolt reads its file through a memory map, the kernel answers with SIGBUS, and Go cannot recover from that in another's goroutine. The crashes that were read all came from the
   rollback of a failed commit: 5 in a run of two minutes. The member is now wedged before that rollback, at the message that bbolt logs. The same seed then had 1 crash in 9 dead disks, whose stack was not kept.
-  Such a node is plainly down, which is the right verdict, and its supervisor restarts it. `verify` excuses that one signal, on a node whose disk it has killed.
+  The next section deals with what is left.
+
+## The memory map
+
+Any of etcd's goroutines can touch a page that the disk fails to supply, and then the kernel sends SIGBUS.
+
+| Option | |
+|---|---|
+| Lock the database in memory | It needs a limit on locked memory that a service does not have by default, and the `etcd` protocol's database may reach 32 GiB |
+| `debug.SetPanicOnFault` | It holds for one goroutine, and etcd starts several that read the database and recover nothing |
+| Stop the node at the first I/O error | It races with the fault, and one passing error on two disks would stop a majority |
+| Run the members as child processes | The node would survive, but the members' calls use the server's internals, and each node would be three processes |
+| **Handle the signal, and stop** | It covers every goroutine, and takes thirty lines |
+
+The handler writes one line and exits with status 74, since nothing else is safe outside a goroutine. The node is then a failed machine, which is what its disk had made it already.
+`verify` used to excuse any crash that mentioned SIGBUS. It now allows only that exit status, and any crash is a violation. In 62 dead disks in one run no node stopped,
+so the regression test cuts the database's file short, which faults every time.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/node"
 )
@@ -41,6 +42,9 @@ by another node. Every founder must be up for the first start.`,
 			}
 			config.Version = cmd.Root().Version
 			tuneRuntime(cmd.Context())
+			if err := etcd.ExitOnDiskFault(); err != nil {
+				return err
+			}
 			n, err := node.Start(config)
 			if err != nil {
 				return err

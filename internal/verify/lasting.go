@@ -1,16 +1,15 @@
 package verify
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/local"
 	"github.com/switchyard-log/switchyard/internal/sleep"
@@ -70,28 +69,19 @@ func (n *nemesis) killDisk(rng *rand.Rand) (string, func()) {
 		heal()
 		ctx, cancel := context.WithTimeout(context.Background(), atOnce)
 		defer cancel()
-		if _ = p.WaitReady(ctx); !n.killed[p] && n.diedOfItsDisk(p) {
-			p.Wait()
+		if _ = p.WaitReady(ctx); !n.killed[p] && n.stoppedForItsDisk(p) {
 			n.start(p)
 		}
 	}
 }
 
-// busError is how a process ends that reads a dead disk through a memory map, as the embedded etcd does.
-const busError = "fatal error: fault\n[signal SIGBUS"
-
-// diedOfItsDisk reports whether the last run of a node ended so, after its disk had died.
-func (n *nemesis) diedOfItsDisk(p *local.Process) bool {
-	if !n.diskDied[p] {
+// stoppedForItsDisk reports whether a node has ended in the one way that the guarantees allow:
+// deliberately, for a read that its disk failed, in a run during which that disk was dead.
+func (n *nemesis) stoppedForItsDisk(p *local.Process) bool {
+	if !n.diskDied[p] || p.Running() || p.Wait().ExitCode() != etcd.ExitDiskFault {
 		return false
 	}
-	output, _ := os.ReadFile(p.Log)
-	if bytes.Count(output, []byte(busError)) <= n.busErrors[p] {
-		return false
-	}
-	n.sayf("  %s got SIGBUS from its dead disk", p.Name)
-	n.busErrors[p]++
-	delete(n.diskDied, p)
+	n.sayf("  %s stopped for its dead disk", p.Name)
 	return true
 }
 

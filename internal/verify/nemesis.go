@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"os"
@@ -35,9 +34,8 @@ type nemesis struct {
 	skewed bool
 	// badDisk is the node whose disk was last harmed, until that is undone.
 	badDisk *local.Process
-	// diskDied has the nodes whose disks have since they last started, and busErrors counts the crashes that this explains.
-	diskDied  map[*local.Process]bool
-	busErrors map[*local.Process]int
+	// diskDied has the nodes whose disks have died since they last started.
+	diskDied map[*local.Process]bool
 }
 
 // torment returns with every fault undone, when the time is up or the cluster is stuck.
@@ -176,7 +174,6 @@ func (n *nemesis) end(victims []*local.Process, how func(*local.Process)) (resta
 
 func (n *nemesis) start(p *local.Process) {
 	delete(n.killed, p)
-	n.diedOfItsDisk(p) // A kill may have hidden that.
 	delete(n.diskDied, p)
 	if p.Disk != nil {
 		_ = p.Disk.Heal() // No node can start on a dead disk.
@@ -190,7 +187,7 @@ func (n *nemesis) start(p *local.Process) {
 func (n *nemesis) reviveCrashed() {
 	for _, p := range n.cluster.Processes() {
 		if !p.Running() && !n.killed[p] {
-			if !n.diedOfItsDisk(p) {
+			if !n.stoppedForItsDisk(p) {
 				n.violate(history.ServiceResumes, "%s ended by itself (%v); see %s", p.Name, p.Wait(), p.Log)
 			}
 			n.start(p)
@@ -206,9 +203,6 @@ func (n *nemesis) searchLogs() error {
 		output, err := os.ReadFile(p.Log)
 		if err != nil {
 			return err
-		}
-		for range n.busErrors[p] {
-			output = bytes.Replace(output, []byte(busError), nil, 1)
 		}
 		if line := crashReport.Find(output); line != nil {
 			n.violate(history.ServiceResumes, "%s has %q", p.Log, line)

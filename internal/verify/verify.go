@@ -97,8 +97,7 @@ func Run(ctx context.Context, config Config) (*history.History, error) {
 	defer w.close()
 	r.sayf("seed %d: %d nodes in %s", r.Seed, r.Nodes, r.Dir)
 
-	n := &nemesis{run: r, workload: w, kinds: kinds, killed: map[*local.Process]bool{}}
-	n.diskDied, n.busErrors = map[*local.Process]bool{}, map[*local.Process]int{}
+	n := &nemesis{run: r, workload: w, kinds: kinds, killed: map[*local.Process]bool{}, diskDied: map[*local.Process]bool{}}
 	n.torment(ctx)
 	r.sayf("healed; everything must now finish")
 	if w.finish() && slices.Contains(r.Faults, killAll.name) {
