@@ -142,7 +142,8 @@ func (l *link) connect() {
 		_, _ = conn.Read(make([]byte, 1))
 		hangUp()
 	})
-	if certs.Confirm(conn, l.peer.name) != nil || writeHello(conn, hello{config.Cluster, config.Name, l.peer.name, config.Address}) != nil {
+	greeting := hello{config.Cluster, config.Name, l.peer.name, config.Address, epoch{l.mesh.process, l.peer.silences.Load()}}
+	if certs.Confirm(conn, l.peer.name) != nil || writeHello(conn, greeting) != nil {
 		return
 	}
 	var (

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type Mesh struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	// process tells this one from every other that has had its name.
+	process uint64
 
 	mu    sync.Mutex
 	peers map[string]*peer
@@ -60,12 +63,13 @@ type peer struct {
 	unanswered atomic.Int64
 	// silences counts the times that it was given up for saying nothing.
 	silences atomic.Uint64
+	latest   latestEpoch
 	links    [rpc.Lanes]*link
 }
 
 // New returns a mesh that sends at once, and receives after [Mesh.Serve].
 func New(config Config) *Mesh {
-	m := &Mesh{config: config, peers: map[string]*peer{}}
+	m := &Mesh{config: config, process: rand.Uint64(), peers: map[string]*peer{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m
 }
@@ -164,6 +168,11 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	conn.SetDeadline(time.Time{})
 	p := m.peer(h.From)
+	current, ok := p.latest.enter(m.ctx, h.Epoch)
+	if !ok {
+		return
+	}
+	defer context.AfterFunc(current, func() { conn.Close() })()
 	p.address.CompareAndSwap(nil, &h.Address)
 	if m.config.Greeted != nil {
 		m.config.Greeted(h.From, h.Address)

@@ -270,7 +270,7 @@ func TestAConnectionThatOutlivesASilenceIsNotReportedAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if err := writeHello(conn, hello{"c", "b", "a", silent}); err != nil {
+	if err := writeHello(conn, hello{Cluster: "c", From: "b", To: "a", Address: silent}); err != nil {
 		t.Fatal(err)
 	}
 	a.SetAddress("b", silent)

@@ -32,6 +32,7 @@ type hello struct {
 	To      string `json:"to"`
 	// Address is where the caller listens, for a receiver that has not heard of it.
 	Address string `json:"address"`
+	Epoch   epoch  `json:"epoch"`
 }
 
 func writeHello(w io.Writer, h hello) error {
