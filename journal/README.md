@@ -59,6 +59,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The readers' tree](readers-tree.md) | Nodes feed each other, and readers move to the leaves |
 | [Tail rounds](tail-rounds.md) | Several rounds are out at once, evenly spaced |
 | [Slow machines](slow-machines.md) | Telling a slow sequencer from a slow replica, and from too much load |
+| [One penalty](penalty.md) | One decaying backoff for each node, and no handover for a late ping or an old connection |
 | [Silence](silence.md) | How long to wait for a sequencer that has stopped answering |
 
 | Around the log | |

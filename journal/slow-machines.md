@@ -18,6 +18,8 @@ never chokes because one is enough for a majority. Two seconds is meant to outla
 
 ## What is done
 
+The records that this section describes have since become [one penalty](penalty.md), with the same lengths.
+
 An offender is passed over for 8 s, then 32, 128 and 512 s. One offence is forgiven every ten minutes, and all on a restart. It
 is still used where no other node is free, since a slow third copy is better than none. Every node learns of a slow sequencer
 from the chain; each sequencer finds slow replicas out for itself.

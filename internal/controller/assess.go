@@ -17,6 +17,8 @@ const (
 	sealGrace = 250 * time.Millisecond
 	// A node that its sequencer fails for this long asks whether it is coping.
 	troubleLimit = time.Second
+	// A replica that has only gone silent is given this long, as is one that only lags.
+	replicaGrace = 500 * time.Millisecond
 	// Each successor waits this long for each that comes before it.
 	successorGrace = 750 * time.Millisecond
 	// A segment is not replaced by choice, other than by a wish or for its size, while it is this young.
@@ -51,12 +53,11 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 		// Once is enough: it stays failing, and may be the only node that can take its own place.
 		if !slices.Contains(s.blamed, node) {
 			s.blamed = append(s.blamed, node)
-			s.penalty(node).last = s.Now()
 			s.noteDropout(own.Segment, node)
 		}
 	}
 	if own.Choked() {
-		s.noteChoke()
+		s.choke.note(s.Now())
 	}
 	wish := s.wish()
 	switch {
@@ -70,7 +71,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 			return nil
 		}
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
-	case wish == nil && s.tooSlow():
+	case wish == nil && s.tooSlow(own):
 		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
 	case own.Stalled() > sequencer.StallTimeout:
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
@@ -106,7 +107,7 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 	for _, m := range open.Placement.AllMembers() {
 		if why := s.unwell(m.Node); why != nil {
 			fault = why
-		} else if m.Run == 0 || s.peers.Lost(m.Node, m.Run, s.log.Opened) {
+		} else if m.Run == 0 || s.replicaLost(own, m) {
 			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s was lost", m.Node)}
 		} else if slices.Contains(own.Failing(), m.Node) {
 			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s dropped out", m.Node)}
@@ -125,6 +126,16 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
 	}
 	return nil
+}
+
+// replicaLost reports whether a replica is gone, and not merely late with its pings.
+//
+// No append waits for one replica, so a wrong guess would cost more than waiting does: a handover for
+// each log that the node has, and a copy to repair. A restart, a lost connection or a failed write is proof at once.
+func (s *steward) replicaLost(own *sequencer.Sequencer, m loglet.Member) bool {
+	p := s.peers.Get(m.Node)
+	proven := p.Up || p.Disconnected || slices.Contains(own.Failing(), m.Node)
+	return s.peers.Lost(m.Node, m.Run, s.log.Opened) && (proven || s.Since(p.Since) > replicaGrace)
 }
 
 // AbsentWriters names the replicas that took part in an open segment and are down, if enough are up to open another.

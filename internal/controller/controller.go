@@ -39,9 +39,8 @@ type Controller struct {
 	stewards []*steward // oldest first
 	byLog    map[*virtuallog.Log]*steward
 	// penalties has what speaks against each node, in its present run.
-	penalties map[string]*penalty
-	// lastChoked is when a sequencer here was last choked, and lastShed when one last left for that.
-	lastChoked, lastShed time.Time
+	penalties map[string]*nodePenalty
+	choke     choke
 
 	// brokenSeals says what is wrong with each protocol whose seal has failed its audit.
 	brokenSeals map[string]string
@@ -56,10 +55,11 @@ type Controller struct {
 type steward struct {
 	*Controller
 	log *virtuallog.Log
-	// strain is what speaks against the log's sequencer, and moves how often it has left a slow one.
-	strain strain
-	moves  offences
-	trial  trial
+	// moves is the log's own penalty, for leaving sequencers that seemed slow.
+	moves penalty
+	// lastDropout is when a member last dropped out of a segment that this node sequenced.
+	lastDropout time.Time
+	trial       trial
 
 	// All of this is about the open segment, which has this ID.
 	segment  uint64
@@ -86,7 +86,7 @@ type steward struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
-		byLog: map[*virtuallog.Log]*steward{}, brokenSeals: map[string]string{}, penalties: map[string]*penalty{},
+		byLog: map[*virtuallog.Log]*steward{}, brokenSeals: map[string]string{}, penalties: map[string]*nodePenalty{},
 	}
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
@@ -109,7 +109,7 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 		s.handover.Cancel()
 		s.upkeep.Cancel()
 		s.noteHandover(open)
-		*s = steward{Controller: c, log: log, strain: s.strain, moves: s.moves, trial: s.trial, segment: open.ID, declined: map[string]bool{}}
+		*s = steward{Controller: c, log: log, moves: s.moves, lastDropout: s.lastDropout, trial: s.trial, segment: open.ID, declined: map[string]bool{}}
 		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	}
 	if id := log.Chain.SuccessorID(); id != s.successor {

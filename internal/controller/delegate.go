@@ -37,14 +37,13 @@ func (s *steward) nextSequencer(cause *cause) string {
 		}
 	}
 	if cause.Kind == chain.ForSlow {
-		s.lastShed = s.Now()
-		return s.relief()
+		return s.shed()
 	}
 	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
 	// If that copy has dropped out, a new segment here would only have the same fault.
 	leave, free := s.unwell(s.Name) != nil || slices.Contains(own.Failing(), s.Name), s.peers.Get(s.Name).Free
 	for _, c := range s.Candidates(s.log.Chain.Open().Standby) {
-		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.offencesOf(c.Node).count(s.Now()) == 0
+		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.penalty(c.Node).clean(s.Now())
 		if c.Fit() && !s.declined[c.Node] && (leave || roomier) {
 			return c.Node
 		}
@@ -93,7 +92,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 	}
 	if s := c.byLog[log]; s != nil && s.segment == req.Segment && !s.handover.Running() {
 		if req.Kind == chain.ForSlow {
-			c.convict(nodeRun{from, log.Chain.Open().Run}) // Before the replicas are chosen.
+			c.charge(from, log.Chain.Open().Run, slowSequencer) // Before the replicas are chosen.
 		}
 		s.trial.passed = req.Tried
 		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {

@@ -7,48 +7,77 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTermsGrowWithEachOffenceAndAreForgivenSlowly(t *testing.T) {
-	var record offences
-	now := time.Unix(0, 0)
-	offend := func(after time.Duration) time.Duration {
+func TestTheBackoffGrowsWithEachFaultOfAnyKindAndDecays(t *testing.T) {
+	var p penalty
+	now := time.Unix(1e6, 0)
+	fail := func(f fault, after time.Duration) time.Duration {
 		now = now.Add(after)
-		record = record.add(now)
-		require.Equal(t, record, record.add(now.Add(time.Second)), "one bad moment counts once")
-		term := record.until.Sub(now)
-		now = record.until
-		return term
+		p.charge(f, now)
+		backoff := p.until.Sub(now)
+		p.charge(f, now.Add(time.Second))
+		require.Equal(t, backoff, p.until.Sub(now), "one bad moment counts once")
+		now = p.until
+		require.True(t, p.avoided(now.Add(-1)) && !p.avoided(now))
+		return backoff
 	}
-	for _, want := range []time.Duration{8, 32, 128, 512, 512} {
-		require.Equal(t, want*time.Second, offend(time.Minute))
+	for i, want := range []time.Duration{8, 32, 128, 512, 512} {
+		require.Equal(t, want*time.Second, fail([]fault{droppedOut, slowSequencer, badDisk}[i%3], 0))
 	}
-	require.Equal(t, 128*time.Second, offend(2*forgiveAfter))
-	require.Equal(t, 8*time.Second, offend(time.Hour))
+	require.Equal(t, 128*time.Second, fail(droppedOut, 20*time.Minute))
+	require.False(t, p.clean(now.Add(25*time.Minute)))
+	require.True(t, p.clean(now.Add(30*time.Minute)))
+	require.Equal(t, 8*time.Second, fail(droppedOut, time.Hour))
 }
 
-func TestWhatProvesASequencerSlow(t *testing.T) {
-	const never = time.Hour
-	now := time.Unix(1e6, 0)
-	ago := func(d time.Duration) time.Time { return now.Add(-d) }
-	drop := func(node string, d time.Duration) dropout { return dropout{nodeRun{node, 1}, ago(d)} }
-	a, b, stale := drop("a", 2*time.Second), drop("b", time.Second), drop("c", strainMemory)
-	for name, test := range map[string]struct {
-		chokedFor, chokedAgo time.Duration
-		dropouts             []dropout
-		proven               bool
-	}{
-		"a long choke":                 {chokeLimit, 0, nil, true},
-		"a long choke that is over":    {chokeLimit, 2 * reviewEvery, nil, false},
-		"a short choke":                {chokeLimit - 1, 0, nil, false},
-		"three dropouts":               {0, never, []dropout{a, a, b}, true},
-		"three of one node":            {0, never, []dropout{a, a, a}, false},
-		"three, of which one is stale": {0, never, []dropout{stale, a, b}, false},
-		"a choke and two dropouts":     {0, strainMemory - 1, []dropout{a, b}, true},
-		"a choke, two and a stale one": {0, time.Second, []dropout{stale, a, b}, true},
-		"a stale choke and two":        {0, strainMemory, []dropout{a, b}, false},
-		"a choke and one":              {0, time.Second, []dropout{stale, b}, false},
-		"a choke and two of one node":  {0, time.Second, []dropout{stale, a, a}, false},
+func TestAReturnEarnsOnlyTheProbationAndHidesNoLaterFault(t *testing.T) {
+	var p penalty
+	returned := time.Unix(1e6, 0)
+	p.charge(interrupted, returned)
+	require.True(t, p.onProbation(returned.Add(2*time.Second-1)))
+	require.False(t, p.onProbation(returned.Add(2*time.Second)))
+	require.True(t, p.clean(returned) && !p.avoided(returned))
+
+	p.charge(droppedOut, returned.Add(time.Minute))
+	p.charge(interrupted, returned) // Each review reports the same return again.
+	require.Equal(t, droppedOut, p.fault)
+	require.True(t, p.onProbation(returned.Add(time.Minute+time.Second)))
+}
+
+func TestAChokeLastsThroughTheOddReviewThatMissesIt(t *testing.T) {
+	start := time.Unix(1e6, 0)
+	for reviews, lasting := range map[string]bool{
+		"xxxxxxxxx":    true,
+		"xxxxxxxx":     false,
+		"xxxx.xxxx":    true,
+		"xxxx..xxxxxx": false,
+		"xxxxxxxxx.":   true,
+		"xxxxxxxxx..":  false,
 	} {
-		s := strain{chokedFrom: ago(test.chokedAgo + test.chokedFor), chokedTo: ago(test.chokedAgo), dropouts: test.dropouts}
-		require.Equal(t, test.proven, s.proven(now), name)
+		var (
+			c   choke
+			now time.Time
+		)
+		for i, seen := range reviews {
+			if now = start.Add(time.Duration(i) * reviewEvery); seen == 'x' {
+				c.note(now)
+			}
+		}
+		require.Equal(t, lasting, c.lasting(now), reviews)
+	}
+}
+
+func TestWhichDropoutsAreTheSequencersFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		starved, others int
+		choked, blamed  bool
+	}{
+		"three nodes":            {3, 4, false, true},
+		"two of four":            {2, 4, false, false},
+		"both of two":            {2, 2, false, true},
+		"two, and a short choke": {2, 4, true, true},
+		"one, and a short choke": {1, 4, true, false},
+		"the only other node":    {1, 1, true, false},
+	} {
+		require.Equal(t, test.blamed, starves(test.starved, test.others, test.choked), name)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
@@ -14,10 +13,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/zones"
 	"github.com/switchyard-log/switchyard/loglet"
 )
-
-// A node that has just come back, or just let a segment down, is a second choice
-// for this long. That is what keeps one that flaps from taking its logs with it.
-const probation = 2 * time.Second
 
 // A fitness says how good a home a node is for new segments. Lower is better.
 type fitness int
@@ -41,9 +36,9 @@ func (c *Controller) fitness(name string) fitness {
 		return unwritable
 	case c.unwell(name) != nil:
 		return unwell
-	case c.Since(c.penalty(name).last) < probation:
+	case c.penalty(name).onProbation(c.Now()):
 		return onProbation
-	case c.offencesOf(name).serving(c.Now()) || p.Lagging:
+	case c.penalty(name).avoided(c.Now()) || p.Lagging:
 		return distrusted
 	}
 	return fit

@@ -79,6 +79,8 @@ type Peer struct {
 	Asked    time.Time
 	answered time.Time
 	Up, Down bool
+	// Disconnected is set if it is down and a connection has been lost too, which is better evidence than silence.
+	Disconnected bool
 	// Since is when it last went up or down.
 	Since time.Time
 	// Returned is set if it has been down before.
@@ -219,6 +221,7 @@ func (t *Table) DiskFailedFor(name string) time.Duration {
 // Broken takes a lost connection as proof enough: that is how a killed process looks.
 func (t *Table) Broken(name string) {
 	if p := t.find(name); p != nil {
+		p.Disconnected = true
 		t.markDown(p)
 	}
 }
@@ -342,7 +345,7 @@ func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 	if !p.Up || p.Run != report.Run {
 		p.Since, p.Returned = now, p.Run != 0
 	}
-	p.Report, p.Asked, p.Up, p.Down = *report, asked, true, false
+	p.Report, p.Asked, p.Up, p.Down, p.Disconnected = *report, asked, true, false, false
 	p.waiting, p.silent, p.answered = false, 0, now
 	t.agree()
 	if changed {

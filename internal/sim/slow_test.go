@@ -119,6 +119,23 @@ func TestASlowReplicaIsStillBetterThanNone(t *testing.T) {
 	})
 }
 
+// A virtual machine whose processor is taken for a moment misses its pings, and then catches up.
+func TestAReplicaThatPausesBrieflyIsKeptAndOneThatStaysSilentIsNot(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.trickle(s.n1, time.Second)
+		resume := s.pause(s.n3)
+		s.trickle(s.n1, 300*time.Millisecond)
+		s.expect(s.n1.node.engine.Peers.Get("n3").Down, "the pause went unnoticed")
+		resume()
+		s.trickle(s.n1, 2*time.Second)
+		s.expect(s.chain().Open().Number == 0, "the log was handed over because %s", s.chain().Open().Origin.Reason)
+
+		s.pause(s.n3)
+		s.trickle(s.n1, 1200*time.Millisecond)
+		s.expect(!slices.Contains(s.chain().Open().Nodes(), "n3"), "the silent replica was kept")
+	})
+}
+
 func TestAStandbyThatFallsFarBehindFetchesTheTable(t *testing.T) {
 	tell(t, setting{large: true}, func(s *story) {
 		fetched := false

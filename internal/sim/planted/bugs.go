@@ -469,6 +469,12 @@ var bugs = []bug{
 	{"status-ignores-idle-logs", "", []edit{
 		{"internal/engine/testimony.go", "if err == nil && !e.checked[p.ID] {", "if false {"},
 	}},
+	{"a-late-ping-costs-a-replica", "", []edit{
+		{"internal/controller/assess.go", "s.Since(p.Since) > replicaGrace", "true"},
+	}},
+	{"penalty-never-grows", "", []edit{
+		{"internal/controller/penalty.go", "p.backoff = p.next(at)", "p.backoff = minBackoff"},
+	}},
 	{"stale-view-takes-over", "", []edit{
 		{"internal/controller/takeover.go", "s.Since(lost.Suspected) < newSilence", "true"},
 	}},
