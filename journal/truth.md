@@ -31,3 +31,8 @@ bounds what they cost however many nodes are scraped. None of this was timed. An
 - **Warnings** are what no waiting cures and what stops nothing yet: an expiry, or a cluster in only two zones. A principal whose token already has a successor gets none.
 
 Problems stayed plain lines of text. A type with a kind and a remedy was considered, for metrics by kind, but the only distinction that an alert needed was whether a log is stopped.
+
+## A cluster that was healthy too early
+
+A test cut three of seven nodes off as soon as a new cluster was healthy, and in 1 run of 50 they never served. Their witnesses were still those from before the last nodes had joined, and only one of those was in reach.
+A node takes up new witnesses at its next tick, a quarter of a second later at most. A survey now waits for that, and calls it a problem if it takes more than a second.

@@ -46,6 +46,12 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	r.witness.Track(vouch.SegmentsPart, store.Extents)
 	r.witness.Track(memoryFile, r.folder.extents)
 	r.witness.SetNodes(slices.Collect(maps.Keys(r.folder.get().Nodes)))
+	r.engine.AddPassingProblem(func() string {
+		if r.witness.Settled() {
+			return ""
+		}
+		return fmt.Sprintf("%s is still changing the nodes that keep its count: wait for that, and bring back any node that is down", r.config.Name)
+	})
 	r.engine.AddProblems(func() []string {
 		if err := r.witness.Err(); err != nil {
 			return []string{fmt.Sprintf("an older copy of the folder of %s would go unnoticed (%v): check its disk", r.config.Name, err)}

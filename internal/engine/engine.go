@@ -71,6 +71,7 @@ type Engine struct {
 	joined, draining bool
 	// problems and warnings are the sources of what this node has to say in a survey.
 	problems, warnings []func() []string
+	passing            []func() string
 	margins            []func(*loop.Task) error
 	// storeAnswered is when the metadata store last passed a survey's check, and checked
 	// has the placements that have passed theirs since checkedSince.
@@ -110,6 +111,9 @@ func New(config Config) *Engine {
 
 // AddProblems adds a source of what this node has to say in a status.
 func (e *Engine) AddProblems(source func() []string) { e.problems = append(e.problems, source) }
+
+// AddPassingProblem adds a source of a problem that normally ends within moments, or of "". A status waits for that.
+func (e *Engine) AddPassingProblem(source func() string) { e.passing = append(e.passing, source) }
 
 // AddWarnings adds a source of what does not yet make the cluster unhealthy, such as a coming expiry.
 func (e *Engine) AddWarnings(source func() []string) { e.warnings = append(e.warnings, source) }

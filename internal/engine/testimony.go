@@ -53,6 +53,7 @@ func (e *Engine) testify(t *loop.Task, _ string, req *testifyRequest) (*testimon
 		}
 		return struct{}{}, e.checkStore(t)
 	})
+	began := t.Now()
 	logs := make([]logTestimony, len(chains))
 	_ = loop.Each(t, chains, func(t *loop.Task, i int, c *chain.Chain) error {
 		logs[i] = e.testifyOfLog(t, c.Name)
@@ -64,6 +65,14 @@ func (e *Engine) testify(t *loop.Task, _ string, req *testifyRequest) (*testimon
 	if _, err := store.Wait(t); err != nil {
 		own.Problems = append(own.Problems, fmt.Sprintf(
 			"node %s cannot reach the metadata store, though others can, so it can take over no log: check the network and the certificates between it and the members", e.Name))
+	}
+	for _, source := range e.passing {
+		for source() != "" && t.Since(began) < stuckAfter {
+			t.Sleep(stuckAfter / 20)
+		}
+		if problem := source(); problem != "" {
+			own.Problems = append(own.Problems, problem)
+		}
 	}
 	if !e.joined {
 		own.Problems = append(own.Problems, fmt.Sprintf("node %s is starting, and has not yet joined the cluster: wait for it, or see its log", e.Name))

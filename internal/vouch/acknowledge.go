@@ -111,6 +111,12 @@ func (w *Witness) AwaitAlone(t *loop.Task) error {
 	return nil
 }
 
+// Settled reports whether this node's witnesses are those that it would choose now, and the former ones are
+// no longer needed. Until then it could be stranded by a cut that would otherwise leave it enough of them.
+func (w *Witness) Settled() bool {
+	return len(w.ledger.former) == 0 && maps.Equal(w.ledger.witnesses, w.chooseWitnesses())
+}
+
 // settleGate hurries some witnesses once a count that is wanted has been saved, and sends what may be sent.
 func (w *Witness) settleGate() {
 	saved := w.ledger.own.current().Count
