@@ -35,3 +35,7 @@ It is evicted only if others are waiting for its memory. New reads of a log are 
 **A turn at a pool is a length of time, not one page.** At first a reader went to the back of its log's queue after each page. A stalled client keeps its memory for half a second, so in a simulated storm of
 83 to 250 stalled reads a second, a prompt reader of 60 MB waited up to 49 times, and took 4 to 29 s. Now a reader keeps its memory for as long as the log's clients have lately taken over a page.
 It waits once, and takes 0.8 to 1.5 s. A fixed turn of half a second would make a crowd of prompt readers keep new ones waiting for seconds.
+
+**Within a log, clients take turns too.** A new reader still had to get into the queue, and was refused along with the storm that had filled it. So each queue of reads is now served by source, which is a principal and
+a host, then by connection, and only then in order. A connection with nothing in a full queue may still join it. By connection alone, a storm could have opened one for each read. By source alone, it would have
+stopped the other programs on its host. A storm on more than 256 connections still does that to those that share its principal and its host.

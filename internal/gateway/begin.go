@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/quota"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -35,7 +36,7 @@ func begin(t *loop.Task, log *virtuallog.Log, r Range, from, to batch.Position, 
 	chunk := Chunk{LogID: log.Chain.ID}
 	for reached := true; ; chunk.LogID = 0 {
 		if r.Since != nil && from < to {
-			found, ok, err := log.SeekTime(t, *r.Since)
+			found, ok, err := log.SeekTime(t, *r.Since, quota.Client(r.Client))
 			if err != nil {
 				return from, false, err
 			}

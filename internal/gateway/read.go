@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/quota"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
@@ -24,7 +25,7 @@ type Range struct {
 	Limit *uint64
 	// Follow waits at the tail instead of ending there.
 	Follow bool
-	// Client names the reader to operators.
+	// Client names the reader to operators. It is also a [quota.Client].
 	Client string
 	// Evict, if set, ends the read. It is called if the client has stalled over a chunk whose memory other readers need.
 	Evict func()
@@ -87,7 +88,7 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 			return deliver(c)
 		}
 	}
-	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Evict: r.Evict}); ; {
+	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Client: quota.Client(r.Client), Evict: r.Evict}); ; {
 		err := stream(t, log, &from, reading, yield)
 		if err == errRebuilt {
 			continue
@@ -111,7 +112,7 @@ func admit(log *virtuallog.Log, r Range) error {
 	if r.Last != nil {
 		from = r.lastBefore(log, min(to, log.Mark().Position))
 	}
-	return log.Admit(from, virtuallog.Reading{To: r.limited(from, to), Follow: r.Follow})
+	return log.Admit(from, virtuallog.Reading{To: r.limited(from, to), Follow: r.Follow, Client: quota.Client(r.Client)})
 }
 
 // errRebuilt means that a reader must find its place again. While a restored log is held, a segment that it

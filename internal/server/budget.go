@@ -1,7 +1,6 @@
 package server
 
 import (
-	"container/list"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -28,7 +27,7 @@ const (
 // A budget bounds the memory of appends or, counting one byte for each, the reads that are starting. A log that is stuck keeps all that it is given,
 // so each log has a share, and waits only behind its own appends. Those are first come,
 // first served, and each stream waits with one request at a time, so a greedy writer gets
-// no more turns than any other.
+// no more turns than any other. One connection can begin many reads, so those take turns by client.
 type budget struct {
 	patience time.Duration // of those that wait
 	refusal  error
@@ -43,7 +42,7 @@ type budget struct {
 // A budgetQueue is never empty.
 type budgetQueue struct {
 	log     logKey
-	waiters list.List // of *waiter
+	waiters quota.Line[*waiter]
 }
 
 type waiter struct {
@@ -74,21 +73,26 @@ func (b *budget) tryAcquire(log logKey, bytes int) bool {
 }
 
 func (b *budget) acquire(ctx context.Context, log logKey, bytes int) error {
+	return b.acquireAs(ctx, log, "", bytes)
+}
+
+func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client, bytes int) error {
 	b.mu.Lock()
 	i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
 	if i < 0 && b.held.Take(log, bytes) {
 		b.mu.Unlock()
 		return nil
 	}
-	if !b.waiting.Take(log, bytes) {
+	if !b.waiting.Allows(log, bytes) && (i < 0 || !b.queues[i].waiters.Welcomes(client)) {
 		b.mu.Unlock()
 		return b.refuse()
 	}
+	b.waiting.Add(log, bytes)
 	if i < 0 {
 		i, b.queues = len(b.queues), append(b.queues, &budgetQueue{log: log})
 	}
 	q, w := b.queues[i], &waiter{bytes, make(chan struct{})}
-	place := q.waiters.PushBack(w)
+	place := q.waiters.Join(client, w)
 	b.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, b.patience)
@@ -104,14 +108,15 @@ func (b *budget) acquire(ctx context.Context, log logKey, bytes int) error {
 	case <-w.granted:
 		return nil
 	default:
-		b.leave(q, place)
+		q.waiters.Leave(place)
+		b.left(q, w)
 		b.grant() // The next may be smaller.
 		return b.refuse()
 	}
 }
 
-func (b *budget) leave(q *budgetQueue, place *list.Element) {
-	b.waiting.Add(q.log, -q.waiters.Remove(place).(*waiter).bytes)
+func (b *budget) left(q *budgetQueue, w *waiter) {
+	b.waiting.Add(q.log, -w.bytes)
 	if q.waiters.Len() == 0 {
 		b.queues = slices.DeleteFunc(b.queues, func(other *budgetQueue) bool { return other == q })
 	}
@@ -122,8 +127,9 @@ func (b *budget) grant() {
 	for passed := 0; passed < len(b.queues); passed++ {
 		q := b.queues[0]
 		b.queues = append(b.queues[1:], q)
-		if w := q.waiters.Front().Value.(*waiter); b.held.Take(q.log, w.bytes) {
-			b.leave(q, q.waiters.Front())
+		if w := q.waiters.Next().Request; b.held.Take(q.log, w.bytes) {
+			q.waiters.Serve(q.waiters.Next())
+			b.left(q, w)
 			close(w.granted)
 			passed = -1
 		}
@@ -152,8 +158,12 @@ type share struct {
 
 // share is acquire for memory that may have several holders. The caller is the first.
 func (b *budget) share(ctx context.Context, log string, bytes int) (*share, error) {
+	return b.shareAs(ctx, log, "", bytes)
+}
+
+func (b *budget) shareAs(ctx context.Context, log string, client quota.Client, bytes int) (*share, error) {
 	s := &share{budget: b, log: keyOf(log), bytes: bytes}
-	if err := b.acquire(ctx, s.log, bytes); err != nil {
+	if err := b.acquireAs(ctx, s.log, client, bytes); err != nil {
 		return nil, err
 	}
 	s.hold()

@@ -9,6 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/gateway"
 	"github.com/switchyard-log/switchyard/internal/overload"
+	"github.com/switchyard-log/switchyard/internal/quota"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -54,7 +55,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	if req.Follow {
 		starting = s.startingFollowers
 	}
-	place, err := starting.share(ctx, req.Log, 1)
+	place, err := starting.shareAs(ctx, req.Log, quota.Client(wanted.Client), 1)
 	if err != nil {
 		return err
 	}

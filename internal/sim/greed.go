@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
@@ -30,6 +31,7 @@ func (l *workload) startGreed() {
 func (c *client) stall(m *machine, r gateway.Range, chunks int) *loop.Task {
 	return c.outside.loop.Go(func(t *loop.Task) {
 		_, _ = askLog(t, c, m, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+			r.Client = cmp.Or(r.Client, "staller:1")
 			r.Evict = func() {
 				c.reach(Evicted)
 				t.Cancel()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,6 +75,37 @@ func TestStalledReadersHoldBoundedMemoryAndStopNoOtherClient(t *testing.T) {
 			task.Cancel()
 		}
 	})
+}
+
+// The storm never lets up, and asks for far more than the node can find to have stalled.
+func TestANewReaderIsNeitherRefusedNorQueuedBehindAStormOfStalledReads(t *testing.T) {
+	for name, storm := range map[string]func(i int) string{
+		"on one connection of its own host": func(int) string { return "here:1" },
+		"on many of another host":           func(i int) string { return fmt.Sprint("there:", i) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 4, large: true}, func(s *story) {
+				s.writeBatches(8, 250)
+				s.swapTo("quorum", "n1", "n2", "n3")
+				s.n4.node.engine.Logs.LimitReaders(4 << 20)
+				var stalled []*loop.Task
+				storming := s.task.Go(func(t *loop.Task) {
+					for ; ; t.Sleep(5 * time.Millisecond) {
+						stalled = append(stalled, s.stall(s.n4, gateway.Range{Client: storm(len(stalled))}, 1))
+					}
+				})
+				s.wait(3 * time.Second)
+				for range 3 {
+					var next batch.Position
+					s.succeed(s.read(s.task, s.n4, gateway.Range{Client: "here:2"}, 3*time.Second, &next))
+					s.expect(next == s.tail, "the reader got to %d of %d", next, s.tail)
+				}
+				for _, task := range append(stalled, storming) {
+					task.Cancel()
+				}
+			})
+		})
+	}
 }
 
 func TestTailChecksThatWaitForALogAreBounded(t *testing.T) {

@@ -129,10 +129,9 @@ func (c *combination) requireService(t *loop.Task, l *workload, up []*machine) {
 		for w.add(history.Batch{Entries: 1, Fence: l.fence}, 0); !w.flush(t, through(), time.Second); {
 			t.Sleep(5 * time.Millisecond)
 		}
-		if c.plan.GreedGap > 0 {
-			return // The log's own readers are using up its share, and others may be refused until they stop.
-		}
-		c.retry(t, func() error { return l.read(t, through(), gateway.Range{From: new(from)}, time.Second, &from) })
+		c.retry(t, func() error {
+			return l.read(t, through(), gateway.Range{From: new(from), Client: "probe:1"}, time.Second, &from)
+		})
 	})
 	l.tasks = append(l.tasks, probe)
 	c.until(t, func() bool { return !probe.Running() || c.now-began > serviceLimit })

@@ -31,7 +31,7 @@ const (
 	// ahead for it. If others are waiting for the memory that it still holds, it is evicted.
 	stallLimit = 500 * time.Millisecond
 	// A log's new reads are refused while maxWaiting of its reads wait for a pool, or one has
-	// waited so long that the stalled have all been evicted in vain.
+	// waited so long that the stalled have all been evicted in vain. A client that has no part in that is spared.
 	maxWaiting = 1024
 	maxWait    = 2 * stallLimit
 )
@@ -46,10 +46,10 @@ type pool struct {
 	evicting *loop.Task
 }
 
-// A line is one log's reads that wait for a pool, oldest first. It is never empty.
+// A line is one log's reads that wait for a pool. It is never empty.
 type line struct {
 	log   uint64
-	holds list.List
+	holds quota.Line[*hold]
 	// turn is how long the log's clients have lately taken over their first page with a hold. See [hold.lasts].
 	turn time.Duration
 }
@@ -61,8 +61,8 @@ type hold struct {
 	bytes int
 	evict func()
 
-	since   time.Time     // when it began to wait, for the pool or for its client
-	waiting *list.Element // in its log's line
+	since   time.Time           // when it began to wait, for the pool or for its client
+	waiting *quota.Place[*hold] // in its log's line
 	granted func(error)
 
 	until time.Time // the end of its turn, if it waited for one
@@ -80,15 +80,15 @@ func (p *pool) line(log uint64) *line {
 	return nil
 }
 
-// full reports whether a log's new reads must be refused.
-func (p *pool) full(log uint64) bool {
+// full reports whether a client's new reads of a log must be refused.
+func (p *pool) full(log uint64, client quota.Client) bool {
 	l := p.line(log)
-	return l != nil && (l.holds.Len() >= maxWaiting || p.loop.Since(l.holds.Front().Value.(*hold).since) > maxWait)
+	return l != nil && (l.holds.Len() >= maxWaiting || p.loop.Since(l.holds.Oldest().since) > maxWait) && !l.holds.Welcomes(client)
 }
 
 // take waits until the log may hold so many more bytes. The caller must release the hold.
-func (p *pool) take(t *loop.Task, log uint64, bytes int, evict func()) *hold {
-	h, l := &hold{pool: p, log: log, bytes: bytes, evict: evict}, p.line(log)
+func (p *pool) take(t *loop.Task, log uint64, bytes int, r Reading) *hold {
+	h, l := &hold{pool: p, log: log, bytes: bytes, evict: r.Evict}, p.line(log)
 	if l == nil && p.quota.Take(log, bytes) {
 		return h
 	}
@@ -96,7 +96,7 @@ func (p *pool) take(t *loop.Task, log uint64, bytes int, evict func()) *hold {
 		l = &line{log: log}
 		p.lines = append(p.lines, l)
 	}
-	h.since, h.waiting = t.Now(), l.holds.PushBack(h)
+	h.since, h.waiting = t.Now(), l.holds.Join(r.Client, h)
 	if !p.evicting.Running() {
 		p.evicting = t.Go(p.evictStalled)
 	}
@@ -121,9 +121,10 @@ func (p *pool) grant() {
 	for passed := 0; passed < len(p.lines); passed++ {
 		l := p.lines[0]
 		p.lines = append(p.lines[1:], l)
-		if h := l.holds.Front().Value.(*hold); p.quota.Take(l.log, h.bytes) {
+		if h := l.holds.Next().Request; p.quota.Take(l.log, h.bytes) {
 			h.until = p.loop.Now().Add(l.turn)
-			h.leaveLine()
+			l.holds.Serve(h.waiting)
+			h.leftLine()
 			h.granted(nil)
 			passed = -1
 		}
@@ -151,11 +152,12 @@ func (p *pool) evictStalled(t *loop.Task) {
 }
 
 func (h *hold) leaveLine() {
-	p := h.pool
-	l := p.line(h.log)
-	if l.holds.Remove(h.waiting); l.holds.Len() == 0 {
-		p.lines = slices.DeleteFunc(p.lines, func(other *line) bool { return other == l })
-	}
+	h.pool.line(h.log).holds.Leave(h.waiting)
+	h.leftLine()
+}
+
+func (h *hold) leftLine() {
+	h.pool.lines = slices.DeleteFunc(h.pool.lines, func(l *line) bool { return l.holds.Len() == 0 })
 	h.waiting = nil
 }
 

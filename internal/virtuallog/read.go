@@ -12,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/quota"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -53,6 +54,8 @@ type Reading struct {
 	To batch.Position
 	// Follow is set if it waits at the tail.
 	Follow bool
+	// Client takes turns with the log's other clients where memory is short.
+	Client quota.Client
 	// Evict, if set, ends the read of a client that has stalled with memory that others need.
 	Evict func()
 }
@@ -199,7 +202,7 @@ func (s *scan) fill(t *loop.Task) error {
 				sp.hold, s.spare = s.spare, nil
 			} else if len(s.out) == 0 {
 				s.releaseSpare()
-				sp.hold = pool.take(t, s.Chain.ID, bytes, s.Evict)
+				sp.hold = pool.take(t, s.Chain.ID, bytes, s.Reading)
 			} else if sp.hold = pool.takeAhead(s.Chain.ID, bytes, held, s.Evict); sp.hold == nil {
 				return nil
 			}

@@ -19,9 +19,9 @@ const (
 // Admit refuses a new read, before it has cost anything, if this node has too many of its kind.
 func (l *Log) Admit(from batch.Position, r Reading) error {
 	pools, id := &l.logs.pools, l.Chain.ID
-	full := from < l.mark.Position && pools[lookupPool].full(id)
+	full := from < l.mark.Position && pools[lookupPool].full(id, r.Client)
 	if s := l.Chain.Holding(max(min(from, l.mark.Position), l.Chain.Trim)); s != nil && !l.short(s, from, r) {
-		full = full || pools[poolFor(l.class(s, from, r), from >= l.mark.Position)].full(id)
+		full = full || pools[poolFor(l.class(s, from, r), from >= l.mark.Position)].full(id, r.Client)
 	}
 	if full {
 		return overloaded(l)
@@ -72,10 +72,10 @@ func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch
 // after it. But if it can tell that batch's offset without a read, it returns just that.
 func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading, deliver func(batch.Piece)) (loglet.Offset, error) {
 	pool := &l.logs.pools[lookupPool]
-	if pool.full(l.Chain.ID) {
+	if pool.full(l.Chain.ID, r.Client) {
 		return 0, overloaded(l)
 	}
-	h := pool.take(t, l.Chain.ID, lookupBytes, r.Evict)
+	h := pool.take(t, l.Chain.ID, lookupBytes, r)
 	defer h.release()
 	s, err := l.segment(s.Number) // It may have moved, or been sealed, meanwhile.
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/quota"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -18,12 +19,12 @@ func byTime(e batch.Edge) uint64 { return 2 * uint64(e.Time) }
 //
 // Times never fall along a log, so this is two searches and needs no index. One is among the segments' ends,
 // which the chain has. The other reads a few batches of one segment, however long the log is.
-func (l *Log) SeekTime(t *loop.Task, since batch.Time) (p batch.Position, reached bool, err error) {
+func (l *Log) SeekTime(t *loop.Task, since batch.Time, client quota.Client) (p batch.Position, reached bool, err error) {
 	pool := &l.logs.pools[lookupPool]
-	if pool.full(l.Chain.ID) {
+	if pool.full(l.Chain.ID, client) {
 		return 0, false, overloaded(l)
 	}
-	defer pool.take(t, l.Chain.ID, lookupBytes, nil).release()
+	defer pool.take(t, l.Chain.ID, lookupBytes, Reading{Client: client}).release()
 	for l.mark.Time >= since {
 		segments := l.Chain.Segments
 		s := segments.At(sort.Search(segments.Len()-1, func(i int) bool { return segments.At(i).End.Time >= since }))

@@ -28,14 +28,14 @@ func TestATimeIsFoundInAFewReadsHoweverLongTheLog(t *testing.T) {
 		for range 500 {
 			since, before := times[s.Rand.IntN(len(times))]+batch.Time(s.Rand.IntN(3)-1), s.shelf.reads
 			want, _ := slices.BinarySearch(times, since)
-			got, _, err := s.SeekTime(s.Task, since)
+			got, _, err := s.SeekTime(s.Task, since, "")
 			require.NoError(t, err)
 			require.Equal(t, batch.Position(want), got)
 			require.LessOrEqual(t, s.shelf.reads-before, 2*10+1, "every other read halves the 1,024 batches of one segment")
 		}
-		got, reached, err := s.SeekTime(s.Task, 0)
+		got, reached, err := s.SeekTime(s.Task, 0, "")
 		require.Equal(t, []any{batch.Position(0), true, nil}, []any{got, reached, err})
-		got, reached, err = s.SeekTime(s.Task, batch.TimeOf(s.Now().Add(time.Hour)))
+		got, reached, err = s.SeekTime(s.Task, batch.TimeOf(s.Now().Add(time.Hour)), "")
 		require.Equal(t, []any{batch.Position(len(times)), false, nil}, []any{got, reached, err})
 	})
 }

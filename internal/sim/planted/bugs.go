@@ -247,6 +247,12 @@ var bugs = []bug{
 	{"reader-leaks-its-memory", "", []edit{
 		{"internal/virtuallog/memory.go", "defer func() { unclaimed.release() }()", "defer func() { if unclaimed != nil && unclaimed.waiting != nil { unclaimed.leaveLine(); p.quota.Add(log, 1) } }()"},
 	}},
+	{"readers-wait-in-one-line", "", []edit{
+		{"internal/virtuallog/memory.go", "l.holds.Join(r.Client, h)", `l.holds.Join("", h)`},
+	}},
+	{"newcomer-refused-with-the-storm", "", []edit{
+		{"internal/virtuallog/memory.go", " && !l.holds.Welcomes(client)", ""},
+	}},
 	{"one-budget-for-all-logs", "", []edit{
 		{"internal/server/budget.go", "maphash.String(logKeySeed, log)", "maphash.String(logKeySeed, log[:0])"},
 	}},

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/quota"
+)
+
+func TestANewClientGetsTheNextTurnThoughAnotherHasFilledTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, granted := newBudget("reads", 1, 20, time.Second), make(chan quota.Client, 100)
+		ask := func(client quota.Client) {
+			go func() {
+				if b.acquireAs(t.Context(), 1, client, 1) == nil {
+					granted <- client
+				}
+			}()
+			synctest.Wait()
+		}
+		for range 50 {
+			ask("host:1")
+		}
+		require.EqualValues(t, 50-1-10, b.refusals.Load())
+		ask("host:2")
+		for _, want := range []quota.Client{"host:1", "host:1", "host:2"} {
+			require.Equal(t, want, <-granted)
+			b.release(1, 1)
+		}
+	})
+}
