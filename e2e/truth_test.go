@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/local"
 	"github.com/switchyard-log/switchyard/internal/local/localtest"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 func fetch(t *testing.T, url string) (code int, body string) {
@@ -160,4 +163,39 @@ func TestReadsAndTailChecksOutlastDisksThatRefuseEveryWrite(t *testing.T) {
 		require.EqualValues(t, 2, must(at(t, node).Log("orders").Tail(bounded(t)))(t))
 	}
 	c.requireAgreement(t, "orders", []string{"a", "b"})
+}
+
+func TestRunbookForAFullDeduplicationTable(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	log := c.createLog(t, "orders", nil)
+	require.NoError(t, log.SetPolicy(bounded(t), &api.Policy{DedupBytes: 16 << 10}))
+	c.awaitAllSay(t, "")
+
+	// A careless client makes a writer for each append.
+	var (
+		careless        sync.WaitGroup
+		landed, refused atomic.Int64
+	)
+	bare := api.NewLogClient(dialBare(t, c.Node("n1")))
+	ctx, stop := context.WithCancel(t.Context())
+	defer careless.Wait()
+	defer stop()
+	careless.Go(func() {
+		for i := 0; sleep.For(ctx, poll); i++ {
+			_, err := bare.Append(ctx, &api.AppendRequest{Log: "orders", Writer: &api.Writer{Name: strconv.Itoa(i)}, Batch: &api.Batch{Entries: [][]byte{{1}}}})
+			if err == nil {
+				landed.Add(1)
+			} else if api.AsError(err).GetCode() == api.Error_REFUSED {
+				refused.Add(1)
+			}
+		}
+	})
+	c.awaitAllSay(t, `log "orders" refuses appends, because its deduplication table is full`)
+	require.Positive(t, refused.Load())
+
+	before := landed.Load()
+	c.command(t).finishes("log", "policy", "orders", "--dedup-bytes", "64MiB")
+	c.awaitAllSay(t, "")
+	require.Greater(t, landed.Load(), before)
 }

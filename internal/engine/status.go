@@ -149,6 +149,9 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 			if l.Add(part.Load); part.Tail != nil && (l.Tail == nil || *part.Tail > *l.Tail) {
 				l.Tail = part.Tail
 			}
+			if part.TableFull {
+				s.Problems = append(s.Problems, TableFull(part.Name))
+			}
 			commits[part.Name] = commits[part.Name] || part.Tail != nil && !part.SequencerFault
 			if part.Fault != "" && (part.SequencerFault || faults[part.Name] == "") { // The sequencer knows best.
 				faults[part.Name] = part.Fault
@@ -179,6 +182,12 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 			s.say("log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Wish.Layout.Protocol, open.Placement.Protocol)
 		}
 	}
+}
+
+// TableFull is the problem of a log whose deduplication table refuses appends.
+func TableFull(log string) string {
+	return fmt.Sprintf("log %q refuses appends, because its deduplication table is full: have its clients reuse their writers and settle their answers, "+
+		"or run 'switchyard log policy %[1]s' with more --dedup-bytes or a shorter --dedup-window", log)
 }
 
 func (e *Engine) surveyCopies(t *loop.Task, s *Survey) {

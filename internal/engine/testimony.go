@@ -19,6 +19,9 @@ import (
 // It is also how long a check of the store or of a loglet may take, and for how long its success counts.
 const stuckAfter = time.Second
 
+// A full deduplication table is a problem for this long after a refusal, which outlasts a client's backoff.
+const tableFullFor = 5 * time.Second
+
 var testifyMethod = rpc.Method[testifyRequest, testimony]{Name: "engine.testify"}
 
 type testifyRequest struct {
@@ -42,7 +45,9 @@ type logTestimony struct {
 	Fault string
 	// SequencerFault is set if it is the sequencer that says so, and not a gateway.
 	SequencerFault bool
-	Load           gateway.Load
+	// TableFull is set by a sequencer that has lately refused appends for lack of room in the deduplication table.
+	TableFull bool
+	Load      gateway.Load
 }
 
 func (e *Engine) testify(t *loop.Task, _ string, req *testifyRequest) (*testimony, error) {
@@ -109,7 +114,7 @@ func (e *Engine) testifyOfLog(t *loop.Task, name string) logTestimony {
 	if own := e.Sequencers.Sequencer(log); own != nil {
 		l.Tail = new(max(own.Mark().Position, own.Segment.Start))
 		l.Fault = e.sequencerFault(t, own, log.Opened)
-		l.SequencerFault = l.Fault != ""
+		l.SequencerFault, l.TableFull = l.Fault != "", t.Since(own.TableFull) < tableFullFor
 	}
 	if l.Fault == "" && log.Troubled() > stuckAfter {
 		l.Fault = fmt.Sprintf("its sequencer on %s does not serve node %s", log.Chain.Open().Sequencer, e.Name)

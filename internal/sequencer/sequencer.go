@@ -79,6 +79,8 @@ type Sequencer struct {
 	progress time.Time
 	// Replayed is when it had the table, and Started when its first batch committed.
 	Replayed, Started time.Time
+	// TableFull is when it last refused an append for lack of room in the deduplication table.
+	TableFull time.Time
 	// state is the fence and the age as of the mark.
 	state writers.State
 
@@ -149,6 +151,7 @@ func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	}
 	r.ledger, l.draft = l, writers.NewDraft(l.table)
 	s.ledger, s.draft, s.state = l, l.draft, l.table.State
+	s.draft.OnFull = func() { s.TableFull = s.host.Now() }
 	s.Replayed, s.lastTick = t.Now(), t.Now()
 	s.protocol, s.appender = protocol, protocol.Open(s.Segment.Placement)
 	s.sendBegin(log.Chain.Describe(s.Segment).Encode())

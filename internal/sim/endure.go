@@ -252,7 +252,13 @@ func (o *ordeal) requireService(t *loop.Task) {
 }
 
 func (o *ordeal) survey(t *loop.Task, m *machine) (*engine.Survey, error) {
-	return ask(t, m, forever, func(t *loop.Task, n *node) (*engine.Survey, error) { return n.engine.Survey(t), nil })
+	return ask(t, m, forever, func(t *loop.Task, n *node) (*engine.Survey, error) {
+		survey := n.engine.Survey(t)
+		for _, l := range o.loads { // Some plans fill the table on purpose, and that must not hide a status that is wrongly healthy.
+			survey.Problems = slices.DeleteFunc(survey.Problems, func(problem string) bool { return problem == engine.TableFull(l.name) })
+		}
+		return survey, nil
+	})
 }
 
 func (o *ordeal) requireUnhealthy(t *loop.Task, because string) {

@@ -3,10 +3,12 @@ package verify
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/internal/sleep"
 )
@@ -111,7 +113,7 @@ func (w *workload) status(within time.Duration) map[string]*api.StatusResponse {
 		answers[i] = make(chan *api.StatusResponse, 1)
 		go func() {
 			answer, _ := g.Status(ctx, &api.StatusRequest{})
-			answers[i] <- answer
+			answers[i] <- w.excuseChurn(answer)
 		}()
 	}
 	all := map[string]*api.StatusResponse{}
@@ -121,6 +123,16 @@ func (w *workload) status(within time.Duration) map[string]*api.StatusResponse {
 		}
 	}
 	return all
+}
+
+// excuseChurn removes the one problem that the workload causes on purpose.
+// Otherwise no status would be healthy, and none could be caught saying so wrongly.
+func (w *workload) excuseChurn(status *api.StatusResponse) *api.StatusResponse {
+	if i := slices.Index(status.GetProblems(), engine.TableFull(w.churn.name)); i >= 0 && !status.Healthy {
+		status.Problems = slices.Delete(status.Problems, i, i+1)
+		status.Healthy = len(status.Problems) == 0
+	}
+	return status
 }
 
 // metadataLeader returns a node that takes itself for the leader, or nothing.

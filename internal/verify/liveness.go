@@ -58,7 +58,7 @@ func (w *workload) probe(promise history.Promise, when string) bool {
 		for _, t := range w.targets() {
 			log := w.gateways[0].client.Log(t.name)
 			if t == w.churn {
-				served() // It comes last. Its table is full on purpose, which is no fault for a status to show.
+				served() // It comes last. Its table is full on purpose, and what a status says of that is ignored.
 			}
 			if err := w.probeAppend(ctx, t); err != nil && !failedCondition(err) {
 				return fmt.Errorf("appending to %s: %w", t.name, err)

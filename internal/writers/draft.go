@@ -16,6 +16,9 @@ type Draft struct {
 	// records counts the pending records, and reserved those of each principal.
 	records  int
 	reserved map[batch.PrincipalID]int
+
+	// OnFull, if set, is called for each append that is refused because the table is short of room.
+	OnFull func()
 }
 
 // pending is one writer's uncommitted decisions.
@@ -139,7 +142,11 @@ func (d *Draft) hasRoom(r *batch.Record, w *writer, stranger bool) bool {
 	principal := r.Writer.Principal()
 	free := t.limits.Bytes - t.Bytes() - (d.records+1)*recordBytes
 	used := t.used[account{principal, w.named}] + d.reserved[principal]*recordBytes
-	return used < 3*(free-t.limits.Bytes/8) || used <= t.limits.Bytes/4096 && free >= 0
+	room := used < 3*(free-t.limits.Bytes/8) || used <= t.limits.Bytes/4096 && free >= 0
+	if !room && d.OnFull != nil {
+		d.OnFull()
+	}
+	return room
 }
 
 // Commit moves the oldest batch of decisions into the table.
