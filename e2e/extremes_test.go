@@ -20,7 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/local"
 )
 
-var extremeCalls = flag.Int64("extreme-calls", 3000, "how many calls TestExtremeRequestsHarmNoOtherLog makes")
+var extremeCalls = flag.Int64("extreme-calls", 10_000, "how many calls TestExtremeRequestsHarmNoOtherLog makes")
 
 // Every method is called with extreme values in every field. The methods and fields are
 // found by reflection, so that a new one is covered without anybody thinking of it.
