@@ -32,3 +32,9 @@ have lost the sequencer too, or after 3 s a majority of those that answer. A pin
 
 This also ends the duel of two nodes that reach everything but each other, so the growing delay that used to damp it is gone. A cut that ends within those 50 ms still
 looks like any wrong guess, and costs a handover. A failover that has to wait for an election of the store now also waits for the other nodes to notice; that was not timed.
+
+## Three zones of three, one and one
+
+The simulator once lost the zone that had three of five nodes, and the two that were left did not serve, since neither had two witnesses. The check was then excused for that case. But the promise is about any one of three zones.
+An embedded store already keeps three members in such a cluster, and then nobody uses witnesses. Now the same holds with an operator's own etcd, and the check is strict again. The price is that of any cluster of three:
+a machine that dies during another's restart needs an operator.

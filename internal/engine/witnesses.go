@@ -5,6 +5,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/vouch"
+	"github.com/switchyard-log/switchyard/internal/zones"
 )
 
 // manyNodes is the size from which no two nodes are a majority, so that two need never serve alone.
@@ -31,7 +32,7 @@ func (e *Engine) Witnesses() vouch.Witnesses {
 	if seated == 0 && len(chosen) < manyNodes {
 		chosen = serving // The store is an operator's own, and says nothing of which nodes must serve.
 	}
-	if seated == 0 && len(chosen) < manyNodes || seated > 0 && seated < manyNodes-1 {
+	if seated == 0 && (len(chosen) < manyNodes || lopsided(serving)) || seated > 0 && seated < manyNodes-1 {
 		return nil
 	}
 	witnesses := vouch.Witnesses{}
@@ -41,4 +42,14 @@ func (e *Engine) Witnesses() vouch.Witnesses {
 		}
 	}
 	return witnesses
+}
+
+// lopsided reports whether some nodes span three zones, of which one has all but two of them. Those two must
+// serve alone when that zone is lost. An embedded store stays at three members in such a cluster, to the same effect.
+func lopsided(nodes []metastore.Node) bool {
+	var all []string
+	for _, n := range nodes {
+		all = append(all, n.Zone)
+	}
+	return zones.Count(all) >= 3 && zones.Survivors(all) < 3
 }

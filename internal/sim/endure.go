@@ -159,14 +159,14 @@ func (o *ordeal) canLose(machines ...*machine) bool {
 }
 
 // lacksWitnesses reports whether some machines are too few to serve alone. The store here
-// is like an operator's own etcd, with which five nodes or more need three to serve.
+// is like an operator's own etcd, with which nodes that have witnesses need three to serve.
 func (o *ordeal) lacksWitnesses(left []*machine) bool {
-	return o.plan.Vouching && len(o.staying()) >= 5 && len(left) < 3
+	return o.plan.Vouching && hasWitnesses(o.staying()) && len(left) < 3
 }
 
 // canLoseZone is canLose, but it is the cluster's own fault if a whole one cannot lose a zone.
 func (o *ordeal) canLoseZone(zone []*machine) bool {
-	return o.whole() && o.canSpread() && !o.lacksWitnesses(o.except(zone)) || o.canLose(zone...)
+	return o.whole() && o.canSpread() || o.canLose(zone...)
 }
 
 // canSpread reports whether the machines allow every segment to survive the loss of any zone.

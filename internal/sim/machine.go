@@ -73,7 +73,9 @@ type node struct {
 
 func (w *world) addMachine() *machine {
 	m := &machine{w: w, name: fmt.Sprint("n", len(w.machines)+1), folder: w.newFolder()}
-	if w.plan.Zones > 0 {
+	if w.plan.Lopsided && len(w.machines) >= w.plan.Zones {
+		m.zone = "z1"
+	} else if w.plan.Zones > 0 {
 		m.zone = fmt.Sprint("z", len(w.machines)%w.plan.Zones+1)
 	}
 	w.machines = append(w.machines, m)

@@ -159,9 +159,9 @@ func (c *combination) majoritiesLive(client *client, up int) bool {
 }
 
 // needsOperator is the list in docs/guarantees.md: a restart before a lost machine has been removed,
-// with fewer than five nodes or with two machines lost.
+// with fewer than five nodes, or all but two in one of three zones, or with two machines lost.
 func (c *combination) needsOperator() bool {
-	return c.overlap() && (len(c.machines) < 5 || len(c.losses) >= 2)
+	return c.overlap() && (!hasWitnesses(c.machines) || len(c.losses) >= 2)
 }
 
 // overlap reports whether some machine was lost during a restart, or too shortly before it to have been removed.

@@ -15,6 +15,8 @@ type plan struct {
 	Nodes, Logs int
 	// Zones is how many the machines are dealt to, or zero.
 	Zones int
+	// Lopsided puts all the machines beyond one for each zone in the first.
+	Lopsided bool
 	// Each swap picks among these.
 	Replicas     []int
 	Protocols    []string

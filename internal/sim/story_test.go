@@ -34,6 +34,7 @@ type story struct {
 type setting struct {
 	nodes, replicas int
 	zones           int
+	lopsided        bool
 	limits          writers.Limits
 	// large is set for a story that is too slow to tell more than once.
 	large bool
@@ -48,7 +49,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 		in.limits = writers.DefaultLimits
 	}
 	p := plan{
-		Nodes: max(3, in.nodes), Zones: in.zones, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
+		Nodes: max(3, in.nodes), Zones: in.zones, Lopsided: in.lopsided, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
 		Trees: in.trees, Vouching: true, Scrutiny: 1,
 	}
 	if in.trees {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
@@ -25,4 +27,14 @@ func (w *world) crowded(s *chain.Segment) bool {
 		}
 		return false
 	})
+}
+
+// hasWitnesses reports whether the guarantees give some machines a quorum of
+// witnesses: they are five or more, and are not three zones of which two have one each.
+func hasWitnesses(machines []*machine) bool {
+	sizes := map[string]int{}
+	for _, m := range machines {
+		sizes[cmp.Or(m.zone, m.name)]++
+	}
+	return len(machines) >= 5 && (len(sizes) != 3 || slices.Max(slices.Collect(maps.Values(sizes))) < len(machines)-2)
 }

@@ -41,6 +41,16 @@ func TestSegmentsAreSpreadAgainAfterAZoneHasBeenAway(t *testing.T) {
 	}
 }
 
+// Two nodes have no two witnesses, so a cluster that one zone could reduce to two must do without.
+func TestTwoOfFiveNodesServeOnceTheZoneOfTheOtherThreeIsLost(t *testing.T) {
+	tell(t, setting{nodes: 5, zones: 3, lopsided: true}, func(s *story) {
+		for _, m := range s.inZone(s.n1.zone) {
+			m.cutPower()
+		}
+		s.soon(5*time.Second, "the append has its answer", s.send(s.n2).answered)
+	})
+}
+
 // An overload makes replicas drop out, and earns their nodes long penalties.
 func TestAPenaltyDoesNotCostALogItsThirdZone(t *testing.T) {
 	tell(t, sixInThreeZones, func(s *story) {

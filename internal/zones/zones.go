@@ -52,3 +52,9 @@ func Count(nodes []string) (n int) {
 	}
 	return n
 }
+
+// Survivors returns how many of some nodes are left after the loss of their fullest zone.
+func Survivors(nodes []string) int {
+	_, most := fullest(nodes)
+	return len(nodes) - max(most, min(1, len(nodes)))
+}

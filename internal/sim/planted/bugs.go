@@ -469,6 +469,9 @@ var bugs = []bug{
 	{"sealed-segment-stays-crowded", "", []edit{
 		{"internal/keeper/spread.go", "k.view.zoned && k.crowded(group) >= 0", "false"},
 	}},
+	{"a-large-zone-takes-the-witnesses", "", []edit{
+		{"internal/engine/witnesses.go", " || lopsided(serving)", ""},
+	}},
 	{"status-ignores-zones", "", []edit{
 		{"internal/keeper/redundancy.go", "if crowded > 0 {", "if false {"},
 	}},
