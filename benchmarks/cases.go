@@ -23,6 +23,7 @@ const (
 	cuttableLinks
 	slowableDisks
 	outsideStore
+	accessControl
 )
 
 var cases = []benchmark{
@@ -70,6 +71,7 @@ var cases = []benchmark{
 	{"catch-up", "a reader replays 8 GB, and a dead node is repaired, beside peak", catchUp, nothing},
 	{"replays", "twelve readers replay another log at once, beside peak", replays, nothing},
 	{"lookups", "10,000 reads a second of single old entries, and then far too many, beside peak and 12 readers", lookups, nothing},
+	{"metadata-load", "p99 and failovers at peak, beside 60,000 access tokens, 12 database replicas and 10,000 moving cursors", metadataLoad, accessControl},
 	{"holdings", "memory and restart as the logs grow to 17 GB", holdings, nothing},
 	{"segments", "swaps, idle CPU, memory and restart with a chain of 10,000 segments", manySegments, nothing},
 }

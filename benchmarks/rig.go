@@ -84,6 +84,8 @@ func startRig(ctx context.Context, c benchmark) (_ *rig, err error) {
 		config.Machine, config.NodeArgs = r.links.machine, []string{"--insecure"}
 	case slowableDisks:
 		config.DiskRig, err = filepath.Abs(*diskRig)
+	case accessControl:
+		config.Secure = true
 	case outsideStore:
 		r.store = &store{dir: filepath.Join(config.Dir, "store"), address: "127.0.0.1:0"}
 		err = r.store.start()
