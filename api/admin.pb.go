@@ -773,7 +773,9 @@ type GetChainResponse struct {
 	CursorCount uint64            `protobuf:"varint,10,opt,name=cursor_count,json=cursorCount,proto3" json:"cursor_count,omitempty"`
 	Policy      *Policy           `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The segment that is ready to follow the open one, usually the standby's. It has no start yet.
-	Successor     *Segment `protobuf:"bytes,11,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor *Segment `protobuf:"bytes,11,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Where the trim point goes as the cursors move, if they hold back a trim or the policy.
+	PendingTrim   uint64 `protobuf:"varint,20,opt,name=pending_trim,json=pendingTrim,proto3" json:"pending_trim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +864,13 @@ func (x *GetChainResponse) GetSuccessor() *Segment {
 		return x.Successor
 	}
 	return nil
+}
+
+func (x *GetChainResponse) GetPendingTrim() uint64 {
+	if x != nil {
+		return x.PendingTrim
+	}
+	return 0
 }
 
 type Segment struct {
@@ -1568,7 +1577,7 @@ type MoveSegmentsRequest struct {
 	Mirror string `protobuf:"bytes,5,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// Only segments that lie wholly before this position move. By default, the tail.
 	Before *uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
-	// Migrating a log that has one replica needs this. See Error.UNCONFIRMED.
+	// Migrating a log that has one replica needs this, and so does archiving without a mirror. See Error.UNCONFIRMED.
 	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2010,7 +2019,7 @@ type SetPolicyRequest struct {
 	Policy *Policy                `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// See Log.Identify.
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// A policy whose limits the log is already beyond needs this. See Error.UNCONFIRMED.
+	// A policy whose limits the log is already beyond needs this, and so does a new archive without a mirror. See Error.UNCONFIRMED.
 	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2199,6 +2208,96 @@ func (*ConfirmLogResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
+type TakeArchivesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the cluster to take them from. It may be left out if there is only one.
+	From string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// It gives the caller's word that the other cluster is gone for good. See Error.UNCONFIRMED.
+	Confirmed     bool `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeArchivesRequest) Reset() {
+	*x = TakeArchivesRequest{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeArchivesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeArchivesRequest) ProtoMessage() {}
+
+func (x *TakeArchivesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeArchivesRequest.ProtoReflect.Descriptor instead.
+func (*TakeArchivesRequest) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *TakeArchivesRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *TakeArchivesRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+type TakeArchivesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeArchivesResponse) Reset() {
+	*x = TakeArchivesResponse{}
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeArchivesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeArchivesResponse) ProtoMessage() {}
+
+func (x *TakeArchivesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeArchivesResponse.ProtoReflect.Descriptor instead.
+func (*TakeArchivesResponse) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -2215,7 +2314,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2326,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[33]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2339,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AcceptLossRequest) GetLog() string {
@@ -2282,7 +2381,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2393,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_admin_proto_msgTypes[34]
+	mi := &file_switchyard_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2406,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_switchyard_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AcceptLossResponse) GetFrom() uint64 {
@@ -2387,7 +2486,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"H\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12#\n" +
-	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xac\x03\n" +
+	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xcf\x03\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2399,7 +2498,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fcursor_count\x18\n" +
 	" \x01(\x04R\vcursorCount\x12-\n" +
 	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x124\n" +
-	"\tsuccessor\x18\v \x01(\v2\x16.switchyard.v1.SegmentR\tsuccessor\x1a:\n" +
+	"\tsuccessor\x18\v \x01(\v2\x16.switchyard.v1.SegmentR\tsuccessor\x12!\n" +
+	"\fpending_trim\x18\x14 \x01(\x04R\vpendingTrim\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x03\n" +
@@ -2507,7 +2607,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x11ConfirmLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x14\n" +
-	"\x12ConfirmLogResponse\"\x94\x01\n" +
+	"\x12ConfirmLogResponse\"G\n" +
+	"\x13TakeArchivesRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\"\x16\n" +
+	"\x14TakeArchivesResponse\"\x94\x01\n" +
 	"\x11AcceptLossRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12%\n" +
@@ -2517,7 +2621,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\r_give_up_fromJ\x04\b\x03\x10\x04\"8\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to2\xb6\t\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to2\x8f\n" +
+	"\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +
 	"\tDeleteLog\x12\x1f.switchyard.v1.DeleteLogRequest\x1a .switchyard.v1.DeleteLogResponse\x12K\n" +
@@ -2536,7 +2641,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"AcceptLoss\x12 .switchyard.v1.AcceptLossRequest\x1a!.switchyard.v1.AcceptLossResponse\x12Q\n" +
 	"\n" +
-	"ConfirmLog\x12 .switchyard.v1.ConfirmLogRequest\x1a!.switchyard.v1.ConfirmLogResponseBT\n" +
+	"ConfirmLog\x12 .switchyard.v1.ConfirmLogRequest\x1a!.switchyard.v1.ConfirmLogResponse\x12W\n" +
+	"\fTakeArchives\x12\".switchyard.v1.TakeArchivesRequest\x1a#.switchyard.v1.TakeArchivesResponseBT\n" +
 	"\x1aio.github.switchyardlog.v1B\n" +
 	"AdminProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3"
 
@@ -2552,7 +2658,7 @@ func file_switchyard_v1_admin_proto_rawDescGZIP() []byte {
 	return file_switchyard_v1_admin_proto_rawDescData
 }
 
-var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_switchyard_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*Layout)(nil),                 // 0: switchyard.v1.Layout
 	(*CreateLogRequest)(nil),       // 1: switchyard.v1.CreateLogRequest
@@ -2587,33 +2693,35 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	(*SetPolicyResponse)(nil),      // 30: switchyard.v1.SetPolicyResponse
 	(*ConfirmLogRequest)(nil),      // 31: switchyard.v1.ConfirmLogRequest
 	(*ConfirmLogResponse)(nil),     // 32: switchyard.v1.ConfirmLogResponse
-	(*AcceptLossRequest)(nil),      // 33: switchyard.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 34: switchyard.v1.AcceptLossResponse
-	nil,                            // 35: switchyard.v1.GetChainResponse.CursorsEntry
-	(*durationpb.Duration)(nil),    // 36: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
+	(*TakeArchivesRequest)(nil),    // 33: switchyard.v1.TakeArchivesRequest
+	(*TakeArchivesResponse)(nil),   // 34: switchyard.v1.TakeArchivesResponse
+	(*AcceptLossRequest)(nil),      // 35: switchyard.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 36: switchyard.v1.AcceptLossResponse
+	nil,                            // 37: switchyard.v1.GetChainResponse.CursorsEntry
+	(*durationpb.Duration)(nil),    // 38: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 39: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
 	7,  // 1: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
 	8,  // 2: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	36, // 3: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	36, // 4: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	38, // 3: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	38, // 4: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
 	0,  // 5: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
 	13, // 6: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
 	13, // 7: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	35, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	37, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
 	28, // 9: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
 	13, // 10: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
-	37, // 11: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	36, // 12: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	39, // 11: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	38, // 12: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
 	16, // 13: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
 	7,  // 14: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	36, // 15: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	36, // 16: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	36, // 17: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	36, // 18: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	36, // 19: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	38, // 15: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	38, // 16: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	38, // 17: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	38, // 18: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	38, // 19: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
 	28, // 20: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
 	1,  // 21: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
 	3,  // 22: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
@@ -2628,25 +2736,27 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	25, // 31: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
 	27, // 32: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
 	29, // 33: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	33, // 34: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	35, // 34: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
 	31, // 35: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	2,  // 36: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 37: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 38: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 39: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 40: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 41: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 42: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 43: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 44: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 45: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	26, // 46: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	26, // 47: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	30, // 48: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	34, // 49: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	32, // 50: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	36, // [36:51] is the sub-list for method output_type
-	21, // [21:36] is the sub-list for method input_type
+	33, // 36: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	2,  // 37: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 38: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 39: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 40: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 41: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 42: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 43: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 44: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 45: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 46: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	26, // 47: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	26, // 48: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	30, // 49: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	36, // 50: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	32, // 51: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	34, // 52: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	37, // [37:53] is the sub-list for method output_type
+	21, // [21:37] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -2664,14 +2774,14 @@ func file_switchyard_v1_admin_proto_init() {
 		(*GetProgressRequest_Node)(nil),
 		(*GetProgressRequest_Log)(nil),
 	}
-	file_switchyard_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_switchyard_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_admin_proto_rawDesc), len(file_switchyard_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

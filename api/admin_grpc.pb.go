@@ -34,6 +34,7 @@ const (
 	Admin_SetPolicy_FullMethodName      = "/switchyard.v1.Admin/SetPolicy"
 	Admin_AcceptLoss_FullMethodName     = "/switchyard.v1.Admin/AcceptLoss"
 	Admin_ConfirmLog_FullMethodName     = "/switchyard.v1.Admin/ConfirmLog"
+	Admin_TakeArchives_FullMethodName   = "/switchyard.v1.Admin/TakeArchives"
 )
 
 // AdminClient is the client API for Admin service.
@@ -81,6 +82,9 @@ type AdminClient interface {
 	// ConfirmLog gives the caller's word that a restored log was not deleted, and that
 	// its policy and its cursors are right. That enables it, and lets it be trimmed again.
 	ConfirmLog(ctx context.Context, in *ConfirmLogRequest, opts ...grpc.CallOption) (*ConfirmLogResponse, error)
+	// TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
+	// restored cluster only reads them, and afterwards the cluster that owned them does.
+	TakeArchives(ctx context.Context, in *TakeArchivesRequest, opts ...grpc.CallOption) (*TakeArchivesResponse, error)
 }
 
 type adminClient struct {
@@ -250,6 +254,16 @@ func (c *adminClient) ConfirmLog(ctx context.Context, in *ConfirmLogRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) TakeArchives(ctx context.Context, in *TakeArchivesRequest, opts ...grpc.CallOption) (*TakeArchivesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TakeArchivesResponse)
+	err := c.cc.Invoke(ctx, Admin_TakeArchives_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -295,6 +309,9 @@ type AdminServer interface {
 	// ConfirmLog gives the caller's word that a restored log was not deleted, and that
 	// its policy and its cursors are right. That enables it, and lets it be trimmed again.
 	ConfirmLog(context.Context, *ConfirmLogRequest) (*ConfirmLogResponse, error)
+	// TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
+	// restored cluster only reads them, and afterwards the cluster that owned them does.
+	TakeArchives(context.Context, *TakeArchivesRequest) (*TakeArchivesResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -349,6 +366,9 @@ func (UnimplementedAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) 
 }
 func (UnimplementedAdminServer) ConfirmLog(context.Context, *ConfirmLogRequest) (*ConfirmLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmLog not implemented")
+}
+func (UnimplementedAdminServer) TakeArchives(context.Context, *TakeArchivesRequest) (*TakeArchivesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TakeArchives not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -634,6 +654,24 @@ func _Admin_ConfirmLog_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_TakeArchives_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TakeArchivesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).TakeArchives(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_TakeArchives_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).TakeArchives(ctx, req.(*TakeArchivesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -696,6 +734,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmLog",
 			Handler:    _Admin_ConfirmLog_Handler,
+		},
+		{
+			MethodName: "TakeArchives",
+			Handler:    _Admin_TakeArchives_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

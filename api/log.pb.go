@@ -1430,7 +1430,9 @@ type TrimRequest struct {
 	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	Before uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
 	// See Identify.
-	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Withdraws what cursors still hold back of all earlier trims. Before must be zero.
+	Cancel        bool `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1486,13 @@ func (x *TrimRequest) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
+}
+
+func (x *TrimRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
 }
 
 type TrimResponse struct {
@@ -1907,11 +1916,12 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x0fIdentifyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\")\n" +
 	"\x10IdentifyResponse\x12\x15\n" +
-	"\x06log_id\x18\x01 \x01(\x04R\x05logId\"N\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\"f\n" +
 	"\vTrimRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"-\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x16\n" +
+	"\x06cancel\x18\x04 \x01(\bR\x06cancel\"-\n" +
 	"\fTrimResponse\x12\x1d\n" +
 	"\n" +
 	"trim_point\x18\x01 \x01(\x04R\ttrimPoint\"k\n" +

@@ -49,6 +49,15 @@ func (l *Log) Trim(ctx context.Context, before uint64) (trimPoint uint64, err er
 	return response.GetTrimPoint(), err
 }
 
+// CancelTrim withdraws what cursors still hold back of all earlier calls of [Log.Trim], and
+// returns the trim point. What has been trimmed already is gone.
+func (l *Log) CancelTrim(ctx context.Context) (trimPoint uint64, err error) {
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.TrimResponse, error) {
+		return api.NewLogClient(to).Trim(ctx, &api.TrimRequest{Log: l.name, LogId: id, Cancel: true})
+	})
+	return response.GetTrimPoint(), err
+}
+
 // ResetFence ends a generation of the log's fence, unless that has ended already, and returns
 // the generation that the log is in. The next one starts at the given fence, and shuts out
 // every batch of the earlier ones. It is the way back from a fence that was raised by mistake.

@@ -53,15 +53,18 @@ func (l *Log) Migrate(ctx context.Context, protocol string, options ...ChangeOpt
 
 // Archive has the segments that lie wholly before a position moved to an s3:// or
 // file:// URL, and returns where they end. Like [Log.Migrate] it does not wait, and
-// it takes the place of any earlier migration or archiving.
-func (l *Log) Archive(ctx context.Context, before uint64, location string) (uint64, error) {
-	return l.ArchiveMirrored(ctx, before, location, "")
+// it takes the place of any earlier migration or archiving. It must be [Confirmed], since
+// the archive will hold the only copy: see [Log.ArchiveMirrored].
+func (l *Log) Archive(ctx context.Context, before uint64, location string, options ...ChangeOption) (uint64, error) {
+	return l.ArchiveMirrored(ctx, before, location, "", options...)
 }
 
 // ArchiveMirrored is [Log.Archive] with a second copy at another URL. A read takes either
 // copy, and damage to one is repaired from the other.
-func (l *Log) ArchiveMirrored(ctx context.Context, before uint64, location, mirror string) (uint64, error) {
-	return l.move(ctx, &api.MoveSegmentsRequest{Log: l.name, Protocol: api.ArchiveProtocol, Location: location, Mirror: mirror, Before: &before})
+func (l *Log) ArchiveMirrored(ctx context.Context, before uint64, location, mirror string, options ...ChangeOption) (uint64, error) {
+	return l.move(ctx, &api.MoveSegmentsRequest{
+		Log: l.name, Protocol: api.ArchiveProtocol, Location: location, Mirror: mirror, Before: &before, Confirmed: confirmed(options),
+	})
 }
 
 // CancelMove stops a migration or an archiving. What has moved stays where it is.
@@ -83,7 +86,7 @@ func (l *Log) Moving(ctx context.Context) (*api.Progress, error) {
 }
 
 // SetPolicy replaces the log's policy, which [Log.Chain] shows. A policy whose
-// limits the log is already beyond must be [Confirmed].
+// limits the log is already beyond must be [Confirmed], and so must a new archive without a mirror.
 func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy, options ...ChangeOption) error {
 	_, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.SetPolicyResponse, error) {
 		return api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Policy: policy, Confirmed: confirmed(options)})
@@ -117,4 +120,13 @@ func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64
 		return api.NewAdminClient(to).AcceptLoss(ctx, &api.AcceptLossRequest{Log: l.name, LogId: id, Segment: segment, GiveUpFrom: giveUpFrom})
 	})
 	return response.GetFrom(), response.GetTo(), err
+}
+
+// TakeArchives makes a restored cluster the owner of its logs' segments in every archive, so that it can add to
+// them and delete them. It must be [Confirmed] if another cluster owns any. If several do, from names one of them.
+func (c *Client) TakeArchives(ctx context.Context, from string, options ...ChangeOption) error {
+	_, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.TakeArchivesResponse, error) {
+		return api.NewAdminClient(to).TakeArchives(ctx, &api.TakeArchivesRequest{From: from, Confirmed: confirmed(options)})
+	})
+	return err
 }

@@ -86,7 +86,7 @@ func TestAccess(t *testing.T) {
 		c.createLog(t, "archived", nil)
 		owner, root := c.issue(t, "p", "admin:archived").on(bounded(t)), c.issue(t, "root", "cluster").on(bounded(t))
 		admin, url := api.NewAdminClient(dialTLS(t, n1.Endpoint, c.trust)), "file://"+t.TempDir()
-		policy := &api.SetPolicyRequest{Log: "archived", Policy: &api.Policy{ArchiveTo: url}}
+		policy := &api.SetPolicyRequest{Log: "archived", Policy: &api.Policy{ArchiveTo: url}, Confirmed: true}
 		_, err := admin.SetPolicy(owner, policy)
 		requireError(t, api.Error_FORBIDDEN, err)
 		must(admin.SetPolicy(root, policy))(t)

@@ -67,12 +67,13 @@ func (c *cluster) awaitTidy(t *testing.T, log *client.Log) {
 	})
 }
 
+// objects lists those of an archive that belong to segments.
 func objects(t *testing.T, location string) []blob.Object {
 	store, err := blob.Open(t.Context(), location)
 	require.NoError(t, err)
 	objects, err := store.List(t.Context(), "")
 	require.NoError(t, err)
-	return objects
+	return slices.DeleteFunc(objects, func(o blob.Object) bool { return strings.HasPrefix(o.Name, "owners/") })
 }
 
 func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
@@ -81,7 +82,7 @@ func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 		log := c.createLog(t, "orders", on())
 		want := grow(t, log, grow(t, log, grow(t, log, nil, on()), on()), on())
 
-		done := c.command(t).finishes("archive", "orders", "--before", "9", "--to", location)
+		done := c.command(t).finishes("archive", "orders", "--before", "9", "--to", location, "--yes")
 		require.Contains(t, done, "orders is archived before 8")
 		var protocols []string
 		for _, s := range chain(t, log) {
@@ -92,7 +93,7 @@ func TestArchivedHistoryOutlivesItsDisksAndGoesWhenTrimmed(t *testing.T) {
 		// The open segment is sealed for the purpose, and the next sequencer starts from the archive.
 		want = append(want, "last")
 		requireAppend(t, log, "last", 12)
-		c.command(t).finishes("archive", "orders", "--to", location)
+		c.command(t).finishes("archive", "orders", "--to", location, "--yes")
 		c.awaitTidy(t, log)
 		require.Len(t, copies(t, c.Node("n1")), 2, "the open segment and its prepared successor")
 		c.Kill()
@@ -114,7 +115,7 @@ func TestALostArchiveIsReportedOrRefilledFromItsMirror(t *testing.T) {
 	want := grow(t, mirrored, nil, on())
 	grow(t, alone, nil, on())
 	c.command(t).finishes("archive", "mirrored", "--to", location, "--mirror", mirror)
-	c.command(t).finishes("archive", "alone", "--to", location)
+	c.command(t).finishes("archive", "alone", "--to", location, "--yes")
 	require.Equal(t, mirror, chain(t, mirrored)[0].Mirror)
 
 	require.NoError(t, os.Rename(dir, filepath.Join(t.TempDir(), "gone")))
@@ -135,7 +136,7 @@ func TestAnArchiveThatCannotBeWrittenSaysSoAndLosesNothing(t *testing.T) {
 	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
 
 	require.Contains(t, c.command(t).fails("archive", "orders", "--to", "ftp://host"), "is neither")
-	_, err := log.Archive(bounded(t), 4, (&url.URL{Scheme: "file", Path: obstacle}).String())
+	_, err := log.Archive(bounded(t), 4, (&url.URL{Scheme: "file", Path: obstacle}).String(), client.Confirmed)
 	require.NoError(t, err)
 	awaitStuck(t, "not a directory", func() (*api.Progress, error) { return log.Moving(bounded(t)) })
 
@@ -155,7 +156,7 @@ func TestAPolicyReachesAnIdleLog(t *testing.T) {
 		return bounds.TrimPoint
 	}
 
-	c.command(t).ok("log", "policy", "orders", "--archive-to", location, "--archive-after", "1s")
+	c.command(t).ok("log", "policy", "orders", "--archive-to", location, "--archive-after", "1s", "--yes")
 	await(t, "the entries are archived", func() bool { return chain(t, log)[0].Location == location })
 	require.Equal(t, []string{"first", "second"}, readAll(t, log))
 
@@ -205,7 +206,7 @@ func TestAReaderFarBehindGetsEveryEntryOrTheTrimPoint(t *testing.T) {
 		require.NoError(t, err)
 		load.advance()
 	}
-	archived, err := log.Archive(bounded(t), chain(t, log)[1].Start, blobtest.Folder(t))
+	archived, err := log.Archive(bounded(t), chain(t, log)[1].Start, blobtest.Folder(t), client.Confirmed)
 	require.NoError(t, err)
 	await(t, "the first segment is archived", func() bool { return chain(t, log)[0].Protocol == "archive" })
 	c.Node("n5").Kill()

@@ -90,7 +90,7 @@ func TestARestoreFindsWhatHasMovedOrBeenAppendedSinceTheBackup(t *testing.T) {
 	want = append(want, "after the backup")
 	requireAppend(t, archived, want[100], 100)
 	requireAppend(t, migrated, want[100], 100)
-	require.NoError(t, archived.SetPolicy(bounded(t), &api.Policy{ArchiveTo: archive, ArchiveAfter: durationpb.New(time.Millisecond)}))
+	require.NoError(t, archived.SetPolicy(bounded(t), &api.Policy{ArchiveTo: archive, ArchiveAfter: durationpb.New(time.Millisecond)}, client.Confirmed))
 	require.NoError(t, migrated.Migrate(bounded(t), "striped"))
 	await(t, "the old copies are gone", func() bool {
 		return !slices.ContainsFunc(named, func(file string) bool { _, err := os.Stat(file); return err == nil })
@@ -99,6 +99,7 @@ func TestARestoreFindsWhatHasMovedOrBeenAppendedSinceTheBackup(t *testing.T) {
 
 	for i, args := range [][]string{{file}, nil} {
 		c.restore(t, c.Nodes(), args...)
+		cmd.ok("metadata", "take-archives", "--yes", "--timeout", patience.String())
 		for _, name := range []string{"archived", "migrated", "new"} {
 			require.Contains(t, cmd.ok("log", "accept-loss", name, "--from", "0", "--timeout", patience.String()), "nothing is lost", "of %s", name)
 			c.requireAgreement(t, name, want)
@@ -271,7 +272,7 @@ func TestNewMachinesTakeInTheLogsOfAnArchive(t *testing.T) {
 	cmd, archive := c.command(t), blobtest.Folder(t)
 	log := c.createLog(t, "orders", on())
 	want := grow(t, log, grow(t, log, nil, on()), on())
-	cmd.finishes("archive", "orders", "--to", archive)
+	cmd.finishes("archive", "orders", "--to", archive, "--yes")
 	c.Kill()
 	for _, p := range c.Nodes() {
 		require.NoError(t, p.Wipe())

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob/blobtest"
 )
 
 func TestASlipSaysWhatWouldBeLostAndChangesNothing(t *testing.T) {
@@ -54,4 +55,41 @@ func TestASlipSaysWhatWouldBeLostAndChangesNothing(t *testing.T) {
 	require.Contains(t, sy.fails("migrate", "orders", "--to", "striped"), "older segments with one copy")
 	sy.ok("log", "delete", "orders", "--yes")
 	require.Empty(t, must(c.client.ListLogs(bounded(t)))(t))
+}
+
+func TestArchivingWithoutAMirrorNeedsAConfirmation(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	cmd, first, mirror, second := c.command(t), blobtest.Folder(t), blobtest.Folder(t), blobtest.Folder(t)
+	log := c.createLog(t, "orders", on())
+	want := grow(t, log, nil, on())
+
+	require.Regexp(t, "will hold the only copy.*--yes", cmd.fails("archive", "orders", "--to", first))
+	require.Regexp(t, "will hold the only copy.*--yes", cmd.fails("log", "policy", "orders", "--archive-to", first))
+	require.Empty(t, objects(t, first))
+	cmd.finishes("archive", "orders", "--to", first, "--mirror", mirror)
+	cmd.ok("log", "policy", "orders", "--archive-to", first, "--archive-mirror", mirror)
+
+	require.Contains(t, cmd.fails("archive", "orders", "--to", second), "lose their mirror in "+mirror)
+	require.Contains(t, cmd.fails("log", "policy", "orders", "--archive-mirror", ""), "will hold the only copy")
+	require.Equal(t, mirror, chain(t, log)[0].Mirror)
+	cmd.finishes("archive", "orders", "--to", second, "--yes")
+	cmd.ok("log", "policy", "orders", "--archive-mirror", "", "--yes")
+	cmd.ok("log", "policy", "orders", "--archive-after", "1h") // That risk has been accepted.
+	c.requireAgreement(t, "orders", want)
+}
+
+func TestATrimThatACursorHoldsBackCanBeWithdrawn(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	cmd, log := c.command(t), c.createLog(t, "orders", nil, "a", "b", "c", "d")
+	require.NoError(t, log.SetCursor(bounded(t), "reader", 1))
+	require.Contains(t, cmd.ok("trim", "orders", "--before", "4"), "switchyard trim orders --cancel")
+	require.Contains(t, cmd.ok("chain", "orders"), "A trim to 4 waits")
+
+	require.Equal(t, "orders now starts at 1\n", cmd.ok("trim", "orders", "--cancel"))
+	require.NotContains(t, cmd.ok("chain", "orders"), "waits")
+	require.NoError(t, log.DeleteCursor(bounded(t), "reader"))
+	require.Equal(t, "orders now starts at 2\n", cmd.ok("trim", "orders", "--before", "2"))
+	require.Equal(t, "c\nd\n", cmd.ok("read", "orders"))
 }

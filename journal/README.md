@@ -90,6 +90,8 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
 | [The review](review.md) | Reading what the checks reach least |
 | [Mix-ups](mix-ups.md) | Another node's data, and another cluster's backup, are refused |
+| [Archives' owners](archive-owners.md) | A rehearsal of a restore cannot write or delete in the live archive |
+| [The failing seeds of restores](restore-seeds.md) | A seed that passes again proves nothing: three of six were still bugs |
 | [The suite](suite.md) | Few clusters at once, and what a starved machine exposed |
 | [The documents](documents.md) | Their commands are run by the tests |
 | [First use](first-use.md) | Where a newcomer stumbled, on one machine and on five |

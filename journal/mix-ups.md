@@ -16,8 +16,11 @@ Each was first tried on real processes. The tests are in `e2e/mixups_test.go`.
 **Why not the cluster's ID alone?** A restore gives a cluster a new ID, and its earlier backups stay good. The logs' IDs outlive restores, and the notes already have them.
 
 **An older disk in a restore.** A node that had been put back from a snapshot answered the rebuild in the moment before its refutation took effect. In 3 of 24 runs a log
-whose latest segment had been on that disk alone then went on. A node now says what it holds only once every node in reach has answered its witness, and 0 of 24 did.
-The rebuild can still act on an answer that only a node which arrives later refutes.
+whose latest segment had been on that disk alone then went on. The first fix had a node wait for every witness in reach before it answered. That left the witness that comes
+later, and [has been replaced](restore-seeds.md).
 
-**What is left.** A rehearsal that cannot see the live cluster, but can write to its archives, still deletes there. To end that, an archive would have to record which cluster
-owns each log, and a takeover would need an operator's word. A volume from another cluster's node of the same name is still taken for an older copy.
+**A namesake's volume.** A volume from another cluster's node of the same name was taken for an older copy, and swept. The volume now names its cluster too. `metadata restore` clears
+that name, since the cluster gets a new ID. A new folder learns its cluster only when it joins, so it leaves the volume's label alone until then. Otherwise the mistake would cost the
+volume's real node its identity, and on three nodes at once that loses the metadata store.
+
+A rehearsal that cannot see the live cluster is the subject of [archives' owners](archive-owners.md).

@@ -19,3 +19,10 @@ reached into the open segment. Migrating a log that has one replica asks too, be
 
 `DeleteLog` in the Go and Python clients confirms by itself. A program cannot be asked, and the name says what the call does. `Swap`, `SetPolicy` and
 `CreateLog` do not say so, and take an option. `trim --before` names the very positions that go, and does not ask. The dashboard offers none of these changes.
+
+**Archives.** Moving three copies to one archive is going below three copies, so it asks unless there is a mirror. A policy asks only when its destination changes.
+The message says so if segments would lose a mirror that they have, which `archive --to NEW` used to drop without a word.
+
+**A trim that a cursor holds back** could not be withdrawn, so a mistyped position destroyed its entries days later, as the reader advanced. `trim --cancel` withdraws it.
+Letting a lower `trim --before` replace a higher one would need no new flag, but two clients that trim one log would then undo each other, and so would a late retry.
+One simulated run in ten makes both slips, a trim and a policy, behind a cursor and takes them back.

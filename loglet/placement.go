@@ -19,6 +19,8 @@ type Placement struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// Mirror is a second location with the same data, if the protocol takes one.
 	Mirror string `json:"mirror,omitempty"`
+	// Log is the ID of the log, if the protocol is [Owned].
+	Log uint64 `json:"log,omitempty"`
 	// Busy hints that the segment is likely to fill up.
 	Busy bool `json:"busy,omitempty"`
 }
@@ -58,6 +60,8 @@ type Request struct {
 	Stripes int
 	// Location and Mirror are the operator's choice, where the protocol takes them.
 	Location, Mirror string
+	// Log is the ID of the log, when a sealed segment is placed.
+	Log uint64
 	// Candidates are the nodes to choose from, best first, without their Copy.
 	// Those that are down come last and have no Run. Any beyond the first Replicas
 	// are in good health, so a protocol may spread over them all.

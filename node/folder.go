@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -34,7 +35,7 @@ const (
 	// labelFile has the identity under which the segments are held. They may be on a
 	// volume of their own, whose loss leaves the rest of the folder as it was.
 	labelFile = segmentsDir + "/identity"
-	// ownerFile names their node, since that volume may also be attached to the wrong machine.
+	// ownerFile names their node and its cluster, since that volume may also be attached to the wrong machine.
 	ownerFile = segmentsDir + "/owner"
 )
 
@@ -123,7 +124,8 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 	case m.Founders != founders && m.Founders != "" && founders != "":
 		return nil, fmt.Errorf("the folder %s belongs to another cluster, whose founders are %q; if only their addresses have changed, use --join instead", dir, m.Founders)
 	}
-	if err := f.claimSegments(node); err != nil {
+	cluster, err := f.checkSegments()
+	if err != nil {
 		return nil, err
 	}
 	if f.counterFile, f.lastCounter, err = vouch.OpenFile(f.path(counterFile)); err != nil {
@@ -134,7 +136,9 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 		return nil, err
 	}
 	label, err := os.ReadFile(f.path(labelFile))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (!bytes.Equal(label, m.label()) || m.Version < recorded.Parts[memoryFile][m.Disk]) {
+	if m.Cluster == "" && cluster != "" {
+		err = nil // The folder is new, and the segments may be another cluster's. Their label stays until [folder.adoptSegments].
+	} else if errors.Is(err, fs.ErrNotExist) || err == nil && (!bytes.Equal(label, m.label()) || m.Version < recorded.Parts[memoryFile][m.Disk]) {
 		err = f.renew()
 	}
 	if err != nil {
@@ -183,17 +187,44 @@ func (f *folder) renew() error {
 	return f.markSegments(labelFile, f.get().label())
 }
 
-// claimSegments fails if the segments are another node's. This one would take
-// them for an older copy of its own, find that no chain names them here, and delete them.
-func (f *folder) claimSegments(node string) error {
+// checkSegments fails if the segments are another node's, or another cluster's. This node would take them for
+// an older copy of its own, find that no chain names them here, and delete them. It returns their cluster, if they name one.
+func (f *folder) checkSegments() (cluster string, _ error) {
+	m, dir := f.get(), f.path(segmentsDir)
 	text, err := os.ReadFile(f.path(ownerFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return f.markSegments(ownerFile, fmt.Appendln(nil, node))
+		return "", f.claimSegments("")
+	} else if err != nil {
+		return "", err
 	}
-	if owner := string(bytes.TrimSpace(text)); err == nil && owner != node {
-		return fmt.Errorf("the segments in %s belong to node %s, not to %s: give that node its volume back, or empty it", f.path(segmentsDir), owner, node)
+	switch node, cluster, _ := strings.Cut(strings.TrimSpace(string(text)), " "); {
+	case node != m.Node:
+		return "", fmt.Errorf("the segments in %s belong to node %s, not to %s: give that node its volume back, or empty it", dir, node, m.Node)
+	case cluster != m.Cluster && cluster != "" && m.Cluster != "":
+		return "", fmt.Errorf("the segments in %s belong to node %s of cluster %s, and the rest of the folder to cluster %s: give that node its volume back, "+
+			"or empty it; to restore from those segments, remove the rest of the folder", dir, node, cluster, m.Cluster)
+	default:
+		return cluster, nil
 	}
-	return err
+}
+
+func (f *folder) claimSegments(cluster string) error {
+	return f.markSegments(ownerFile, fmt.Appendln(nil, f.get().Node, cluster))
+}
+
+// adoptSegments is called once the folder has a cluster, which a new one did not when it was opened.
+func (f *folder) adoptSegments() error {
+	m := f.get()
+	cluster, err := f.checkSegments()
+	if err != nil {
+		return err
+	} else if cluster == "" {
+		return f.claimSegments(m.Cluster)
+	}
+	if label, err := os.ReadFile(f.path(labelFile)); err == nil && bytes.Equal(label, m.label()) {
+		return nil
+	}
+	return f.markSegments(labelFile, m.label())
 }
 
 func (f *folder) markSegments(file string, text []byte) error {

@@ -90,6 +90,9 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 			return err
 		}
 	}
+	if err := f.claimSegments(""); err != nil {
+		return err
+	}
 	return f.update(func(m *memory) {
 		m.Ticket, m.Members = newID(), members.State{}
 		m.charter = charter{Backup: backupID(backup)}
@@ -154,8 +157,8 @@ func (f *folder) stagedBackup() (*metastore.Backup, error) {
 	return metastore.ReadBackup(bytes.NewReader(staged))
 }
 
-// checkOldCluster keeps a restored node from starting while it can see the backup's cluster run, as it
-// may in a rehearsal. Both would own the same archives, and a deletion or a trim in one would empty them for the other.
+// checkOldCluster keeps a restored node from starting while it can see the backup's cluster run, since
+// both would take appends to the same logs, and clients could reach either.
 func (r *run) checkOldCluster() error {
 	backup, err := r.folder.stagedBackup()
 	if err != nil || backup == nil || backup.Cluster == "" || r.folder.get().Cluster != "" {
@@ -171,7 +174,7 @@ func (r *run) checkOldCluster() error {
 				return nil
 			}
 			return fmt.Errorf("the backup's cluster is still running, at %s: stop every node of it first; if this is a rehearsal, "+
-				"keep it away from that cluster and from its archives, in which it would delete what that cluster needs", n.Address)
+				"keep it on a network from which that cluster cannot be reached", n.Address)
 		})
 	}
 	return asking.Wait()

@@ -87,7 +87,7 @@ func openRun(ctx context.Context, config Config, folder *folder) (*run, error) {
 // before the metadata store is up, since its members need their word to start.
 func (r *run) join() error {
 	for _, step := range []func() error{
-		r.checkOldCluster, r.meet, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
+		r.checkOldCluster, r.meet, r.folder.adoptSegments, r.startEngine, r.startMembers, r.startEtcdProtocol, r.serveGRPC,
 		r.finishRestore, r.register, r.rememberSecurity, r.attachHTTP,
 	} {
 		if err := step(); err != nil {
@@ -191,7 +191,7 @@ func (r *run) startEngine() error {
 				replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
 				protocols := virtuallog.Protocols{
-					"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet, api.ArchiveProtocol: archive.New(t.Loop),
+					"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet, api.ArchiveProtocol: archive.New(t.Loop, self.Cluster),
 				}
 				for name, build := range c.Loglets {
 					protocols[name] = build(t.Loop)

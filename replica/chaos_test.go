@@ -118,7 +118,7 @@ func startChaos(t *testing.T) *chaos {
 	c.ctx, c.segmentBytes = t.Context(), 32<<10
 	c.secure()
 	policy := &api.Policy{ArchiveTo: "file://" + t.TempDir(), ArchiveAfter: durationpb.New(time.Second)}
-	require.NoError(t, c.config.Log.SetPolicy(c.ctx, policy))
+	require.NoError(t, c.config.Log.SetPolicy(c.ctx, policy, client.Confirmed))
 	require.NoError(t, c.config.Log.SetCursor(c.ctx, "audit", 0))
 
 	c.load, c.endLoad = context.WithCancel(c.ctx)

@@ -115,6 +115,16 @@ func (c *Chain) WishTrim(p batch.Position) *Change {
 	return change
 }
 
+// CancelTrim withdraws what clients have asked to trim and a cursor still holds back. [Chain.Retain] puts back the policy's part.
+func (c *Chain) CancelTrim() *Change {
+	if c.TrimAsked <= c.Trim {
+		return nil
+	}
+	change := &Change{Head: c.Head}
+	change.Head.TrimWish, change.Head.TrimAsked, change.Head.Overrule = c.Trim, 0, 0
+	return change
+}
+
 // TrimBefore raises the trim point to p. The caller has made sure that no cursor is, or can be, below it.
 func (c *Chain) TrimBefore(p batch.Position) *Change {
 	if p <= c.Trim {

@@ -77,6 +77,9 @@ func printChain(w io.Writer, chain *api.GetChainResponse) {
 	if chain.TrimPoint > 0 {
 		fmt.Fprintf(w, "\nTrimmed before %d.\n", chain.TrimPoint)
 	}
+	if chain.PendingTrim > 0 {
+		fmt.Fprintf(w, "\nA trim to %d waits for the cursors.\n", chain.PendingTrim)
+	}
 	if len(chain.Cursors) > 0 {
 		fmt.Fprintln(w)
 		row(w, "CURSOR", "POSITION")

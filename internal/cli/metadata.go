@@ -16,7 +16,7 @@ import (
 )
 
 func newMetadataCommand() *cobra.Command {
-	return newGroup("metadata", "Back up and restore the metadata store", newBackupCommand(), newRestoreCommand())
+	return newGroup("metadata", "Back up and restore the metadata store", newBackupCommand(), newRestoreCommand(), newTakeArchivesCommand())
 }
 
 func newBackupCommand() *cobra.Command {
@@ -77,6 +77,7 @@ costs only the access tokens and the cursors.
      is to be a founder.
   3. Start them all with the same --founders, which need not be the old ones.
   4. Do what 'switchyard status' says, and then retire the nodes that are gone.
+  5. Unless this is a rehearsal, run 'switchyard metadata take-archives'.
 
 A log goes on by itself once every node of the old cluster has answered from the disk that
 it had. Until then it is read-only. If a node is gone for good, nobody can tell how far the
@@ -112,6 +113,39 @@ that are gone. You thereby give your word that the old store has not had a major
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s will rebuild the logs from %s\n", *name, from)
 		return nil
+	}
+	return cmd
+}
+
+func newTakeArchivesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "take-archives",
+		Short: "Let a restored cluster write and delete in its archives",
+		Long: `Make this cluster the owner of its logs' segments in every archive.
+
+A restored cluster reads its archives, but adds and deletes nothing there while the
+cluster that it was restored from owns them. That makes a rehearsal harmless. Run this
+once the old cluster is gone for good, and never in a rehearsal. Without --yes it only
+says who owns what.
+
+If it was run by mistake, stop that cluster and run it in the live one.`,
+		Example: `  switchyard metadata take-archives --yes`,
+		Args:    cobra.NoArgs,
+	}
+	from := cmd.Flags().String("from", "", "the `ID` of the cluster that is gone, if several own segments")
+	confirm := addConfirmation(cmd, "the cluster that owns them is gone for good")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			if err := c.TakeArchives(ctx, *from, confirm.options()...); err != nil {
+				return explainUnconfirmed(err)
+			}
+			done := "no other cluster owns any archived segment"
+			if *from != "" {
+				done = fmt.Sprintf("cluster %s owns no archived segment", *from)
+			}
+			return flags.print(cmd, map[string]any{"taken": true}, func(w io.Writer) { fmt.Fprintln(w, done) })
+		})
 	}
 	return cmd
 }

@@ -29,7 +29,7 @@ and changes nothing without --yes. Raising a limit again saves whatever a cursor
 has held back meanwhile.`,
 		Example: `  switchyard log policy orders --retain-bytes 2TB --retain-age 7d
   switchyard log policy orders --cursor-age 2d
-  switchyard log policy orders --archive-to s3://bucket/orders --archive-after 1d`,
+  switchyard log policy orders --archive-to s3://bucket/orders --archive-mirror s3://other/orders --archive-after 1d`,
 		Args: takes("LOG"),
 	}
 	var edits []func(*api.Policy)
@@ -65,7 +65,7 @@ has held back meanwhile.`,
 	mirror := cmd.Flags().String("archive-mirror", "", "a second `URL`, for another copy of what is archived from now on; empty for none")
 	given("archive-mirror", func(p *api.Policy) { p.ArchiveMirror = *mirror })
 
-	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits")
+	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits, or an archive without a mirror")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {

@@ -94,6 +94,16 @@ func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Posit
 	return log.Chain.Trim, nil
 }
 
+// CancelTrim withdraws the part of all earlier trims that has not happened yet, and returns the trim point.
+func (e *Engine) CancelTrim(t *loop.Task, ref Ref) (batch.Position, error) {
+	log, err := e.latest(t, ref)
+	if err != nil {
+		return 0, err
+	}
+	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.CancelTrim(), nil })
+	return log.Chain.Trim, err
+}
+
 // reached fails if a position is past the tail.
 func (e *Engine) reached(t *loop.Task, log *virtuallog.Log, p batch.Position) error {
 	if p <= log.Mark().Position {

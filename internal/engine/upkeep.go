@@ -71,6 +71,7 @@ func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
 	if err != nil {
 		return err
 	}
+	e.Keeper.Reserve(log.Chain, policy.Archive)
 	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetPolicy(policy), nil })
 }
 

@@ -2,11 +2,12 @@ package keeper
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -40,20 +41,26 @@ func (k *Keeper) empty(t *loop.Task, bin metastore.Bin) error {
 		k.BeforeDelete(t)
 	}
 	t.Rand.Shuffle(len(garbage), func(i, j int) { garbage[i], garbage[j] = garbage[j], garbage[i] })
-	failing := map[chain.Destination]bool{}
+	failing := map[logPlace]bool{}
+	var notOwned *loglet.NotOwnerError
+	if bin == metastore.Shared {
+		defer func() { k.notOwned = notOwned }()
+	}
 	for some := range slices.Chunk(garbage, deletesAtOnce) {
 		var deleted []metastore.Garbage
 		err := loop.Each(t, some, func(t *loop.Task, _ int, g metastore.Garbage) error {
-			place := chain.Destination{Protocol: g.Placement.Protocol, Location: g.Placement.Location, Mirror: g.Placement.Mirror}
-			if failing[place] {
+			place := destinationOf(g.Placement)
+			if failing[logPlace{place, 0}] || failing[logPlace{place, g.Placement.Log}] {
 				return nil
 			}
 			store, err := k.logs.Protocols.Store(place.Protocol)
 			if err == nil {
 				err = store.Delete(t, g.Placement)
 			}
-			if err != nil {
-				failing[place] = true
+			if other, ok := errors.AsType[*loglet.NotOwnerError](err); ok {
+				failing[logPlace{place, g.Placement.Log}], notOwned = true, other
+			} else if err != nil {
+				failing[logPlace{place, 0}] = true
 			} else {
 				deleted = append(deleted, g)
 			}

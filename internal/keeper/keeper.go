@@ -20,6 +20,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -66,6 +67,8 @@ type Keeper struct {
 	suspects map[uint64]bool
 	// obstacles has, for a retiring node, a segment that needed it at the last look.
 	obstacles map[string]address
+	// notOwned is set if the last attempt to delete garbage met some that another cluster owns.
+	notOwned *loglet.NotOwnerError
 
 	survey, audit, retirement *chore
 	// orphans removes the cursors of deleted logs, and tokens the access tokens that have lapsed.

@@ -116,7 +116,7 @@ func (k *Keeper) target(c *chain.Chain, s *chain.Segment) (*loglet.Placement, er
 		return new(k.improve(s.Placement)), nil
 	}
 	if to := k.destination(c, s); to != (chain.Destination{}) {
-		return k.place(to, c.Layout, k.candidates())
+		return k.place(to, c, k.candidates())
 	}
 	if k.spreadable(c, s) {
 		return new(k.spread(c, s.Placement)), nil
@@ -157,13 +157,13 @@ func (k *Keeper) improve(p loglet.Placement) loglet.Placement {
 }
 
 // place chooses a placement at a destination.
-func (k *Keeper) place(to chain.Destination, layout chain.Layout, candidates []loglet.Member) (*loglet.Placement, error) {
+func (k *Keeper) place(to chain.Destination, c *chain.Chain, candidates []loglet.Member) (*loglet.Placement, error) {
 	store, err := k.logs.Protocols.Store(to.Protocol)
 	if err != nil {
 		return nil, err
 	}
 	request := loglet.Request{
-		Replicas: layout.Replicas, Stripes: layout.Stripes, Location: to.Location, Mirror: to.Mirror,
+		Replicas: c.Layout.Replicas, Stripes: c.Layout.Stripes, Location: to.Location, Mirror: to.Mirror, Log: c.ID,
 		Candidates: candidates, Zones: map[string]string{},
 	}
 	for _, n := range k.logs.Store.Nodes() {

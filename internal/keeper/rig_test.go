@@ -161,7 +161,7 @@ func (r *rig) start(name string) {
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			(&quorum.Replica{Run: e.Run, Disk: n.identity, Store: store}).Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
-			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": archive.New(l)}
+			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": archive.New(l, "cluster")}
 		},
 	})
 	require.NoError(r.t, n.Join(r.Task))

@@ -238,6 +238,9 @@ func inspect(t *loop.Task, store loglet.Store, p loglet.Placement) (stored, erro
 	if err == nil {
 		found.description, err = chain.ReadDescription(first)
 	}
+	if _, owned := store.(loglet.Owned); owned && err == nil {
+		found.Log = found.description.Log
+	}
 	found.exact = failure == nil && err == nil
 	return found, cmp.Or(failure, err)
 }

@@ -75,7 +75,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		}
 		c := log.Chain
 		response := &api.GetChainResponse{
-			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c),
+			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), PendingTrim: pendingTrim(c),
 			Policy: describePolicy(c.Policy),
 		}
 		s.Engine.Store.Aside(t, func() { s.listCursors(c.ID, req.CursorPrefix, response) })
@@ -204,4 +204,11 @@ func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
 		status.State = "up"
 	}
 	return status
+}
+
+func pendingTrim(c *chain.Chain) uint64 {
+	if c.TrimWish <= c.Trim {
+		return 0
+	}
+	return uint64(c.TrimWish)
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -27,6 +28,22 @@ const (
 
 func unconfirmed(format string, args ...any) error {
 	return api.Errorf(api.Error_UNCONFIRMED, format, args...)
+}
+
+// allWarnings joins the reasons why one request needs confirming, since one confirmation covers them all. Any other error comes first.
+func allWarnings(errs ...error) error {
+	var reasons []string
+	for _, err := range errs {
+		if e := api.AsError(err); e.GetCode() == api.Error_UNCONFIRMED {
+			reasons = append(reasons, e.Message)
+		} else if err != nil {
+			return err
+		}
+	}
+	if len(reasons) == 0 {
+		return nil
+	}
+	return unconfirmed("%s", strings.Join(reasons, "; and "))
 }
 
 // tailOf returns a log's tail or, if the log does not answer, as much of it as this node knows.

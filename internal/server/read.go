@@ -178,7 +178,18 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 // Trim implements [api.LogServer].
 func (s *Server) Trim(ctx context.Context, req *api.TrimRequest) (*api.TrimResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.TrimResponse, error) {
-		point, err := s.Engine.Trim(t, ref(req), batch.Position(req.Before))
+		var (
+			point batch.Position
+			err   error
+		)
+		switch {
+		case !req.Cancel:
+			point, err = s.Engine.Trim(t, ref(req), batch.Position(req.Before))
+		case req.Before == 0:
+			point, err = s.Engine.CancelTrim(t, ref(req))
+		default:
+			err = api.Errorf(api.Error_INVALID, "a request that cancels a trim has no position")
+		}
 		return &api.TrimResponse{TrimPoint: uint64(point)}, err
 	})
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -32,12 +33,12 @@ func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest)
 		if err := s.warnOfMigration(t, req.Log, req.Protocol); err != nil && !req.Confirmed {
 			return nil, err
 		}
+		to := chain.Destination{Protocol: req.Protocol, Location: req.Location, Mirror: req.Mirror}
 		if !req.Confirmed {
-			if err := s.warnOfCapacity(t, req.Log, req.Protocol, true); err != nil {
+			if err := cmp.Or(s.warnOfCapacity(t, req.Log, req.Protocol, true), s.warnOfArchive(t, req.Log, to)); err != nil {
 				return nil, err
 			}
 		}
-		to := chain.Destination{Protocol: req.Protocol, Location: req.Location, Mirror: req.Mirror}
 		before, err := s.Engine.MoveSegments(t, req.Log, to, (*batch.Position)(req.Before), caller(ctx))
 		return &api.MoveSegmentsResponse{Before: uint64(before)}, err
 	})
@@ -94,7 +95,7 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 			return nil, err
 		}
 		if !req.Confirmed {
-			if err := s.warnOfPolicy(t, req.Log, policy); err != nil {
+			if err := allWarnings(s.warnOfPolicy(t, req.Log, policy), s.warnOfArchivePolicy(t, req.Log, policy.Archive)); err != nil {
 				return nil, err
 			}
 		}

@@ -30,6 +30,7 @@ var (
 	Dropped       = mark("a trimmed segment was dropped")
 	CursorHeld    = mark("a cursor held a trim back")
 	CursorRefused = mark("a cursor lost its race with a trim")
+	SlipUndone    = mark("an operator withdrew a trim that a cursor held back")
 	Dated         = mark("a segment was dated while some clock was wrong")
 	Whole         = mark("a segment was found or made whole")
 	Replaced      = mark("a member of a sealed segment was replaced")

@@ -40,6 +40,8 @@ type plan struct {
 	ReaderBytes int
 	// Trees is set if every log counts as busy, so that nodes feed each other and followers are sent from node to node.
 	Trees bool
+	// SlipGap is for trims and policies that are mistakes, and are taken back.
+	SlipGap time.Duration
 	// Aim is the share of faults that wait for a step of a handover.
 	Aim float64
 	// Vouching is unset in a run in which no disk is ever vouched for.
@@ -107,6 +109,9 @@ func drawPlan(random *rand.Rand) plan {
 	}
 	p.Restores = pick(d, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2)
 	p.Trees = d.chance(0.4)
+	if d.chance(0.1) {
+		p.SlipGap = 200 * ms
+	}
 	return p
 }
 

@@ -48,6 +48,9 @@ func (l *workload) start() {
 	l.startGreed()
 	l.every(l.plan.TrimGap, l.trimSome)
 	l.keepCursors()
+	if l.plan.Restores == 0 { // A restore may lose the cursor, and bring back the policy.
+		l.every(l.plan.SlipGap, l.slip)
+	}
 	l.every(l.plan.MoveGap, l.moveSome)
 	for range 1 + l.IntN(2) {
 		l.every(l.plan.SwapGap, func(t *loop.Task) { _ = l.swap(t, l.anyMachine(), l.drawWish(), l.patience()) })

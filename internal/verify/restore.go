@@ -109,6 +109,9 @@ func (n *nemesis) finishRestore() bool {
 				return fmt.Errorf("confirming %s: %w", t.name, err)
 			}
 		}
+		if err := n.operate("metadata", "take-archives", "--yes"); err != nil {
+			return err
+		}
 		return n.workload.deleteRevived(ctx)
 	})
 }

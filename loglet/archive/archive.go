@@ -5,6 +5,7 @@
 //
 //	ID[:2]/ID.000000 ...  parts, each a few megabytes of blocks
 //	ID[:2]/ID.index       where the blocks are; written last
+//	owners/LOG            the cluster that may write and delete the segments of the log with that ID
 //
 // The objects are a function of the batches alone, so two nodes that fill the same
 // placement write the same bytes, and it does not matter whose land. A placement with
@@ -40,6 +41,7 @@ const (
 // A Store is one node's way to the archives. It implements [loglet.Store].
 type Store struct {
 	loop    *loop.Loop
+	cluster string
 	blobs   map[string]blob.Store // by location
 	indexes map[indexKey]index
 	cached  []indexKey // oldest first
@@ -55,9 +57,9 @@ type indexKey struct {
 
 var _ loglet.Store = (*Store)(nil)
 
-// New returns the store of a node.
-func New(l *loop.Loop) *Store {
-	return &Store{loop: l, blobs: map[string]blob.Store{}, indexes: map[indexKey]index{}}
+// New returns the store of a node in the cluster with that ID.
+func New(l *loop.Loop, cluster string) *Store {
+	return &Store{loop: l, cluster: cluster, blobs: map[string]blob.Store{}, indexes: map[indexKey]index{}}
 }
 
 func prefix(p loglet.Placement) string          { return fmt.Sprintf("%02x/%016x.", p.ID>>56, p.ID) }
@@ -66,7 +68,7 @@ func partName(p loglet.Placement, n int) string { return fmt.Sprintf("%s%06d", p
 
 // Place implements [loglet.Store]. The storage decides how many copies each location keeps.
 func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
-	p := loglet.Placement{ID: s.loop.NewID(), Location: r.Location, Mirror: r.Mirror}
+	p := loglet.Placement{ID: s.loop.NewID(), Location: r.Location, Mirror: r.Mirror, Log: r.Log}
 	for _, site := range p.Sites() {
 		if len(site.Location) > maxLocation {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive's URL has at most %d bytes", maxLocation)
@@ -210,6 +212,9 @@ func (s *Store) deleteSite(t *loop.Task, p loglet.Placement) error {
 		return err
 	}
 	objects, err := loop.Block(t, readTimeout, func(ctx context.Context) ([]blob.Object, error) { return blobs.List(ctx, prefix(p)) })
+	if err == nil && len(objects) > 0 {
+		err = s.Claim(t, p, "")
+	}
 	for i := len(objects) - 1; i >= 0 && err == nil; i-- {
 		err = t.Block(readTimeout, func(ctx context.Context) error { return blobs.Delete(ctx, objects[i].Name) })
 	}

@@ -2,13 +2,16 @@ package archive_test
 
 import (
 	"bytes"
+	"errors"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/blob/blobtest"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loglet/archive"
@@ -16,10 +19,12 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-func startNode(t *testing.T) loglettest.Node {
+func startNode(t *testing.T) loglettest.Node { return startNodeOf(t, "live") }
+
+func startNodeOf(t *testing.T, cluster string) loglettest.Node {
 	l := loop.Start()
 	t.Cleanup(l.Stop)
-	return loglettest.Node{Loop: l, Store: archive.New(l.Loop)}
+	return loglettest.Node{Loop: l, Store: archive.New(l.Loop, cluster)}
 }
 
 func TestConformance(t *testing.T) {
@@ -97,4 +102,41 @@ func TestAnArchiveIsNotItsOwnMirrorHoweverItIsSpelt(t *testing.T) {
 			require.NoError(t, err, "%+v", c)
 		}
 	}
+}
+
+func TestOnlyALogsOwnerWritesAndDeletes(t *testing.T) {
+	blobtest.Each(t, func(t *testing.T, location string) {
+		live, restored := startNodeOf(t, "live"), startNodeOf(t, "restored")
+		do := func(n loglettest.Node, f func(*loop.Task, *archive.Store) error) error {
+			return n.Loop.Do(t.Context(), func(task *loop.Task) error { return f(task, n.Store.(*archive.Store)) })
+		}
+		fill := func(n loglettest.Node, p loglet.Placement) error {
+			return do(n, func(task *loop.Task, s *archive.Store) error {
+				return s.Fill(task, p, 1, func(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) { return [][]byte{{1}}, nil })
+			})
+		}
+		remove := func(n loglettest.Node, p loglet.Placement) error {
+			return do(n, func(task *loop.Task, s *archive.Store) error { return s.Delete(task, p) })
+		}
+		ownedBy := func(owner string) error { return errors.Join(&loglet.NotOwnerError{Location: location, Owner: owner}) }
+		p, next := loglet.Placement{ID: 1, Log: 7, Location: location}, loglet.Placement{ID: 2, Log: 7, Location: location}
+		require.NoError(t, fill(live, p))
+
+		require.Equal(t, ownedBy("live"), remove(restored, p))
+		require.Equal(t, ownedBy("live"), fill(restored, next))
+		require.NoError(t, fill(restored, p), "a scrub writes nothing")
+		require.NoError(t, fill(restored, loglet.Placement{ID: 3, Log: 8, Location: location}), "another log shares the archive")
+
+		// The owner's scrub replaces a record that is damaged.
+		blobs, err := blob.Open(t.Context(), location)
+		require.NoError(t, err)
+		require.NoError(t, blobs.Put(t.Context(), "owners/0000000000000007", strings.NewReader("junk 00000000\n")))
+		require.NoError(t, fill(live, p))
+		require.Equal(t, ownedBy("live"), remove(restored, p))
+
+		require.Error(t, do(restored, func(task *loop.Task, s *archive.Store) error { return s.Claim(task, p, "a third") }))
+		require.NoError(t, do(restored, func(task *loop.Task, s *archive.Store) error { return s.Claim(task, p, "live") }))
+		require.Equal(t, ownedBy("restored"), remove(live, p))
+		require.NoError(t, remove(restored, p))
+	})
 }

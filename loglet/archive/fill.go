@@ -31,8 +31,11 @@ func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offs
 		return err
 	}
 	flaw := check(t, blobs, site, length)
-	if flaw == nil || errors.Is(flaw, errFormat) {
+	// A scrub thus also replaces an owner's record that has been lost, before another cluster finds it missing.
+	if err := s.Claim(t, site, ""); flaw == nil || errors.Is(flaw, errFormat) {
 		return flaw
+	} else if err != nil {
+		return err
 	}
 	if err = write(t, blobs, site, length, source); err != nil && !errors.Is(flaw, blob.ErrNotFound) {
 		return fmt.Errorf("%w: %w: %w", loglet.ErrSpoiled, flaw, err)

@@ -55,7 +55,7 @@ func TestAnEntryIsFoundForLittleMoreThanItsOwnBytesAndNeverDamaged(t *testing.T)
 	}
 
 	looptest.Run(t, func(task *loop.Task) {
-		dir, s := t.TempDir(), New(task.Loop)
+		dir, s := t.TempDir(), New(task.Loop, "cluster")
 		p, err := s.Place(loglet.Request{Location: (&url.URL{Scheme: "file", Path: dir}).String()})
 		require.NoError(t, err)
 		require.NoError(t, s.Fill(task, p, at.Offset, func(_ *loop.Task, from, _ loglet.Offset) ([][]byte, error) { return batches[from:], nil }))

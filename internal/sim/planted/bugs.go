@@ -345,6 +345,12 @@ var bugs = []bug{
 		}
 		results, err := e.Keeper.ChangeCursors(t, ops)`},
 	}},
+	{"raised-limit-still-trims", "", []edit{
+		{"internal/chain/policy.go", "if p.Retain != c.Policy.Retain || p.Cursors != c.Policy.Cursors {", "if false {"},
+	}},
+	{"cancelled-trim-goes-on", "", []edit{
+		{"internal/chain/change.go", "change.Head.Overrule = c.Trim, 0, 0", "change.Head.Overrule = c.TrimWish, 0, 0"},
+	}},
 
 	// Clocks.
 	{"retention-by-own-clock", "", []edit{

@@ -157,6 +157,9 @@ class Log:
     def trim(self, before: int) -> int:
         return _run(self._log.trim(before))
 
+    def cancel_trim(self) -> int:
+        return _run(self._log.cancel_trim())
+
     def reset_fence(self, generation: int, fence: int = 0) -> int:
         return _run(self._log.reset_fence(generation, fence))
 

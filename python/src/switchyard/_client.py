@@ -192,6 +192,11 @@ class Log:
         request = log_pb2.TrimRequest(log=self.name, log_id=await self._identify(), before=before)
         return (await _call(self._nodes, lambda node: node.log.Trim, request, changes=True)).trim_point
 
+    async def cancel_trim(self) -> int:
+        """Withdraws what cursors still hold back of all earlier trims, and returns the trim point."""
+        request = log_pb2.TrimRequest(log=self.name, log_id=await self._identify(), cancel=True)
+        return (await _call(self._nodes, lambda node: node.log.Trim, request, changes=True)).trim_point
+
     async def reset_fence(self, generation: int, fence: int = 0) -> int:
         """Ends a generation of the fence, unless that has ended already, and returns the one that the log is in.
 

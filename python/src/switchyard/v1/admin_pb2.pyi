@@ -397,10 +397,13 @@ class GetChainResponse(_message.Message):
     CURSOR_COUNT_FIELD_NUMBER: _builtins.int
     POLICY_FIELD_NUMBER: _builtins.int
     SUCCESSOR_FIELD_NUMBER: _builtins.int
+    PENDING_TRIM_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
     cursor_count: _builtins.int
+    pending_trim: _builtins.int
+    """Where the trim point goes as the cursors move, if they hold back a trim or the policy."""
     @_builtins.property
     def segments(self) -> _containers.RepeatedCompositeFieldContainer[Global___Segment]: ...
     @_builtins.property
@@ -424,10 +427,11 @@ class GetChainResponse(_message.Message):
         cursor_count: _builtins.int = ...,
         policy: Global___Policy | None = ...,
         successor: Global___Segment | None = ...,
+        pending_trim: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy", "successor", b"successor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "pending_trim", b"pending_trim", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -766,7 +770,7 @@ class MoveSegmentsRequest(_message.Message):
     before: _builtins.int
     """Only segments that lie wholly before this position move. By default, the tail."""
     confirmed: _builtins.bool
-    """Migrating a log that has one replica needs this. See Error.UNCONFIRMED."""
+    """Migrating a log that has one replica needs this, and so does archiving without a mirror. See Error.UNCONFIRMED."""
     def __init__(
         self,
         *,
@@ -953,7 +957,7 @@ class SetPolicyRequest(_message.Message):
     log_id: _builtins.int
     """See Log.Identify."""
     confirmed: _builtins.bool
-    """A policy whose limits the log is already beyond needs this. See Error.UNCONFIRMED."""
+    """A policy whose limits the log is already beyond needs this, and so does a new archive without a mirror. See Error.UNCONFIRMED."""
     @_builtins.property
     def policy(self) -> Global___Policy: ...
     def __init__(
@@ -1024,6 +1028,42 @@ class ConfirmLogResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___ConfirmLogResponse: _TypeAlias = ConfirmLogResponse  # noqa: Y015
+
+@_typing.final
+class TakeArchivesRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    FROM_FIELD_NUMBER: _builtins.int
+    CONFIRMED_FIELD_NUMBER: _builtins.int
+    confirmed: _builtins.bool
+    """It gives the caller's word that the other cluster is gone for good. See Error.UNCONFIRMED."""
+    def __init__(
+        self,
+        *,
+        confirmed: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "from", b"from"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___TakeArchivesRequest: _TypeAlias = TakeArchivesRequest  # noqa: Y015
+
+@_typing.final
+class TakeArchivesResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___TakeArchivesResponse: _TypeAlias = TakeArchivesResponse  # noqa: Y015
 
 @_typing.final
 class AcceptLossRequest(_message.Message):

@@ -110,6 +110,11 @@ class AdminStub:
                 request_serializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogResponse.FromString,
                 _registered_method=True)
+        self.TakeArchives = channel.unary_unary(
+                '/switchyard.v1.Admin/TakeArchives',
+                request_serializer=switchyard_dot_v1_dot_admin__pb2.TakeArchivesRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_admin__pb2.TakeArchivesResponse.FromString,
+                _registered_method=True)
 
 
 class AdminServicer:
@@ -230,6 +235,14 @@ class AdminServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def TakeArchives(self, request, context):
+        """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
+        restored cluster only reads them, and afterwards the cluster that owned them does.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_AdminServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -307,6 +320,11 @@ def add_AdminServicer_to_server(servicer, server):
                     servicer.ConfirmLog,
                     request_deserializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_admin__pb2.ConfirmLogResponse.SerializeToString,
+            ),
+            'TakeArchives': grpc.unary_unary_rpc_method_handler(
+                    servicer.TakeArchives,
+                    request_deserializer=switchyard_dot_v1_dot_admin__pb2.TakeArchivesRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_admin__pb2.TakeArchivesResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -715,6 +733,33 @@ class Admin:
             '/switchyard.v1.Admin/ConfirmLog',
             switchyard_dot_v1_dot_admin__pb2.ConfirmLogRequest.SerializeToString,
             switchyard_dot_v1_dot_admin__pb2.ConfirmLogResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def TakeArchives(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/switchyard.v1.Admin/TakeArchives',
+            switchyard_dot_v1_dot_admin__pb2.TakeArchivesRequest.SerializeToString,
+            switchyard_dot_v1_dot_admin__pb2.TakeArchivesResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -78,6 +78,10 @@ class AdminStub:
     """ConfirmLog gives the caller's word that a restored log was not deleted, and that
     its policy and its cursors are right. That enables it, and lets it be trimmed again.
     """
+    TakeArchives: _grpc.UnaryUnaryMultiCallable[_admin_pb2.TakeArchivesRequest, _admin_pb2.TakeArchivesResponse]
+    """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
+    restored cluster only reads them, and afterwards the cluster that owned them does.
+    """
 
 @_typing.type_check_only
 class AdminAsyncStub(AdminStub):
@@ -128,6 +132,10 @@ class AdminAsyncStub(AdminStub):
     ConfirmLog: _aio.UnaryUnaryMultiCallable[_admin_pb2.ConfirmLogRequest, _admin_pb2.ConfirmLogResponse]  # type: ignore[assignment]
     """ConfirmLog gives the caller's word that a restored log was not deleted, and that
     its policy and its cursors are right. That enables it, and lets it be trimmed again.
+    """
+    TakeArchives: _aio.UnaryUnaryMultiCallable[_admin_pb2.TakeArchivesRequest, _admin_pb2.TakeArchivesResponse]  # type: ignore[assignment]
+    """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
+    restored cluster only reads them, and afterwards the cluster that owned them does.
     """
 
 class AdminServicer(metaclass=_abc_1.ABCMeta):
@@ -266,6 +274,16 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
     ) -> _typing.Union[_admin_pb2.ConfirmLogResponse, _abc.Awaitable[_admin_pb2.ConfirmLogResponse]]:
         """ConfirmLog gives the caller's word that a restored log was not deleted, and that
         its policy and its cursors are right. That enables it, and lets it be trimmed again.
+        """
+
+    @_abc_1.abstractmethod
+    def TakeArchives(
+        self,
+        request: _admin_pb2.TakeArchivesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_admin_pb2.TakeArchivesResponse, _abc.Awaitable[_admin_pb2.TakeArchivesResponse]]:
+        """TakeArchives makes this cluster the owner of its logs' segments in every archive. Until then a
+        restored cluster only reads them, and afterwards the cluster that owned them does.
         """
 
 def add_AdminServicer_to_server(servicer: AdminServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

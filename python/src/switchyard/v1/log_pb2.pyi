@@ -683,20 +683,24 @@ class TrimRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     BEFORE_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    CANCEL_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     before: _builtins.int
     log_id: _builtins.int
     """See Identify."""
+    cancel: _builtins.bool
+    """Withdraws what cursors still hold back of all earlier trims. Before must be zero."""
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
         before: _builtins.int = ...,
         log_id: _builtins.int = ...,
+        cancel: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["before", b"before", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["before", b"before", "cancel", b"cancel", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,0 +1,27 @@
+# Who may delete in an archive
+
+**The question.** A restore is rehearsed on machines that cannot see the live cluster, but can write to its archive. What keeps it from deleting there?
+**The answer.** The archive records, for each log, the ID of the cluster that owns it. A restore gives a cluster a new ID, and only an operator's command takes the logs over.
+**The commits.** `archive: one cluster owns each log's segments`.
+
+## The problem
+
+Deleting the restored log deleted all of the live log's objects. So would a trim, a migration, or the rebuild's own collection of leftovers. Writing is harmful too: a rehearsal
+that accepts a loss and archives what follows leaves segments of a later era, which a real restore would take for the log's end.
+
+| Option | Why not, or why |
+|---|---|
+| Take over by itself once every old node has answered from its disk | A rehearsal on cloned volumes passes that test |
+| A lease that the live cluster renews in the archive | It rests on clocks, and a live cluster that is down for an hour loses its archive to a rehearsal |
+| No record: never delete a placement that the restore inherited, until the operator says so | It does not stop the old cluster, if that returns after a real restore |
+| One owner for a whole location | Clusters may share a location for different logs |
+| Take over in `log confirm` | A rehearsal runs that step too, and a deleted log's garbage has no log to confirm |
+| **A record for each log at each location, and a command of its own** | One small read before a segment is written or deleted. A takeover by mistake is undone by the same command |
+
+The first cluster to write claims a log. Setting a policy claims it as well, so that a rehearsal cannot get there first. A scrub writes the record again if it is missing or damaged.
+The record is never deleted, since a backup may outlive the log. The command refuses to choose among several owners, because `restore --archive URL` also finds the logs of any other cluster there.
+
+## What is left
+
+Reading the record and deleting an object are two requests, so a deletion that is under way finishes after a takeover. It removes what the old cluster had already condemned.
+If the record has been lost, and a rehearsal touches the log before the live cluster's next scrub does, the rehearsal becomes the owner.

@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// An operator rehearses a restore on spare machines, which can write to the live cluster's archive, and then
+// deletes the restored logs. Nothing on those machines can tell that from a real restore. So the archive records
+// which cluster owns each log, and a restore gives a cluster a new ID.
+//
+// The record is read before each segment is written or deleted, and is never cached, so a cluster stops as soon as
+// another has taken a log over. It outlives the log, since a backup of the log may.
+
+var _ loglet.Owned = (*Store)(nil)
+
+// maxOwnerBytes is more than any record has.
+const maxOwnerBytes = 1 << 10
+
+func ownerName(p loglet.Placement) string { return fmt.Sprintf("owners/%016x", p.Log) }
+
+// ownerRecord is one line, with a checksum so that a damaged record does not name an owner that never was.
+func ownerRecord(cluster string) []byte {
+	return fmt.Appendf(nil, "%s %08x\n", cluster, crc32.ChecksumIEEE([]byte(cluster)))
+}
+
+// Claim implements [loglet.Owned]. A record that is missing or damaged is written again.
+func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
+	blobs, err := s.open(t, site)
+	if err != nil {
+		return err
+	}
+	return t.Block(readTimeout, func(ctx context.Context) error {
+		switch owner, err := readOwner(ctx, blobs, site); {
+		case err != nil || owner == s.cluster:
+			return err
+		case owner != "" && owner != from:
+			return &loglet.NotOwnerError{Location: site.Location, Owner: owner}
+		}
+		return blobs.Put(ctx, ownerName(site), bytes.NewReader(ownerRecord(s.cluster)))
+	})
+}
+
+func readOwner(ctx context.Context, blobs blob.Store, site loglet.Placement) (string, error) {
+	r, err := blobs.Get(ctx, ownerName(site))
+	if errors.Is(err, blob.ErrNotFound) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	defer r.Close()
+	record, err := io.ReadAll(io.LimitReader(r, maxOwnerBytes))
+	if owner, _, _ := strings.Cut(string(record), " "); bytes.Equal(record, ownerRecord(owner)) {
+		return owner, err
+	}
+	return "", err
+}
