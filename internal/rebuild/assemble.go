@@ -204,24 +204,29 @@ func (e *evidence) place(a assembly, length loglet.Offset, replicas int, newID f
 			former []loglet.Member
 			want   = replicas
 			needed = a.below(i, length)
+			most   = min(needed, reach(copies, 1))
 		)
+		// The segment may have been given more copies than it had at first. Or a repair has left one over, which
+		// must not make a group of two or four: it tolerates no more than one of one or three, and nothing would mend that.
+		complete := len(slices.DeleteFunc(slices.Clone(copies), func(c foundCopy) bool { return !c.whole(most) }))
 		for _, was := range earlier {
 			if former = append(former, groups(was)[i]...); len(was.Children) > 0 {
 				was = was.Children[i]
 			}
 			if child.ID == 0 {
-				child.ID, want = was.ID, max(len(was.Members), min(len(copies), replicas))
+				child.ID, want = was.ID, max(len(was.Members), min(complete|1, replicas))
 			}
 		}
 		if child.ID == 0 {
 			child.ID = newID()
 		}
 		for n, c := range copies {
-			if n < want || reach(copies[:n], 1) < min(needed, reach(copies, 1)) {
+			if n < want || reach(copies[:n], 1) < most {
 				child.Members = append(child.Members, loglet.Member{Node: c.node, Disk: e.answered[c.node].disk, Copy: c.ID})
 				whole = whole && c.whole(needed)
 			}
 		}
+		want = max(want, len(child.Members)) | 1
 		whole = whole && len(child.Members) >= want
 		child.Members = e.pad(child.Members, want, former, newID)
 		p.Children = append(p.Children, child)

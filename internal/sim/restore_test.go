@@ -11,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/metastore"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/vouch"
@@ -268,5 +269,18 @@ func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T
 		s.expect(!s.awaitRebuild(s.task), "the log goes on without its last segment")
 		s.record.GaveUp(0)
 		s.over = true
+	})
+}
+
+func TestARestoreThatFindsAReplacedCopyMakesNoGroupOfFour(t *testing.T) {
+	tell(t, setting{nodes: 5, upkeep: keeper.Options{RepairAfter: time.Second}}, func(s *story) {
+		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{Replicas: 5}}, forever))
+		s.soon(time.Minute, "the segment is whole", func() bool { return s.chain().Segment(0).Whole })
+		s.n3.kill()
+		s.soon(time.Minute, "n3's copy is replaced", func() bool { return !slices.Contains(s.chain().Segment(0).Nodes(), "n3") })
+		s.restore(nil)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		nodes := s.chain().Segment(0).Placement.Nodes()
+		s.expect(len(nodes)%2 == 1, "the segment is on %v", nodes)
 	})
 }

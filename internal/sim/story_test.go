@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/history"
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/internal/writers"
@@ -36,6 +37,7 @@ type setting struct {
 	zones           int
 	lopsided        bool
 	limits          writers.Limits
+	upkeep          keeper.Options
 	// large is set for a story that is too slow to tell more than once.
 	large bool
 	// trees is as in a plan.
@@ -50,7 +52,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 	}
 	p := plan{
 		Nodes: max(3, in.nodes), Zones: in.zones, Lopsided: in.lopsided, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
-		Trees: in.trees, Vouching: true, Scrutiny: 1,
+		Trees: in.trees, Upkeep: in.upkeep, Vouching: true, Scrutiny: 1,
 	}
 	if in.trees {
 		p.Scrutiny = 0.02 // Each check reads the whole segment, and these stories have thousands of commits.

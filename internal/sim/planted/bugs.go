@@ -458,6 +458,10 @@ var bugs = []bug{
 	{"second-loss-keeps-the-first-gap", "", []edit{
 		{"internal/chain/loss.go", "return open.Abandoned + 1", "return open.Abandoned"},
 	}},
+	{"rebuild-makes-a-group-of-four", "", []edit{
+		{"internal/rebuild/assemble.go", "min(complete|1, replicas)", "min(complete, replicas)"},
+		{"internal/rebuild/assemble.go", "want = max(want, len(child.Members)) | 1", ""},
+	}},
 
 	// Disks and zones.
 	{"outage-is-damage", "", []edit{

@@ -1,0 +1,35 @@
+# What the failing seeds of restores meant
+
+**The question.** Eight seeds had broken a safety audit, and six of them passed again after later commits. Were those six fixed, or had their timing changed?
+**The answer.** Three had been fixed. Three were bugs that were still there. The two that still failed were mistakes in the simulator.
+**The commits.** `sim: two accusations that came from the simulator's own model`; `rebuild: four ways in which a restore believed too much`; `chain, keeper: a second accepted loss chooses its own end and its own gap`; `rebuild: a group has an odd number of members`.
+
+Any change to the code changes what a seed does, so a seed that passes again proves nothing. Each was replayed at the commit where it had failed. Each bug is now a scenario test, and is planted.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 202616 | A sidecar outlived its deleted copy | Fails at the parent of `disk: a deletion removes the sidecar durably before the file`, and passes with it |
+| 210845 | A commit point was taken for an end | Likewise, with `rebuild: a commit point stays a guess through a round that sees less` |
+| 107859 | Nodes that had not joined were chosen as witnesses | The trace shows the restart that `engine: a node that has not joined is no witness` ended |
+| 105320 | Two copies were left of five, as a segment had moved to an archive. The log had three replicas by then, so the two passed for a majority and the archive's copy was condemned | A majority is now one of the placement's own size |
+| 208118 | A held log accepted a cursor at 36. A late node then showed that it had been trimmed to 50 | A held log takes no cursor |
+| 212165 | The only node that had noted a deletion retired, and the log's segment had outlived an earlier restore | A log that no node remembers is disabled |
+| 110227 | The simulator did not tell the witness of the modelled etcd member's writes. The count stood at 3 through 417 of them | The simulator now does as `node` does |
+| 205781 | The rebuild left out a copy with flipped bits, and the auditor no longer counted that disk as the minority that may fail | The auditor remembers it |
+
+Further sweeps found one more bug. A rebuild that met a repair in flight gave a segment four members, two of them in one zone, and `status` could never be healthy again.
+The same rule could leave two copies for good. They also found that the auditor objected to an uncommitted batch without entries at the trim point of a held log, which no reader can see.
+
+## Suspected from reading, and reproduced
+
+**An older disk that only a late node refutes.** The late node's answer completed the round before its witness had reached the older disk, and the log went on without its last
+segment. Waiting a moment after the last answer would only narrow that. Now an inventory counts once its node has heard from the witness on every node that has answered. That replaces
+the wait before the answer, so a log can be read while the comparison is outstanding. The simulator had not run this guard at all. It now puts a disk back while the store is lost.
+
+**A second `accept-loss`** kept the first one's end, because a handover might be proposing it. We expected a misleading message, and found three faults:
+
+- If the last readable copy was lost in between, every handover waited for it for ever.
+- If a successor had meanwhile ended the segment lower, acknowledged an append and been lost, the first end put a ghost at that append's position.
+- If a successor had gone on after the gap and been lost, its replacement gave out the same positions.
+
+The end may now be lowered, and a handover checks that it has not been before it begins. Each such successor lengthens the gap, and one that knows that it has been given up does not begin.
