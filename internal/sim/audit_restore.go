@@ -134,6 +134,8 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 		switch {
 		case s.End == nil && decided:
 			a.checkLast(c, d, truth)
+		case s.End != nil && !decided && end.Position <= c.Trim:
+			// A begin that may not have committed is believed here, since what it adds has no entries, and cannot be read.
 		case end.Offset > max(truth, d.decided, d.filled):
 			w.violate("a rebuild shows %d batches of segment %d of log %s, and only %d were in the log", end.Offset, s.Number, c.Name, truth)
 		case s.End != nil && end.Offset < truth && c.Hold == nil:

@@ -212,7 +212,8 @@ func (w *world) canDoWithout(away []string) bool {
 	}
 	oldest := len(w.audit.proposals)
 	for _, c := range w.audit.truth.Chains() {
-		oldest = min(oldest, slices.Index(w.audit.proposals, w.audit.dossiers[c.Open().Placement.ID]))
+		// A rebuild may have given the open segment a placement that was never proposed.
+		oldest = min(oldest, max(0, slices.Index(w.audit.proposals, w.audit.dossiers[c.Open().Placement.ID])))
 	}
 	for _, d := range w.audit.proposals[oldest:] {
 		for _, p := range stripes(d.placement) {
