@@ -80,7 +80,7 @@ func TestAnEntryKeepsItsTimeFenceAndBatchThroughSwapsWrongClocksAndTheArchive(t 
 		require.Equal(t, want[90:100], readEntries(t, log, client.Last(10), client.To(100), client.Follow()))
 	}
 	check()
-	c.command(t).finishes("archive", "orders", "--to", "file://"+t.TempDir())
+	c.command(t).finishes("archive", "orders", "--to", "file://"+t.TempDir(), "--yes")
 	check()
 
 	must(log.Trim(bounded(t), 10))(t)
