@@ -4,11 +4,13 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/tcp"
 )
 
 const (
@@ -23,6 +25,8 @@ type link struct {
 	mesh *Mesh
 	peer *peer
 	wake chan struct{}
+	// backlog is the bytes that are queued or being written.
+	backlog atomic.Int64
 
 	mu     sync.Mutex
 	queue  []rpc.Frame
@@ -41,6 +45,7 @@ func (l *link) send(f rpc.Frame) {
 	if l.idle == nil || size >= minGathered || !l.mesh.mayWriteDirectly() {
 		l.queue = append(l.queue, f)
 		l.queued += size
+		l.backlog.Add(int64(size))
 	} else if l.writeDirectly(f) {
 		l.mu.Unlock()
 		return
@@ -84,6 +89,7 @@ func (l *link) reset() {
 func (l *link) take(e *encoder, conn syscall.RawConn) bool {
 	l.mu.Lock()
 	frames, some := l.queue, len(l.queue)+len(l.unwritten) > 0
+	l.backlog.Store(int64(l.queued))
 	e.scratch = append(e.scratch, l.unwritten...)
 	l.queue, l.queued, l.unwritten = nil, 0, nil
 	if !some {
@@ -101,6 +107,7 @@ func (l *link) run() {
 		l.connect()
 		l.mu.Lock()
 		l.queue, l.queued, l.unwritten, l.idle = nil, 0, nil, nil
+		l.backlog.Store(0)
 		l.mu.Unlock()
 		l.mesh.config.Broken(l.peer.name)
 		time.Sleep(redialPause)
@@ -135,6 +142,9 @@ func (l *link) connect() {
 	if err != nil {
 		config.Logger.Debug("cannot reach a peer", "peer", l.peer.name, "error", err)
 		return
+	}
+	if experimentSpill > 0 {
+		tcp.LimitUnsent(conn, experimentSpill<<10)
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	l.mesh.workers.Go(func() {

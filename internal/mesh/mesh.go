@@ -6,6 +6,7 @@ package mesh
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +67,9 @@ type peer struct {
 	// silences counts the times that it was given up for saying nothing.
 	silences atomic.Uint64
 	latest   latestEpoch
-	links    [rpc.Lanes]*link
+	// links has one for each lane, and then the further ones of [rpc.Spread].
+	links [rpc.Lanes + spreadLinks - 1]*link
+	turn  atomic.Uint32
 }
 
 // New returns a mesh that sends at once, and receives after [Mesh.Serve].
@@ -107,7 +112,41 @@ func (m *Mesh) Send(to string, f rpc.Frame) {
 	if p.unanswered.Load() == 0 {
 		p.unanswered.Store(time.Now().UnixNano())
 	}
-	p.links[f.Lane].send(f)
+	p.linkFor(f).send(f)
+}
+
+// One TCP connection has one congestion window, one send buffer (4 MiB on Linux, whatever the round trip),
+// and in a cloud or a tunnel often one core or a rate limit of its own. So a lane that does not need
+// order deals its large frames over several. They are made when first used, and a light load uses only one.
+const (
+	spreadLinks = 8
+	minSpread   = 16 << 10
+)
+
+var experimentLinks = func() uint32 { n, _ := strconv.Atoi(os.Getenv("SWITCHYARD_LINKS")); return uint32(cmp.Or(n, 4)) }()
+
+var experimentSpill, _ = strconv.Atoi(os.Getenv("SWITCHYARD_SPILL"))
+
+// linkFor takes the links of the Spread lane in turn, but passes over one that has more left to write.
+func (p *peer) linkFor(f rpc.Frame) *link {
+	if f.Lane != rpc.Spread || frameSize(f) < minSpread {
+		return p.links[f.Lane]
+	}
+	var best *link
+	turn := p.turn.Add(1)
+	if experimentSpill > 0 {
+		turn = 0
+	}
+	for i := uint32(0); i < experimentLinks; i++ {
+		l := p.links[rpc.Spread]
+		if n := (turn + i) % experimentLinks; n > 0 {
+			l = p.links[rpc.Lanes+n-1]
+		}
+		if best == nil || l.backlog.Load() < best.backlog.Load() {
+			best = l
+		}
+	}
+	return best
 }
 
 // A direct write takes the sender's time. Beyond a short burst, one is allowed in

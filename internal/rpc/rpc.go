@@ -26,6 +26,8 @@ const (
 	Bulk
 	// Feed carries committed batches to the nodes whose clients follow a log.
 	Feed
+	// Spread is for a stream that one connection may be too slow for. Its frames overtake each other.
+	Spread
 	Lanes = iota
 )
 
@@ -33,6 +35,8 @@ const (
 // copied or modified. Its head is
 //
 //	| kind (1) | call (8) | name length (1) | method's name | CBOR body, or an error's text |
+//
+// In a forwarded request the body follows the length (1) and the name of the node that is to get the reply.
 type Frame struct {
 	Lane  Lane
 	Head  []byte
@@ -43,6 +47,7 @@ const (
 	kindRequest = iota + 1
 	kindReply
 	kindFailure
+	kindForwarded
 
 	fixedHead = 10
 )
@@ -64,6 +69,9 @@ func (f Frame) Size() int {
 	}
 	return size
 }
+
+// Forwarded reports whether the frame is a request that its sender passes on for another node.
+func (f Frame) Forwarded() bool { return len(f.Head) > 0 && f.Head[0] == kindForwarded }
 
 // A Transport carries frames to other nodes, without blocking.
 type Transport interface {
@@ -109,6 +117,9 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 func (e *Endpoint) Receive(from string, f Frame) {
 	e.Received += uint64(f.Size())
 	kind, id, name, body := f.Parse()
+	if kind == kindForwarded && len(body) > 0 && len(body) > int(body[0]) {
+		kind, from, body = kindRequest, string(body[1:][:body[0]]), body[1:][body[0]:]
+	}
 	if kind == kindRequest {
 		if handle, ok := e.handlers[string(name)]; ok {
 			handle(from, id, body, f.Blobs)
@@ -203,10 +214,24 @@ func (m Method[Req, Resp]) Serve(e *Endpoint, h func(t *loop.Task, from string, 
 // Go calls the method on a node, which may be this one. It calls done exactly
 // once, and never before it returns.
 func (m Method[Req, Resp]) Go(e *Endpoint, to string, req *Req, timeout time.Duration, done func(*Resp, error)) {
+	id, finish := m.begin(e, to, timeout, done)
+	if to != e.Name {
+		e.send(to, m.frame(head(kindRequest, id, m.Name), req))
+		return
+	}
+	e.Soon(func() {
+		e.local[m.Name].(Handler[Req, Resp])(to, req, func(resp *Resp, err error) {
+			e.Soon(func() { finish(resp, err) })
+		})
+	})
+}
+
+// begin makes a call wait for its reply.
+func (m Method[Req, Resp]) begin(e *Endpoint, to string, timeout time.Duration, done func(*Resp, error)) (id uint64, finish func(*Resp, error)) {
 	e.lastCall++
-	id := e.lastCall
+	id = e.lastCall
 	var stop func()
-	finish := func(resp *Resp, err error) {
+	finish = func(resp *Resp, err error) {
 		if _, ok := e.calls[id]; !ok {
 			return
 		}
@@ -225,15 +250,27 @@ func (m Method[Req, Resp]) Go(e *Endpoint, to string, req *Req, timeout time.Dur
 			finish(decode[Resp](body, blobs))
 		}
 	}}
-	if to != e.Name {
-		e.send(to, m.frame(head(kindRequest, id, m.Name), req))
-		return
-	}
-	e.Soon(func() {
-		e.local[m.Name].(Handler[Req, Resp])(to, req, func(resp *Resp, err error) {
-			e.Soon(func() { finish(resp, err) })
-		})
-	})
+	return id, finish
+}
+
+// A Ticket lets another node deliver the request of a call.
+type Ticket struct {
+	Caller string
+	Call   uint64
+}
+
+// Expect is [Method.Go] to another node, without the request. Whoever is given the ticket
+// sends that with [Method.Forward], and the reply comes straight here.
+func (m Method[Req, Resp]) Expect(e *Endpoint, to string, timeout time.Duration, done func(*Resp, error)) Ticket {
+	id, _ := m.begin(e, to, timeout, done)
+	return Ticket{e.Name, id}
+}
+
+// Forward sends the request of another node's call. The handler takes it to be from that node.
+// If the request is lost, nobody is told until the call times out.
+func (m Method[Req, Resp]) Forward(e *Endpoint, to string, ticket Ticket, req *Req) {
+	prefix := append(head(kindForwarded, ticket.Call, m.Name), byte(len(ticket.Caller)))
+	e.send(to, m.frame(append(prefix, ticket.Caller...), req))
 }
 
 // Call is [Method.Go] for a task, which waits for the reply.

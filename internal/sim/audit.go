@@ -70,6 +70,7 @@ func newAuditor(w *world) *auditor {
 	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
 	a.spoiled = map[stripeOf][]string{}
 	a.watchStore()
+	w.watchRelays()
 	w.net.addRule(func(m *message) bool {
 		w.reachIf(Repaired, m.method == "quorum.repair")
 		return false

@@ -106,6 +106,7 @@ var faults = []fault{
 		})
 	}},
 	{"rivals", rivals},
+	{"relay-links", relayLinks},
 
 	{"disk-stall", func(w *world, m *machine) func() { return m.node.stalled.close(&w.clock) }},
 	{"disk-dead", func(_ *world, m *machine) func() { return m.killDisk() }},

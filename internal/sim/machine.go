@@ -127,6 +127,9 @@ func (m *machine) start() {
 			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
 			replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
+			if w.plan.Relaying {
+				fast.RelayAbove = 0
+			}
 			return virtuallog.Protocols{
 				"quorum":    spy{fast, n.process},
 				"striped":   spy{striped.New(n.loop, "quorum", fast), n.process},

@@ -40,6 +40,9 @@ var (
 	Retired       = mark("a retired machine was destroyed")
 	StaleLog      = mark("an append was sent to a log that had been deleted")
 
+	Relayed       = mark("a replica passed a batch on to another")
+	RelayBypassed = mark("a sequencer sent a batch that a relay had sent already")
+
 	StandbyTookOver = mark("a standby took over with the successor that it had ready")
 	PromotedByOther = mark("a successor's begin was found by a seal, and recorded")
 	BeginDropped    = mark("a successor that had sent its begin was dropped")

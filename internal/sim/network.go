@@ -68,6 +68,10 @@ func (n *network) send(m *message) {
 			return
 		}
 	}
+	if n.overtakes(m) {
+		n.deliverAfter(n.w.around(n.w.plan.Latency), m)
+		return
+	}
 	r := route{m.from, m.to, m.frame.Lane}
 	last := n.links[r]
 	if last == nil {

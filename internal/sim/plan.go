@@ -48,6 +48,8 @@ type plan struct {
 	Vouching bool
 	// Combination is set in a run that checks the sixth promise, in place of the nemesis.
 	Combination bool
+	// Relaying is set in a run whose replicas relay every batch, as real ones do only under load.
+	Relaying bool
 	// Restores is how many times the metadata store is lost.
 	Restores int
 	// Scrutiny is the share of commits that are checked against the disks.
@@ -112,6 +114,7 @@ func drawPlan(random *rand.Rand) plan {
 	if d.chance(0.1) {
 		p.SlipGap = 200 * ms
 	}
+	p.Relaying = d.chance(0.5)
 	return p
 }
 

@@ -30,29 +30,44 @@ type appender struct {
 	*Loglet
 	placement loglet.Placement
 	streams   []*stream
+	router
 
 	// The appends from commit to next wait for a majority.
 	commit, next loglet.Offset
 	waiting      []func(error)
+	// kept has the batches before next that are not committed, or that some stream may yet need.
+	kept []*outgoing
 	// ahead has the times at which this node's own copy synced the batches from commit on.
-	ahead  []time.Time
-	sent   int64 // bytes
-	err    error
-	closed bool
+	ahead []time.Time
+	// The bytes below next, and below commit.
+	appendedBytes, committedBytes int64
+	err                           error
+	closed                        bool
 }
 
-// A stream is the batches on their way to one member, which takes them only in order.
+// An outgoing batch is one that some member has yet to acknowledge.
+type outgoing struct {
+	blobs [][]byte
+	// commit is the appender's as of the append.
+	offset, commit loglet.Offset
+	// endBytes is the size of the segment up to and including this batch.
+	endBytes int64
+	appended time.Time
+	// chains are the ways that it has been sent through relays. The first of each got it from here.
+	chains [][]*stream
+}
+
+// A stream is the batches on their way to one member, which writes them only in order.
 type stream struct {
 	member loglet.Member
-	// synced is the offset below which the member has acknowledged everything.
-	synced      loglet.Offset
-	syncedBytes int64
-	sentBytes   int64
-	held        []*writeRequest
+	// The member has acknowledged everything below synced, and been sent everything below sent.
+	synced, sent           loglet.Offset
+	syncedBytes, sentBytes int64
 	// progress is when it last acknowledged anything, or the majority left it behind.
 	// Time that the majority took too is not held against it.
 	progress time.Time
 	err      error // why it dropped out; it never comes back
+	standing
 }
 
 // Open implements [loglet.Loglet].
@@ -72,49 +87,89 @@ func (a *appender) Append(batch []byte, done func(error)) {
 		a.endpoint.Soon(a.settle)
 		return
 	}
-	a.sent += int64(len(batch))
-	for _, s := range a.streams {
-		if s.err == nil && s.synced < a.commit && a.sent-s.syncedBytes > maxLagBytes {
-			s.err, s.held = errLagging, nil
-		}
-		if s.err != nil {
-			continue
-		}
-		a.peers.Watch(s.member.Node)
-		request := &writeRequest{Member: s.member, From: a.next, Commit: a.commit}
-		request.Blobs = [][]byte{batch}
-		s.held = append(s.held, request)
-		a.send(s)
-	}
+	a.appendedBytes += int64(len(batch))
+	b := &outgoing{blobs: [][]byte{batch}, offset: a.next, commit: a.commit, endBytes: a.appendedBytes, appended: a.endpoint.Now()}
+	a.kept = append(a.kept, b)
 	a.next++
+	var ready []*stream
+	for _, s := range a.streams {
+		if s.synced < a.commit && a.appendedBytes-s.syncedBytes > maxLagBytes {
+			a.drop(s, errLagging)
+		}
+		if s.err == nil {
+			a.peers.Watch(s.member.Node)
+		}
+		if s.sent == b.offset && a.hasRoom(s) {
+			ready = append(ready, s)
+		}
+	}
+	a.route(b, ready)
 }
 
-// send sends as much of what is held for a member as may be out.
-func (a *appender) send(s *stream) {
-	for len(s.held) > 0 && s.err == nil && !a.closed && s.sentBytes-s.syncedBytes < maxOutBytes {
-		request := s.held[0]
-		s.held = slices.Delete(s.held, 0, 1)
-		s.sentBytes += int64(len(request.Blobs[0]))
-		offset, sent := request.From, s.sentBytes
-		appendMethod.Go(a.endpoint, s.member.Node, request, callTimeout, func(reply *openReply, err error) {
-			switch err = reply.failure(err); {
-			case offset < s.synced:
-			case err == nil:
-				for s.member.Node == a.endpoint.Name && a.commit+loglet.Offset(len(a.ahead)) <= offset {
-					a.ahead = append(a.ahead, a.endpoint.Now())
-				}
-				s.synced, s.syncedBytes, s.progress = offset+1, sent, a.endpoint.Now()
-				a.send(s)
-			case s.err == nil:
-				s.err, s.held = err, nil
+func (a *appender) hasRoom(s *stream) bool {
+	return s.err == nil && !a.closed && (exp("nowin") || s.sentBytes-s.syncedBytes < maxOutBytes)
+}
+
+// from returns the kept batches from an offset on.
+func (a *appender) from(offset loglet.Offset) []*outgoing {
+	return a.kept[len(a.kept)-int(a.next-offset):]
+}
+
+// send sends a batch to the first member of a chain, and each member passes it on to the next.
+// All of them answer this node directly.
+func (a *appender) send(b *outgoing, chain ...*stream) {
+	request := &writeRequest{Member: chain[0].member, From: b.offset, Commit: b.commit}
+	request.Blobs = b.blobs
+	for i, s := range chain {
+		if s.synced == b.offset {
+			s.heard = a.endpoint.Now()
+		}
+		s.sent, s.sentBytes = max(s.sent, b.offset+1), max(s.sentBytes, b.endBytes)
+		if i > 0 {
+			ticket := appendMethod.Expect(a.endpoint, s.member.Node, callTimeout, a.onAnswer(s, b))
+			request.Onward = append(request.Onward, hop{s.member, ticket})
+		}
+	}
+	appendMethod.Go(a.endpoint, chain[0].member.Node, request, callTimeout, a.onAnswer(chain[0], b))
+	if len(chain) > 1 {
+		b.chains = append(b.chains, chain)
+		a.watchRelays()
+	}
+}
+
+// onAnswer returns what takes a member's answer. A batch that was sent twice is answered only once,
+// and the other call lasts until its timeout, so that must not keep the batch's bytes alive.
+func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
+	offset, endBytes, appended := b.offset, b.endBytes, b.appended
+	return func(reply *openReply, err error) {
+		switch err = reply.failure(err); {
+		case offset < s.synced:
+		case err == nil:
+			for s.member.Node == a.endpoint.Name && a.commit+loglet.Offset(len(a.ahead)) <= offset {
+				a.ahead = append(a.ahead, a.endpoint.Now())
 			}
-			a.settle()
-		})
+			s.synced, s.syncedBytes, s.progress = offset+1, endBytes, a.endpoint.Now()
+			a.acknowledged(s, appended)
+			for s.sent < a.next && a.hasRoom(s) {
+				a.send(a.from(s.sent)[0], s)
+			}
+		default:
+			a.drop(s, err)
+		}
+		a.settle()
+	}
+}
+
+func (a *appender) drop(s *stream, why error) {
+	if s.err == nil {
+		s.err = why
+		a.bypass(s)
 	}
 }
 
 // settle reports what a majority has synced, and fails the rest if no majority is left.
 func (a *appender) settle() {
+	defer a.forget()
 	for a.err == nil && !a.closed && len(a.waiting) > 0 {
 		synced, possible := 0, 0
 		for _, s := range a.streams {
@@ -130,8 +185,10 @@ func (a *appender) settle() {
 					s.progress = a.endpoint.Now()
 				}
 			}
-			a.commit++
+			b := a.from(a.commit)[0]
+			a.commit, a.committedBytes = a.commit+1, b.endBytes
 			a.ahead = a.ahead[min(1, len(a.ahead)):]
+			a.committed(b)
 			a.pop()(nil)
 		} else if synced+possible >= need {
 			return
@@ -144,6 +201,19 @@ func (a *appender) settle() {
 	for a.err != nil && !a.closed && len(a.waiting) > 0 {
 		a.pop()(a.err)
 	}
+}
+
+// forget lets go of the committed batches that every remaining member has.
+func (a *appender) forget() {
+	needed := a.commit
+	for _, s := range a.streams {
+		if s.err == nil {
+			needed = min(needed, s.synced)
+		}
+	}
+	rest := a.from(needed)
+	clear(a.kept[:len(a.kept)-len(rest)])
+	a.kept = rest
 }
 
 func (a *appender) pop() func(error) {

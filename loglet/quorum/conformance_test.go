@@ -13,12 +13,17 @@ import (
 
 func TestConformance(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
-		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
-			t.Parallel()
-			cluster := quorumtest.Start(t, replicas)
-			h := cluster.Harness(loglet.Request{Replicas: replicas}, func(_ *loop.Loop, q *quorum.Loglet) loglet.Loglet { return q })
-			h.Faults, h.Outages = cluster.Faults(replicas/2), cluster.Faults(replicas/2+1)
-			loglettest.TestLoglet(t, h)
-		})
+		for _, relaying := range []string{"under load", "always"} {
+			t.Run(fmt.Sprint(replicas, " replicas that relay ", relaying), func(t *testing.T) {
+				t.Parallel()
+				cluster := quorumtest.Start(t, replicas)
+				if relaying == "always" {
+					cluster.RelayAlways()
+				}
+				h := cluster.Harness(loglet.Request{Replicas: replicas}, func(_ *loop.Loop, q *quorum.Loglet) loglet.Loglet { return q })
+				h.Faults, h.Outages = cluster.Faults(replicas/2), cluster.Faults(replicas/2+1)
+				loglettest.TestLoglet(t, h)
+			})
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 var (
 	prepareMethod = rpc.Method[memberRequest, openReply]{Name: "quorum.prepare"}
-	appendMethod  = rpc.Method[writeRequest, openReply]{Name: "quorum.append", Lane: rpc.Stream}
+	appendMethod  = rpc.Method[writeRequest, openReply]{Name: "quorum.append", Lane: rpc.Spread}
 	checkMethod   = rpc.Method[memberRequest, openReply]{Name: "quorum.check"}
 	sealMethod    = rpc.Method[memberRequest, report]{Name: "quorum.seal"}
 	heldMethod    = rpc.Method[memberRequest, heldReply]{Name: "quorum.held"}
@@ -37,7 +37,15 @@ type writeRequest struct {
 	From   loglet.Offset
 	// Commit is an offset below which everything is known to be committed.
 	Commit loglet.Offset
+	// Onward, in an append, are the members that get it through this one, in order.
+	Onward []hop `cbor:",omitempty"`
 	rpc.Payload
+}
+
+// A hop is a member further down a chain, and the appender's call that it is to answer.
+type hop struct {
+	Member loglet.Member
+	Ticket rpc.Ticket
 }
 
 type openReply struct {

@@ -3,8 +3,8 @@
 //
 // There is no election. One run of one appender writes a segment, so an offset
 // has at most one value, and any copy of it is as good as any other. Each step
-// of the protocol has a file: append.go, seal.go, read.go and fill.go hold the
-// callers' side, and replica.go the other.
+// of the protocol has a file: append.go, route.go, seal.go, read.go and fill.go hold
+// the callers' side, and replica.go the other.
 package quorum
 
 import (
@@ -28,6 +28,9 @@ const (
 
 // Loglet is one node's way to the replicas. It implements [loglet.Loglet].
 type Loglet struct {
+	// RelayAbove is the load of a segment, in bytes a second, above which its members relay batches to each other.
+	RelayAbove int
+
 	endpoint *rpc.Endpoint
 	peers    *peers.Table
 	// usualRead is how long a read has lately taken, by class and lane, and usualFind the same for a lookup.
@@ -36,7 +39,9 @@ type Loglet struct {
 }
 
 // New returns the loglet of a node.
-func New(e *rpc.Endpoint, peers *peers.Table) *Loglet { return &Loglet{endpoint: e, peers: peers} }
+func New(e *rpc.Endpoint, peers *peers.Table) *Loglet {
+	return &Loglet{RelayAbove: DefaultRelayAbove, endpoint: e, peers: peers}
+}
 
 func majority(p loglet.Placement) int { return len(p.Members)/2 + 1 }
 

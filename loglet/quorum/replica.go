@@ -15,6 +15,10 @@ import (
 // A standby's successor may wait longer than that, and its first write then makes the file again.
 const unusedLimit = time.Minute
 
+// gapTimeout is how long a batch waits for an earlier one. By then the appender has sent
+// again whatever a relay lost, so the earlier one was lost on the appender's own link.
+const gapTimeout = 2 * maxLagTime
+
 var (
 	errOtherDisk = errors.New("this node has another disk now")
 	errDeleted   = errors.New("the copy has been deleted")
@@ -44,6 +48,13 @@ type copyState struct {
 	sealed, deleted bool
 	// failed lasts, because an acknowledgement stands for all the batches before it too.
 	failed error
+	early  map[loglet.Offset]*earlyBatch
+}
+
+type earlyBatch struct {
+	request *writeRequest
+	reply   func(*openReply, error)
+	stop    func() // its timeout
 }
 
 // Serve starts to answer on e.
@@ -92,12 +103,33 @@ func (r *Replica) prepare(_ string, req *memberRequest, reply func(*openReply, e
 	})
 }
 
+// append takes a batch from the appender or from a relay, which makes no difference to the answer.
 func (r *Replica) append(_ string, req *writeRequest, reply func(*openReply, error)) {
-	switch c := r.state(req.Member); {
+	r.relay(req)
+	c := r.state(req.Member)
+	r.take(c, req, reply)
+	for next := c.early[c.next]; next != nil; next = c.early[c.next] {
+		next.stop()
+		delete(c.early, c.next)
+		r.take(c, next.request, next.reply)
+	}
+}
+
+// relay passes a batch on at once. Each member checks its own seal and has its own disk, so neither matters here.
+func (r *Replica) relay(req *writeRequest) {
+	if len(req.Onward) > 0 {
+		onward := *req
+		onward.Member, onward.Onward = req.Onward[0].Member, req.Onward[1:]
+		appendMethod.Forward(r.endpoint, onward.Member.Node, req.Onward[0].Ticket, &onward)
+	}
+}
+
+func (r *Replica) take(c *copyState, req *writeRequest, reply func(*openReply, error)) {
+	switch {
 	case c.sealed:
 		reply(&openReply{Sealed: true}, nil)
 	case req.From > c.next:
-		reply(nil, fmt.Errorf("batch %d came before batch %d", req.From, c.next))
+		r.keepEarly(c, req, reply)
 	case req.From == c.next: // Anything lower is a repeat, and the original answers for it.
 		c.next += loglet.Offset(len(req.Blobs))
 		whenWitnessed := r.Appending()
@@ -111,6 +143,26 @@ func (r *Replica) append(_ string, req *writeRequest, reply func(*openReply, err
 			}
 		})
 	}
+}
+
+// keepEarly holds a batch that has overtaken another, on another connection or by a shorter way. It is not
+// written yet, because an acknowledgement stands for all the batches before it too. The appender's
+// maxOutBytes bounds how much waits here.
+func (r *Replica) keepEarly(c *copyState, req *writeRequest, reply func(*openReply, error)) {
+	if c.early[req.From] != nil {
+		return
+	}
+	if c.early == nil {
+		c.early = map[loglet.Offset]*earlyBatch{}
+	}
+	c.early[req.From] = &earlyBatch{req, reply, r.endpoint.After(gapTimeout, func() {
+		delete(c.early, req.From)
+		if c.sealed {
+			reply(&openReply{Sealed: true}, nil)
+		} else {
+			reply(nil, fmt.Errorf("batch %d came, but batch %d did not", req.From, c.next))
+		}
+	})}
 }
 
 func (r *Replica) check(_ string, req *memberRequest, reply func(*openReply, error)) {

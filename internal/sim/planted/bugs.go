@@ -60,6 +60,21 @@ var bugs = []bug{
 		{"internal/batch/span.go", "first - (first-a.BatchStart)%Position(a.BatchSize)", "first"},
 	}},
 
+	// Relays.
+	{"relay-answers-for-the-chain", "", []edit{
+		{"loglet/quorum/append.go", "callTimeout, a.onAnswer(chain[0], b))", "callTimeout, func(r *openReply, err error) { for _, s := range chain { a.onAnswer(s, b)(r, err) } })"},
+	}},
+	{"early-batch-is-written", "", []edit{
+		{replica, "	case req.From > c.next:\n", "case false:\n"},
+		{replica, "case req.From == c.next: //", "case req.From >= c.next:\nc.next = req.From //"},
+	}},
+	{"repeat-is-acknowledged", "", []edit{
+		{replica, "	case req.From > c.next:\n", "case req.From < c.next:\nreply(&openReply{}, nil)\ncase req.From > c.next:\n"},
+	}},
+	{"early-batch-passes-the-seal", "", []edit{
+		{replica, "r.take(c, next.request, next.reply)", "r.take(c, next.request, func(_ *openReply, err error) { next.reply(&openReply{}, err) })"},
+	}},
+
 	// Older disks.
 	{"part-put-back-unnoticed", "", []edit{
 		{"internal/disk/extents.go", "c.index.end = int64(end)", "_ = end"},

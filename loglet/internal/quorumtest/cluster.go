@@ -82,6 +82,16 @@ func (c *Cluster) Harness(request loglet.Request, compose func(*loop.Loop, *quor
 	return h
 }
 
+// RelayAlways has the replicas relay every batch to each other, however light the load.
+func (c *Cluster) RelayAlways() {
+	for _, n := range c.callers {
+		_ = n.loop.Do(context.Background(), func(*loop.Task) error {
+			n.loglet.RelayAbove = 0
+			return nil
+		})
+	}
+}
+
 func (c *Cluster) start(n *node) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

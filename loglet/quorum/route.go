@@ -1,0 +1,219 @@
+package quorum
+
+import (
+	"cmp"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/silence"
+)
+
+// Under load the appender's link is the limit, so it sends each batch once, down a chain:
+//
+//	appender ──batch──▶ first member ──batch──▶ second member ...
+//	    ▲                    │                       │
+//	    └────────────────────┴───acknowledgements────┘
+//
+// A relay passes a batch on before it writes it, and says nothing for anyone else. So the way
+// that a batch takes decides only when it arrives, and nothing in this file bears on safety.
+
+// DefaultRelayAbove is the usual [Loglet.RelayAbove]: an eighth of a gigabit link.
+const DefaultRelayAbove = 16 << 20
+
+const (
+	// loadMemory is how long a burst counts towards the load.
+	loadMemory = 30 * time.Millisecond
+	// Relays are looked at this often, and given at least minSlack more than a commit usually takes.
+	relayTick = time.Millisecond
+	minSlack  = 2 * time.Millisecond
+	// Batches are queueing somewhere if a commit takes this much more than twice the quickest.
+	queueing = 20 * time.Millisecond
+	// A member stays at the end of the chain for at least demotedFor, and out of it for directFor.
+	demotedFor = 100 * time.Millisecond
+	directFor  = time.Second
+)
+
+func exp(s string) bool { return strings.Contains(experiment, s) }
+
+var experiment = os.Getenv("SWITCHYARD_RELAY")
+
+// A router is what an appender knows of its load and its latency.
+type router struct {
+	// backlog is the bytes that a link of RelayAbove would still have to send, as of loaded.
+	backlog float64
+	loaded  time.Time
+	// The latency of commits: the least, a moving mean, and the mean deviation from that.
+	quickest, usual, deviation time.Duration
+	watching                   bool
+}
+
+// A standing is a member's place in the chain.
+type standing struct {
+	// heard is when it last acknowledged anything, or was sent the oldest batch that it lacks.
+	heard time.Time
+	// demoted, if set, is when it was last sent to the end of the chain.
+	demoted time.Time
+	// Until directUntil it is left out of the chain, and gets its batches from the appender.
+	directUntil time.Time
+}
+
+// route sends a new batch to the members that are ready for it.
+func (a *appender) route(b *outgoing, ready []*stream) {
+	var chain []*stream
+	relaying := a.heavy(len(b.blobs[0]))
+	if experiment == "star" || experiment == "always" {
+		relaying = experiment == "always"
+	}
+	for _, s := range ready {
+		if relaying && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil) {
+			chain = append(chain, s)
+		} else {
+			a.send(b, s)
+		}
+	}
+	if len(chain) > 0 {
+		if experiment == "deal" && b.offset%2 == 1 {
+			slices.Reverse(chain)
+		}
+		// With nothing against any member, the order is the placement's. Readers are fed from its end.
+		slices.SortStableFunc(chain, func(x, y *stream) int {
+			return cmp.Or(cmp.Compare(a.unfit(x), a.unfit(y)), x.demoted.Compare(y.demoted))
+		})
+		if exp("satdeal") && a.usual > 2*a.quickest+queueing/2 && b.offset%2 == 1 && a.endpoint.Since(chain[len(chain)-1].heard) < a.relayTimeout() {
+			slices.Reverse(chain)
+		}
+		a.send(b, chain...)
+	}
+}
+
+// heavy counts a batch towards the load, and reports whether that is now worth relaying. At a light
+// load the link has room for every copy, and a commit then waits only for the quickest members.
+func (a *appender) heavy(bytes int) bool {
+	now, rate := a.endpoint.Now(), float64(a.RelayAbove)
+	burst := rate * loadMemory.Seconds()
+	a.backlog = min(max(a.backlog-rate*now.Sub(a.loaded).Seconds(), 0), 2*burst) + float64(bytes)
+	a.loaded = now
+	return a.backlog > burst
+}
+
+// unfit is 1 for a member that would hold up those behind it, and otherwise 0.
+func (a *appender) unfit(s *stream) int {
+	if a.peers.Get(s.member.Node).Down || !exp("nolag") && a.committedBytes-s.syncedBytes > chokedBytes {
+		return 1
+	}
+	return 0
+}
+
+// relayTimeout is how long a member may be silent before those behind it are sent their batches again.
+// It is TCP's rule and not package silence's, since a false alarm costs only one more copy of what is in
+// flight. That takes about as long to send as the silence has already cost, so alarms cannot feed each other.
+func (a *appender) relayTimeout() time.Duration {
+	if a.commit == 0 {
+		return silence.Floor
+	}
+	return a.usual + max(4*a.deviation, minSlack)
+}
+
+// committed takes note of a batch's latency. If batches are queueing, either this node's link is full or the first
+// relay's is. Only trying another relay can tell, and that costs nothing: in the first case they just take turns.
+func (a *appender) committed(b *outgoing) {
+	took := a.endpoint.Since(b.appended)
+	if b.offset == 0 {
+		a.quickest, a.usual = took, took
+	}
+	a.quickest = min(a.quickest, took)
+	a.deviation += ((took - a.usual).Abs() - a.deviation) / 4
+	a.usual += (took - a.usual) / 8
+	if len(b.chains) > 0 && took > 2*a.quickest+queueing && !exp("fixed") {
+		if first := b.chains[0][0]; first.demoted.Before(b.appended) {
+			first.demoted = a.endpoint.Now()
+		}
+	}
+}
+
+// acknowledged gives a member its place back once it keeps up again.
+func (a *appender) acknowledged(s *stream, appended time.Time) {
+	s.heard = a.endpoint.Now()
+	if s.heard.Sub(s.demoted) > demotedFor && s.heard.Sub(appended) < a.relayTimeout() {
+		s.demoted = time.Time{}
+	}
+}
+
+// watchRelays looks for silent members, for as long as any waits for a relay.
+func (a *appender) watchRelays() {
+	if a.watching {
+		return
+	}
+	a.watching = true
+	a.endpoint.After(relayTick, func() {
+		a.watching = false
+		if a.closed || a.err != nil {
+			return
+		}
+		for _, s := range a.streams {
+			if s.err == nil && s.synced < s.sent {
+				a.checkOn(s)
+			}
+		}
+		if slices.ContainsFunc(a.kept, (*outgoing).awaitsRelay) {
+			a.watchRelays()
+		}
+	})
+}
+
+// checkOn acts if a member has been silent about the oldest batch that it lacks. If a relay before it has not
+// acknowledged that batch either, the relay is to blame. Otherwise the member itself is, or the link to it. Sending
+// directly then cures only the link, and a majority is seldom waiting, so that case is given longer.
+func (a *appender) checkOn(s *stream) {
+	b, silent := a.from(s.synced)[0], a.endpoint.Since(s.heard)-a.relayTimeout()
+	if silent <= 0 {
+		return
+	}
+	relays := b.before(s)
+	if i := slices.IndexFunc(relays, b.lackedBy); i >= 0 {
+		relays[i].demoted = a.endpoint.Now()
+		a.bypass(relays[i])
+	} else if len(relays) > 0 && silent > silence.Floor {
+		s.directUntil = a.endpoint.Now().Add(directFor)
+		a.resend(s, 0)
+	}
+}
+
+// bypass sends again whatever was to reach others through a member.
+func (a *appender) bypass(s *stream) { a.resend(s, 1) }
+
+// resend cuts each chain so many places after a member, and sends its batch to those beyond the cut that lack it.
+func (a *appender) resend(s *stream, after int) {
+	if a.closed {
+		return
+	}
+	for _, b := range a.kept {
+		for i, chain := range b.chains {
+			if at := slices.Index(chain, s); at >= 0 && at+after > 0 {
+				b.chains[i] = chain[:at+after]
+				if rest := slices.DeleteFunc(slices.Clone(chain[at+after:]), func(s *stream) bool { return !b.lackedBy(s) }); len(rest) > 0 {
+					a.send(b, rest...)
+				}
+				break
+			}
+		}
+	}
+}
+
+func (b *outgoing) lackedBy(s *stream) bool { return s.err == nil && s.synced <= b.offset }
+
+// before returns the relays through which the batch is to reach a member.
+func (b *outgoing) before(s *stream) []*stream {
+	for _, chain := range b.chains {
+		if i := slices.Index(chain, s); i >= 0 {
+			return chain[:i]
+		}
+	}
+	return nil
+}
+
+func (b *outgoing) awaitsRelay() bool {
+	return slices.ContainsFunc(b.chains, func(chain []*stream) bool { return slices.ContainsFunc(chain[1:], b.lackedBy) })
+}
