@@ -36,7 +36,11 @@ type Layout struct {
 	Nodes []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The size at which a segment rolls. By default 512 MiB for a new log, and
 	// unchanged in a swap.
-	SegmentBytes  uint64 `protobuf:"varint,5,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
+	SegmentBytes uint64 `protobuf:"varint,5,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
+	// If true, the log is pinned to the nodes: every later segment prefers them too, and the first
+	// of them that is well is its sequencer. While too few are well the log uses others, and
+	// afterwards it returns. False unpins the log, and without this field a swap keeps the pin.
+	Pin           *bool `protobuf:"varint,6,opt,name=pin,proto3,oneof" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +108,13 @@ func (x *Layout) GetSegmentBytes() uint64 {
 		return x.SegmentBytes
 	}
 	return 0
+}
+
+func (x *Layout) GetPin() bool {
+	if x != nil && x.Pin != nil {
+		return *x.Pin
+	}
+	return false
 }
 
 type CreateLogRequest struct {
@@ -403,6 +414,8 @@ type LogSummary struct {
 	SealedBytes uint64 `protobuf:"varint,6,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
 	// The protocol of a swap that is not finished.
 	SwappingTo string `protobuf:"bytes,7,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
+	// The nodes that it is pinned to, if any.
+	Pinned []string `protobuf:"bytes,20,rep,name=pinned,proto3" json:"pinned,omitempty"`
 	// Only Status sets this.
 	Status        *LogStatus `protobuf:"bytes,16,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -486,6 +499,13 @@ func (x *LogSummary) GetSwappingTo() string {
 		return x.SwappingTo
 	}
 	return ""
+}
+
+func (x *LogSummary) GetPinned() []string {
+	if x != nil {
+		return x.Pinned
+	}
+	return nil
 }
 
 func (x *LogSummary) GetStatus() *LogStatus {
@@ -775,7 +795,9 @@ type GetChainResponse struct {
 	// The segment that is ready to follow the open one, usually the standby's. It has no start yet.
 	Successor *Segment `protobuf:"bytes,11,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Where the trim point goes as the cursors move, if they hold back a trim or the policy.
-	PendingTrim   uint64 `protobuf:"varint,20,opt,name=pending_trim,json=pendingTrim,proto3" json:"pending_trim,omitempty"`
+	PendingTrim uint64 `protobuf:"varint,20,opt,name=pending_trim,json=pendingTrim,proto3" json:"pending_trim,omitempty"`
+	// The nodes that the log is pinned to, if any.
+	Pinned        []string `protobuf:"bytes,21,rep,name=pinned,proto3" json:"pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +893,13 @@ func (x *GetChainResponse) GetPendingTrim() uint64 {
 		return x.PendingTrim
 	}
 	return 0
+}
+
+func (x *GetChainResponse) GetPinned() []string {
+	if x != nil {
+		return x.Pinned
+	}
+	return nil
 }
 
 type Segment struct {
@@ -2427,13 +2456,15 @@ var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x95\x01\n" +
+	"\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\x01\n" +
 	"\x06Layout\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
 	"\astripes\x18\x03 \x01(\rR\astripes\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x12#\n" +
-	"\rsegment_bytes\x18\x05 \x01(\x04R\fsegmentBytes\"\x90\x01\n" +
+	"\rsegment_bytes\x18\x05 \x01(\x04R\fsegmentBytes\x12\x15\n" +
+	"\x03pin\x18\x06 \x01(\bH\x00R\x03pin\x88\x01\x01B\x06\n" +
+	"\x04_pin\"\x90\x01\n" +
 	"\x10CreateLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06layout\x18\x02 \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12\x1d\n" +
@@ -2450,7 +2481,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x11DeleteLogResponse\"\x11\n" +
 	"\x0fListLogsRequest\"A\n" +
 	"\x10ListLogsResponse\x12-\n" +
-	"\x04logs\x18\x01 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\"\x8b\x02\n" +
+	"\x04logs\x18\x01 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\"\xa3\x02\n" +
 	"\n" +
 	"LogSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -2461,7 +2492,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bsegments\x18\x05 \x01(\x04R\bsegments\x12!\n" +
 	"\fsealed_bytes\x18\x06 \x01(\x04R\vsealedBytes\x12\x1f\n" +
 	"\vswapping_to\x18\a \x01(\tR\n" +
-	"swappingTo\x120\n" +
+	"swappingTo\x12\x16\n" +
+	"\x06pinned\x18\x14 \x03(\tR\x06pinned\x120\n" +
 	"\x06status\x18\x10 \x01(\v2\x18.switchyard.v1.LogStatusR\x06status\"\xaf\x02\n" +
 	"\tLogStatus\x12\x17\n" +
 	"\x04tail\x18\x01 \x01(\x04H\x00R\x04tail\x88\x01\x01\x12,\n" +
@@ -2486,7 +2518,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"H\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12#\n" +
-	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xcf\x03\n" +
+	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xe7\x03\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2499,7 +2531,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04R\vcursorCount\x12-\n" +
 	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x124\n" +
 	"\tsuccessor\x18\v \x01(\v2\x16.switchyard.v1.SegmentR\tsuccessor\x12!\n" +
-	"\fpending_trim\x18\x14 \x01(\x04R\vpendingTrim\x1a:\n" +
+	"\fpending_trim\x18\x14 \x01(\x04R\vpendingTrim\x12\x16\n" +
+	"\x06pinned\x18\x15 \x03(\tR\x06pinned\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x03\n" +
@@ -2767,6 +2800,7 @@ func file_switchyard_v1_admin_proto_init() {
 	if File_switchyard_v1_admin_proto != nil {
 		return
 	}
+	file_switchyard_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	file_switchyard_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}

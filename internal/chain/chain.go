@@ -4,6 +4,7 @@ package chain
 
 import (
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
@@ -73,6 +74,18 @@ type Layout struct {
 	Replicas     int    `json:"replicas"`
 	Stripes      int    `json:"stripes,omitempty"`
 	SegmentBytes uint64 `json:"segment_bytes"`
+	Pin          Pin    `json:"pin,omitempty"`
+}
+
+// A Pin names the nodes that every segment prefers, best first. They are separated by commas, so that layouts can be compared.
+type Pin string
+
+// PinTo returns the pin of some nodes.
+func PinTo(nodes ...string) Pin { return Pin(strings.Join(nodes, ",")) }
+
+// Nodes returns none for the empty pin.
+func (p Pin) Nodes() []string {
+	return strings.FieldsFunc(string(p), func(r rune) bool { return r == ',' })
 }
 
 // A Wish is stored before anything is sealed, so that whoever finishes the
@@ -82,7 +95,10 @@ type Wish struct {
 	Layout Layout `json:"layout"`
 	// Nodes are preferred for the next segment, and the first as its sequencer.
 	Nodes []string `json:"nodes,omitempty"`
-	By    string   `json:"by,omitempty"`
+	// Pin, in a wish that is yet to be stored, says whether the log is to be pinned to Nodes or unpinned.
+	// If it is nil, the layout takes the pin that the log has.
+	Pin *bool  `json:"-"`
+	By  string `json:"by,omitempty"`
 	// Reason is set if the wish is not an operator's swap.
 	Reason string `json:"reason,omitempty"`
 }

@@ -74,6 +74,9 @@ func printChain(w io.Writer, chain *api.GetChainResponse) {
 	if chain.SwappingTo != "" {
 		fmt.Fprintf(w, "\nA swap to %s is under way.\n", chain.SwappingTo)
 	}
+	if len(chain.Pinned) > 0 {
+		fmt.Fprintf(w, "\nPinned to %s.\n", strings.Join(chain.Pinned, ","))
+	}
 	if chain.TrimPoint > 0 {
 		fmt.Fprintf(w, "\nTrimmed before %d.\n", chain.TrimPoint)
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -19,6 +20,11 @@ func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 	cmd.Flags().Uint32Var(&layout.Replicas, "replicas", 0, "how many copies to keep: 3 or 5")
 	cmd.Flags().Uint32Var(&layout.Stripes, "stripes", 0, "how many stripes the striped protocol deals batches over; at first, 4")
 	cmd.Flags().StringSliceVar(&layout.Nodes, "nodes", nil, "the `names` of the nodes to prefer, separated by commas; the first is the sequencer")
+	cmd.Flags().BoolFunc("pin", "keep the log on --nodes in every later segment too, whenever they are well; --pin=false ends that", func(text string) error {
+		pin, err := strconv.ParseBool(text)
+		layout.Pin = &pin
+		return err
+	})
 	cmd.Flags().Var((*byteSize)(&layout.SegmentBytes), "segment-bytes", "the size at which a segment rolls, such as 64MiB")
 	must(cmd.RegisterFlagCompletionFunc(protocolFlag, completeProtocol))
 	return layout

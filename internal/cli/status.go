@@ -130,6 +130,11 @@ func printLogStatuses(w io.Writer, logs []*api.LogSummary) {
 		row(w, log.Name, protocolOf(log), log.Sequencer, tail, fmt.Sprintf("%.0f", s.EntriesPerSecond),
 			latency(s.LatencyP50), latency(s.LatencyP99), s.Backlog, copies, humanize.IBytes(log.SealedBytes))
 	}
+	for _, log := range logs {
+		if len(log.Pinned) > 0 {
+			fmt.Fprintf(w, "%s is pinned to %s.\n", log.Name, strings.Join(log.Pinned, ","))
+		}
+	}
 }
 
 func latency(d *durationpb.Duration) string {

@@ -39,10 +39,13 @@ func (s *steward) nextSequencer(cause *cause) string {
 	if cause.Kind == chain.ForSlow {
 		return s.shed()
 	}
+	if name := s.pinnedSequencer(); name != "" && (name != s.Name || !slices.Contains(own.Failing(), s.Name)) {
+		return name
+	}
 	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
 	// If that copy has dropped out, a new segment here would only have the same fault.
 	leave, free := s.unwell(s.Name) != nil || slices.Contains(own.Failing(), s.Name), s.peers.Get(s.Name).Free
-	for _, c := range s.Candidates(s.log.Chain.Open().Standby) {
+	for _, c := range s.heirs() {
 		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.penalty(c.Node).clean(s.Now())
 		if c.Fit() && !s.declined[c.Node] && (leave || roomier) {
 			return c.Node

@@ -62,7 +62,10 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, e
 			return nil, api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %q that takes segments", name)
 		}
 	}
-	candidates := c.Candidates(wish.Nodes...)
+	if err := settlePin(wish, base.Pin); err != nil {
+		return nil, err
+	}
+	candidates := c.Candidates(c.preferred(*l, wish.Nodes...)...)
 	if len(candidates) == 0 || candidates[0].fitness == down {
 		return nil, errors.New("no node is ready")
 	}
@@ -102,7 +105,7 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 		return nil, err
 	}
 	var candidates []Candidate
-	anywhere := len(wish.Nodes) == 0
+	anywhere := len(wish.Nodes) == 0 && (wish.Pin == nil || !*wish.Pin)
 	err := c.awaitNodes(t, func() (err error) {
 		if anywhere {
 			wish.Nodes = c.leastLoaded()

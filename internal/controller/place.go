@@ -162,7 +162,7 @@ func (c *Controller) plan(layout chain.Layout, candidates []Candidate, origin ch
 	request := loglet.Request{Replicas: layout.Replicas, Stripes: layout.Stripes, Zones: map[string]string{}}
 	for i, candidate := range candidates {
 		// A segment that spread onto an unwell node would be replaced at once, by another that did.
-		if i < layout.Replicas || candidate.fitness == fit {
+		if i < layout.Replicas || candidate.fitness == fit && pinAllows(layout.Pin, candidate.Node) {
 			request.Candidates, request.Zones[candidate.Node] = append(request.Candidates, candidate.Member), candidate.Zone
 		}
 	}

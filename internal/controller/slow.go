@@ -109,7 +109,7 @@ func (s *steward) relief() string {
 		if slices.Contains(starved, c.Node) {
 			record, avoided = minBackoff+1, false
 		}
-		willing := c.Node != s.Name && c.Fit() && !s.declined[c.Node] && !s.peers.Get(c.Node).Strained
+		willing := c.Node != s.Name && c.Fit() && !s.declined[c.Node] && !s.peers.Get(c.Node).Strained && s.mayRelieve(c.Node)
 		if willing && !avoided && record < least {
 			best, least = c.Node, record
 		}

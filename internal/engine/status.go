@@ -178,6 +178,9 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 		if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimWish > c.Trim) {
 			s.say("log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
 		}
+		if warning := e.Controller.PinWarning(c); warning != "" {
+			s.Warnings = append(s.Warnings, warning)
+		}
 		if c.Wish != nil {
 			s.say("log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Wish.Layout.Protocol, open.Placement.Protocol)
 		}

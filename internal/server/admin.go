@@ -76,6 +76,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		c := log.Chain
 		response := &api.GetChainResponse{
 			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), PendingTrim: pendingTrim(c),
+			Pinned: c.Layout.Pin.Nodes(),
 			Policy: describePolicy(c.Policy),
 		}
 		s.Engine.Store.Aside(t, func() { s.listCursors(c.ID, req.CursorPrefix, response) })
@@ -131,7 +132,7 @@ func logStatus(l *engine.LogSurvey) *api.LogStatus {
 }
 
 func wish(ctx context.Context, id uint64, l *api.Layout) chain.Wish {
-	return chain.Wish{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Layout: chain.Layout{
+	return chain.Wish{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Pin: cmp.Or(l, new(api.Layout)).Pin, Layout: chain.Layout{
 		Protocol: l.GetProtocol(), Replicas: int(l.GetReplicas()), Stripes: int(l.GetStripes()), SegmentBytes: l.GetSegmentBytes(),
 	}}
 }
@@ -162,6 +163,7 @@ func (s *Server) summaries() []*api.LogSummary {
 		logs = append(logs, &api.LogSummary{
 			Name: c.Name, Protocol: c.Open().Placement.Protocol, Sequencer: c.Open().Sequencer,
 			TrimPoint: uint64(c.Trim), Segments: uint64(c.Segments.Len()), SealedBytes: c.Segments.Bytes(), SwappingTo: swappingTo(c),
+			Pinned: c.Layout.Pin.Nodes(),
 		})
 	}
 	return logs

@@ -85,6 +85,7 @@ func (w *world) drawWish() chain.Wish {
 	for _, i := range w.Perm(len(w.machines))[:w.IntN(3)] {
 		wish.Nodes = append(wish.Nodes, w.machines[i].name)
 	}
+	wish.Pin = new(len(wish.Nodes) > 0 && w.chance(0.3))
 	return wish
 }
 

@@ -96,7 +96,7 @@ func (r *Run) swap(ctx context.Context, log *client.Log) error {
 		nodes = append(nodes[1:], nodes[0])
 		r.note(eventSwap, nodes[0])
 		ctx, cancel := context.WithTimeout(ctx, r.Timeout)
-		_, err := log.Swap(ctx, &api.Layout{Nodes: nodes})
+		_, err := log.Swap(ctx, &api.Layout{Nodes: nodes, Pin: r.Plan.Layout.Pin})
 		if cancel(); err != nil {
 			// During a deploy the node may be down just then.
 			r.Logger.Warn("a swap failed", "to", nodes[0], "error", err)

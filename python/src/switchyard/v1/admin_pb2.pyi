@@ -31,6 +31,7 @@ class Layout(_message.Message):
     STRIPES_FIELD_NUMBER: _builtins.int
     NODES_FIELD_NUMBER: _builtins.int
     SEGMENT_BYTES_FIELD_NUMBER: _builtins.int
+    PIN_FIELD_NUMBER: _builtins.int
     protocol: _builtins.str
     """By default quorum for a new log, and the current one in a swap."""
     replicas: _builtins.int
@@ -40,6 +41,11 @@ class Layout(_message.Message):
     segment_bytes: _builtins.int
     """The size at which a segment rolls. By default 512 MiB for a new log, and
     unchanged in a swap.
+    """
+    pin: _builtins.bool
+    """If true, the log is pinned to the nodes: every later segment prefers them too, and the first
+    of them that is well is its sequencer. While too few are well the log uses others, and
+    afterwards it returns. False unpins the log, and without this field a swap keeps the pin.
     """
     @_builtins.property
     def nodes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -53,12 +59,15 @@ class Layout(_message.Message):
         stripes: _builtins.int = ...,
         nodes: _abc.Iterable[_builtins.str] | None = ...,
         segment_bytes: _builtins.int = ...,
+        pin: _builtins.bool | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_pin", b"_pin", "pin", b"pin"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["nodes", b"nodes", "protocol", b"protocol", "replicas", b"replicas", "segment_bytes", b"segment_bytes", "stripes", b"stripes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pin", b"_pin", "nodes", b"nodes", "pin", b"pin", "protocol", b"protocol", "replicas", b"replicas", "segment_bytes", b"segment_bytes", "stripes", b"stripes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__pin: _TypeAlias = _typing.Literal["pin"]  # noqa: Y015
+    _WhichOneofArgType__pin: _TypeAlias = _typing.Literal["_pin", b"_pin"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__pin) -> _WhichOneofReturnType__pin | None: ...
 
 Global___Layout: _TypeAlias = Layout  # noqa: Y015
 
@@ -199,6 +208,7 @@ class LogSummary(_message.Message):
     SEGMENTS_FIELD_NUMBER: _builtins.int
     SEALED_BYTES_FIELD_NUMBER: _builtins.int
     SWAPPING_TO_FIELD_NUMBER: _builtins.int
+    PINNED_FIELD_NUMBER: _builtins.int
     STATUS_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     protocol: _builtins.str
@@ -209,6 +219,10 @@ class LogSummary(_message.Message):
     sealed_bytes: _builtins.int
     swapping_to: _builtins.str
     """The protocol of a swap that is not finished."""
+    @_builtins.property
+    def pinned(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The nodes that it is pinned to, if any."""
+
     @_builtins.property
     def status(self) -> Global___LogStatus:
         """Only Status sets this."""
@@ -223,11 +237,12 @@ class LogSummary(_message.Message):
         segments: _builtins.int = ...,
         sealed_bytes: _builtins.int = ...,
         swapping_to: _builtins.str = ...,
+        pinned: _abc.Iterable[_builtins.str] | None = ...,
         status: Global___LogStatus | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["status", b"status"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "protocol", b"protocol", "sealed_bytes", b"sealed_bytes", "segments", b"segments", "sequencer", b"sequencer", "status", b"status", "swapping_to", b"swapping_to", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "pinned", b"pinned", "protocol", b"protocol", "sealed_bytes", b"sealed_bytes", "segments", b"segments", "sequencer", b"sequencer", "status", b"status", "swapping_to", b"swapping_to", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -398,6 +413,7 @@ class GetChainResponse(_message.Message):
     POLICY_FIELD_NUMBER: _builtins.int
     SUCCESSOR_FIELD_NUMBER: _builtins.int
     PENDING_TRIM_FIELD_NUMBER: _builtins.int
+    PINNED_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
@@ -416,6 +432,10 @@ class GetChainResponse(_message.Message):
     def successor(self) -> Global___Segment:
         """The segment that is ready to follow the open one, usually the standby's. It has no start yet."""
 
+    @_builtins.property
+    def pinned(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The nodes that the log is pinned to, if any."""
+
     def __init__(
         self,
         *,
@@ -428,10 +448,11 @@ class GetChainResponse(_message.Message):
         policy: Global___Policy | None = ...,
         successor: Global___Segment | None = ...,
         pending_trim: _builtins.int = ...,
+        pinned: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy", "successor", b"successor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "pending_trim", b"pending_trim", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
