@@ -18,6 +18,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [A quorum of witnesses](witness-quorum.md) | A replica that restarts as its sequencer dies |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
 | [Zones](zones.md) | Zones rank above penalties, and an old suspicion needs other nodes' agreement |
+| [Pins](pins.md) | A log's nodes can be pinned, as a preference and never a condition |
 | [The prepared successor](successor.md) | One successor, recorded ahead of time, takes the metadata store off the path of every handover |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
@@ -58,6 +59,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Separate machines](separate-machines.md) | What changes when links cost something, and power really goes |
 | [The readers' tree](readers-tree.md) | Nodes feed each other, and readers move to the leaves |
 | [Tail rounds](tail-rounds.md) | Several rounds are out at once, evenly spaced |
+| [Relaying](relaying.md) | The sequencer sends each byte once, down a chain that a silent relay does not stop |
 | [Slow machines](slow-machines.md) | Telling a slow sequencer from a slow replica, and from too much load |
 | [One penalty](penalty.md) | One decaying backoff for each node, and no handover for a late ping or an old connection |
 | [Silence](silence.md) | How long to wait for a sequencer that has stopped answering |

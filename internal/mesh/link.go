@@ -10,11 +10,10 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/rpc"
-	"github.com/switchyard-log/switchyard/internal/tcp"
 )
 
 const (
-	// maxQueued bounds what waits for one connection. A peer that lets it fill is cut off.
+	// maxQueued bounds what waits for one lane. A peer that lets it fill is cut off.
 	maxQueued   = 96 << 20
 	dialTimeout = time.Second
 	redialPause = 5 * time.Millisecond
@@ -22,9 +21,10 @@ const (
 
 // A link is one lane to one peer: a queue, and the goroutine that writes it.
 type link struct {
-	mesh *Mesh
-	peer *peer
-	wake chan struct{}
+	mesh  *Mesh
+	peer  *peer
+	wake  chan struct{}
+	limit int // of what may be queued
 	// backlog is the bytes that are queued or being written.
 	backlog atomic.Int64
 
@@ -51,7 +51,7 @@ func (l *link) send(f rpc.Frame) {
 		return
 	}
 	l.idle = nil
-	full := l.queued > maxQueued
+	full := l.queued > l.limit
 	l.mu.Unlock()
 	if full {
 		l.reset()
@@ -142,9 +142,6 @@ func (l *link) connect() {
 	if err != nil {
 		config.Logger.Debug("cannot reach a peer", "peer", l.peer.name, "error", err)
 		return
-	}
-	if experimentSpill > 0 {
-		tcp.LimitUnsent(conn, experimentSpill<<10)
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	l.mesh.workers.Go(func() {

@@ -6,7 +6,6 @@ package mesh
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +13,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,8 +64,8 @@ type peer struct {
 	// silences counts the times that it was given up for saying nothing.
 	silences atomic.Uint64
 	latest   latestEpoch
-	// links has one for each lane, and then the further ones of [rpc.Spread].
-	links [rpc.Lanes + spreadLinks - 1]*link
+	// links has one for each lane, and then those for the large frames of [rpc.Spread].
+	links [rpc.Lanes + spreadLinks]*link
 	turn  atomic.Uint32
 }
 
@@ -119,30 +116,18 @@ func (m *Mesh) Send(to string, f rpc.Frame) {
 // and in a cloud or a tunnel often one core or a rate limit of its own. So a lane that does not need
 // order deals its large frames over several. They are made when first used, and a light load uses only one.
 const (
-	spreadLinks = 8
+	spreadLinks = 4
 	minSpread   = 16 << 10
 )
 
-var experimentLinks = func() uint32 { n, _ := strconv.Atoi(os.Getenv("SWITCHYARD_LINKS")); return uint32(cmp.Or(n, 4)) }()
-
-var experimentSpill, _ = strconv.Atoi(os.Getenv("SWITCHYARD_SPILL"))
-
-// linkFor takes the links of the Spread lane in turn, but passes over one that has more left to write.
+// linkFor takes the links for large frames in turn, but passes over one that has more left to write.
 func (p *peer) linkFor(f rpc.Frame) *link {
 	if f.Lane != rpc.Spread || frameSize(f) < minSpread {
 		return p.links[f.Lane]
 	}
 	var best *link
-	turn := p.turn.Add(1)
-	if experimentSpill > 0 {
-		turn = 0
-	}
-	for i := uint32(0); i < experimentLinks; i++ {
-		l := p.links[rpc.Spread]
-		if n := (turn + i) % experimentLinks; n > 0 {
-			l = p.links[rpc.Lanes+n-1]
-		}
-		if best == nil || l.backlog.Load() < best.backlog.Load() {
+	for i, turn := uint32(0), p.turn.Add(1); i < spreadLinks; i++ {
+		if l := p.links[rpc.Lanes+(turn+i)%spreadLinks]; best == nil || l.backlog.Load() < best.backlog.Load() {
 			best = l
 		}
 	}
@@ -173,7 +158,10 @@ func (m *Mesh) peer(name string) *peer {
 	if p == nil {
 		p = &peer{name: name}
 		for lane := range p.links {
-			p.links[lane] = &link{mesh: m, peer: p, wake: make(chan struct{}, 1)}
+			p.links[lane] = &link{mesh: m, peer: p, wake: make(chan struct{}, 1), limit: maxQueued}
+			if lane >= rpc.Lanes {
+				p.links[lane].limit /= spreadLinks
+			}
 			if m.ctx.Err() == nil {
 				m.workers.Go(p.links[lane].run)
 			}

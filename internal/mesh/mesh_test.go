@@ -213,6 +213,32 @@ func TestAPeerThatNeverAnswersIsDialledAnew(t *testing.T) {
 	}
 }
 
+func TestLargeFramesOfTheSpreadLaneTakeSeveralConnections(t *testing.T) {
+	a, b, listener := start(t, "c", "a"), start(t, "c", "b"), listen(t)
+	a.SetAddress("b", b.address)
+	a.SetAddress("c", listener.Addr().String())
+	for i := range 3 * spreadLinks {
+		large := rpc.Frame{Lane: rpc.Spread, Head: []byte{byte(i)}, Blobs: [][]byte{make([]byte, minSpread)}}
+		a.Send("b", large)
+		a.Send("c", large)
+	}
+	arrived := map[byte]bool{}
+	for range 3 * spreadLinks {
+		arrived[next(t, b.frames).Head[0]] = true
+	}
+	if len(arrived) != 3*spreadLinks {
+		t.Errorf("only %v arrived", arrived)
+	}
+	_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(patience))
+	for range spreadLinks {
+		conn, err := listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+	}
+}
+
 // The peer keeps talking, so only the bound on the queue can end this.
 func TestAPeerThatReadsNothingIsCutOff(t *testing.T) {
 	t.Parallel()

@@ -31,18 +31,6 @@ func GiveUpAfter(conn net.Conn, limit time.Duration) {
 	}
 }
 
-// LimitUnsent has a write wait while the kernel holds so many bytes that it has yet to send.
-// The caller can then tell that a connection is full, and use another.
-func LimitUnsent(conn net.Conn, bytes int) {
-	if conn, ok := conn.(syscall.Conn); ok {
-		if socket, err := conn.SyscallConn(); err == nil {
-			_ = socket.Control(func(fd uintptr) { // It fails only if the connection is closed.
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
-			})
-		}
-	}
-}
-
 // Traffic returns how many bytes this process has read from a connection, and written to it.
 func Traffic(socket syscall.RawConn) (read, written int64, known bool) {
 	_ = socket.Control(func(fd uintptr) {

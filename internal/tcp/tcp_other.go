@@ -13,8 +13,5 @@ func hasten(string, string, syscall.RawConn) error { return nil }
 // GiveUpAfter does nothing but on Linux, and leaves the system's own limits.
 func GiveUpAfter(net.Conn, time.Duration) {}
 
-// LimitUnsent does nothing but on Linux.
-func LimitUnsent(net.Conn, int) {}
-
 // Traffic knows nothing but on Linux.
 func Traffic(syscall.RawConn) (read, written int64, known bool) { return 0, 0, false }

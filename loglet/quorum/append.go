@@ -15,7 +15,7 @@ const (
 	maxLagTime  = 500 * time.Millisecond
 )
 
-// Beyond this much unacknowledged, a member's batches wait here and not on the link.
+// Beyond this much unacknowledged, batches that go directly to a member wait here and not on the link.
 // After a seal they are of no use, and the next segment's would queue behind them.
 const maxOutBytes = 16 << 20
 
@@ -96,18 +96,22 @@ func (a *appender) Append(batch []byte, done func(error)) {
 		if s.synced < a.commit && a.appendedBytes-s.syncedBytes > maxLagBytes {
 			a.drop(s, errLagging)
 		}
-		if s.err == nil {
-			a.peers.Watch(s.member.Node)
+		if s.err != nil {
+			continue
 		}
-		if s.sent == b.offset && a.hasRoom(s) {
+		a.peers.Watch(s.member.Node)
+		if s.sent == b.offset {
 			ready = append(ready, s)
 		}
 	}
 	a.route(b, ready)
 }
 
-func (a *appender) hasRoom(s *stream) bool {
-	return s.err == nil && !a.closed && (exp("nowin") || s.sentBytes-s.syncedBytes < maxOutBytes)
+// catchUp sends a member, directly, as much of what it has not been sent as may be out.
+func (a *appender) catchUp(s *stream) {
+	for s.sent < a.next && s.err == nil && !a.closed && s.sentBytes-s.syncedBytes < maxOutBytes {
+		a.send(a.from(s.sent)[0], s)
+	}
 }
 
 // from returns the kept batches from an offset on.
@@ -150,9 +154,7 @@ func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
 			}
 			s.synced, s.syncedBytes, s.progress = offset+1, endBytes, a.endpoint.Now()
 			a.acknowledged(s, appended)
-			for s.sent < a.next && a.hasRoom(s) {
-				a.send(a.from(s.sent)[0], s)
-			}
+			a.catchUp(s)
 		default:
 			a.drop(s, err)
 		}

@@ -1,10 +1,7 @@
 package quorum
 
 import (
-	"cmp"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/silence"
@@ -35,10 +32,6 @@ const (
 	directFor  = time.Second
 )
 
-func exp(s string) bool { return strings.Contains(experiment, s) }
-
-var experiment = os.Getenv("SWITCHYARD_RELAY")
-
 // A router is what an appender knows of its load and its latency.
 type router struct {
 	// backlog is the bytes that a link of RelayAbove would still have to send, as of loaded.
@@ -59,32 +52,29 @@ type standing struct {
 	directUntil time.Time
 }
 
-// route sends a new batch to the members that are ready for it.
-func (a *appender) route(b *outgoing, ready []*stream) {
+// route sends a new batch to the members that have been sent all before it.
+//
+// A chain takes no notice of maxOutBytes. A member that fell that far behind would otherwise be sent
+// its batches directly, just when this node's link is fullest, and would never catch up with the rest.
+func (a *appender) route(b *outgoing, members []*stream) {
 	var chain []*stream
 	relaying := a.heavy(len(b.blobs[0]))
-	if experiment == "star" || experiment == "always" {
-		relaying = experiment == "always"
-	}
-	for _, s := range ready {
+	for _, s := range members {
 		if relaying && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil) {
 			chain = append(chain, s)
+			if a.peers.Get(s.member.Node).Down {
+				s.demoted = b.appended
+			}
 		} else {
-			a.send(b, s)
+			a.catchUp(s)
 		}
 	}
-	if len(chain) > 0 {
-		if experiment == "deal" && b.offset%2 == 1 {
-			slices.Reverse(chain)
-		}
-		// With nothing against any member, the order is the placement's. Readers are fed from its end.
-		slices.SortStableFunc(chain, func(x, y *stream) int {
-			return cmp.Or(cmp.Compare(a.unfit(x), a.unfit(y)), x.demoted.Compare(y.demoted))
-		})
-		if exp("satdeal") && a.usual > 2*a.quickest+queueing/2 && b.offset%2 == 1 && a.endpoint.Since(chain[len(chain)-1].heard) < a.relayTimeout() {
-			slices.Reverse(chain)
-		}
+	// With nobody demoted the order is the placement's. Readers are fed from its end, which relays nothing.
+	slices.SortStableFunc(chain, func(x, y *stream) int { return x.demoted.Compare(y.demoted) })
+	if len(chain) > 1 {
 		a.send(b, chain...)
+	} else if len(chain) == 1 {
+		a.catchUp(chain[0])
 	}
 }
 
@@ -98,14 +88,6 @@ func (a *appender) heavy(bytes int) bool {
 	return a.backlog > burst
 }
 
-// unfit is 1 for a member that would hold up those behind it, and otherwise 0.
-func (a *appender) unfit(s *stream) int {
-	if a.peers.Get(s.member.Node).Down || !exp("nolag") && a.committedBytes-s.syncedBytes > chokedBytes {
-		return 1
-	}
-	return 0
-}
-
 // relayTimeout is how long a member may be silent before those behind it are sent their batches again.
 // It is TCP's rule and not package silence's, since a false alarm costs only one more copy of what is in
 // flight. That takes about as long to send as the silence has already cost, so alarms cannot feed each other.
@@ -117,7 +99,8 @@ func (a *appender) relayTimeout() time.Duration {
 }
 
 // committed takes note of a batch's latency. If batches are queueing, either this node's link is full or the first
-// relay's is. Only trying another relay can tell, and that costs nothing: in the first case they just take turns.
+// relay's is. Only trying another relay can tell, and that costs nothing. If both are at their
+// limit they take turns, which shares the relaying and keeps either from falling far behind.
 func (a *appender) committed(b *outgoing) {
 	took := a.endpoint.Since(b.appended)
 	if b.offset == 0 {
@@ -126,7 +109,7 @@ func (a *appender) committed(b *outgoing) {
 	a.quickest = min(a.quickest, took)
 	a.deviation += ((took - a.usual).Abs() - a.deviation) / 4
 	a.usual += (took - a.usual) / 8
-	if len(b.chains) > 0 && took > 2*a.quickest+queueing && !exp("fixed") {
+	if len(b.chains) > 0 && took > 2*a.quickest+queueing {
 		if first := b.chains[0][0]; first.demoted.Before(b.appended) {
 			first.demoted = a.endpoint.Now()
 		}

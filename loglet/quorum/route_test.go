@@ -191,6 +191,20 @@ func TestARelayWhoseLinkIsSlowGoesToTheEndOfTheChain(t *testing.T) {
 	})
 }
 
+func TestAMemberThatIsFarBehindCostsTheAppendersLinkNothing(t *testing.T) {
+	relayScenario(t, 3, func(s *relayStage) {
+		s.link = func(_, to string, f rpc.Frame, deliver func()) {
+			if to == "c" && len(f.Blobs) > 0 {
+				s.After(40*time.Millisecond, deliver)
+			} else {
+				deliver()
+			}
+		}
+		s.load(80, maxOutBytes/32)
+		assert.Equal(t, 80, s.sentBy("a"))
+	})
+}
+
 func TestARelayThatFailsIsBypassedAtOnce(t *testing.T) {
 	relayScenario(t, 3, func(s *relayStage) {
 		s.lose(func(_, to string) bool { return to == "b" })

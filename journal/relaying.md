@@ -1,0 +1,53 @@
+# Relaying
+
+**Question:** on separate machines every byte crossed the sequencer's link three times. How can it be two, without a slower failure or a weaker seal?
+**Answer:** above 16 MiB/s the sequencer sends each batch down a chain of replicas, over four connections. Each replica answers directly, and a silent relay is bypassed after a commit's usual latency and 2 ms.
+**Commits:** `quorum: under load, replicas relay batches to each other` (with every variant), `quorum: keep the chain that takes turns`
+
+## The problem
+
+A bare relay on seven 8-core virtual machines carried 126,000 entries/s as a star, 304,000 as a chain, and 203,000 as a chain with one connection between
+each pair (`switchyard sizing relay`). One connection carried 106 to 324 MB/s, and four 205 to 496. So both the shape and the single connection were limits.
+
+**These machines drift by a factor of two within minutes.** The same bare chain gave 287,000 to 387,000 in four later runs. Small differences below mean nothing.
+
+## Why the seal is as safe as before
+
+A replica's rule has not changed: it acknowledges a batch after it has synced that batch and all before it, if it is still unsealed then. The acknowledgement is the
+reply to the appender's own call, which a relay only delivers (`rpc.Forward`). An offset has one value, so it does not matter who brings it.
+
+| A relayed batch comes | The replica |
+|---|---|
+| Early | Holds it in memory, unwritten and unacknowledged, for up to a second. It then passes the same checks as any other. |
+| Twice | Ignores the repeat. The first answers for both, since acknowledgements are cumulative. |
+| After a seal, a deletion or a restart | Answers that it is sealed |
+
+The model already lets writes be lost, late and repeated, so it needed no change. Half of the simulator's seeds relay every batch and deliver them out of order, and a fault
+cuts only the relays' links. There are four planted bugs. The conformance suite runs both ways, with three replicas and with five.
+
+## Options
+
+| | Result | Chosen |
+|---|---|---|
+| Relay always, or only under load | At 2,000/s: p50 6.95 and p99 21 ms, against 6.47 and 11.6. A commit can no longer take the quicker of two followers | Under load |
+| A chain, or batches dealt over both orders | At 150,000/s: p50 13.1 and 12.1 ms, 2.05 and 2.04 crossings. Dealing makes every commit wait for both followers, and leaves no replica with a free link to feed readers | A chain |
+| One connection, or four | At 150,000/s, two runs each by turns: p50 21 and 20 ms with one, and 11 and 8 with four. In an earlier pair, on faster links, one connection was better: 7 against 13 | Four |
+| Four in turn, or the next only when one is full | p50 11 and 8 ms, against 16 and 7 | In turn, which needs no socket option |
+
+Several connections are also how the buffers grow with the round trip. Linux caps a send buffer at 4 MiB, and a process without privileges that asks for more gets less, since that ends the autotuning.
+Acknowledgements and pings have a connection of their own, as before.
+
+## What failed
+
+**The first version fell back to a star just when the link was fullest.** A replica with 16 MiB unacknowledged left the chain and was sent its batches directly. At maximum throughput the last replica
+always got there, because no commit waits for it. It then shared the sequencer's link equally and never caught up. The sequencer's link had 2.45 to 2.9 crossings, and replicas dropped out every few seconds.
+We suspected false alarms of the bypass, but a count showed that those were under 2% of the bytes, and catching up was 24 to 60%.
+
+| At maximum throughput, two runs each | Crossings | Replicas that dropped out or were lost |
+|---|---|---|
+| As first built | 2.45, 2.49 | 2, 1 |
+| A chain ignores that limit | 2.12, 2.49 | 0, 5 |
+| And a replica that is behind may lead the chain | 2.12, 2.08 | 0, 0 |
+
+The last row is what remains. When commits queue, the two followers take turns to lead, so each relays half and neither falls far behind. The same rule
+finds a relay whose link is slow: the other one leads, the queue goes, and the order stays. Throughput in these runs was 193,000 to 300,000/s with no order among the rows.
