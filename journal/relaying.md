@@ -49,5 +49,5 @@ We suspected false alarms of the bypass, but a count showed that those were unde
 | A chain ignores that limit | 2.12, 2.49 | 0, 5 |
 | And a replica that is behind may lead the chain | 2.12, 2.08 | 0, 0 |
 
-The last row is what remains. When commits queue, the two followers take turns to lead, so each relays half and neither falls far behind. The same rule
+The last row is what remains, but that the limit still holds for what the sequencer itself sends to a replica. When commits queue, the two followers take turns to lead, so each relays half and neither falls far behind. The same rule
 finds a relay whose link is slow: the other one leads, the queue goes, and the order stays. Throughput in these runs was 193,000 to 300,000/s with no order among the rows.

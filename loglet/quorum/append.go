@@ -15,7 +15,7 @@ const (
 	maxLagTime  = 500 * time.Millisecond
 )
 
-// Beyond this much unacknowledged, batches that go directly to a member wait here and not on the link.
+// Once a member has this much unacknowledged that it was sent directly, its batches wait here and not on the link.
 // After a seal they are of no use, and the next segment's would queue behind them.
 const maxOutBytes = 16 << 20
 
@@ -53,7 +53,8 @@ type outgoing struct {
 	// endBytes is the size of the segment up to and including this batch.
 	endBytes int64
 	appended time.Time
-	// chains are the ways that it has been sent through relays. The first of each got it from here.
+	// direct are the members that it has been sent to from here, and chains the ways that it has been sent through relays.
+	direct []*stream
 	chains [][]*stream
 }
 
@@ -61,8 +62,10 @@ type outgoing struct {
 type stream struct {
 	member loglet.Member
 	// The member has acknowledged everything below synced, and been sent everything below sent.
-	synced, sent           loglet.Offset
-	syncedBytes, sentBytes int64
+	synced, sent loglet.Offset
+	syncedBytes  int64
+	// out is the bytes that it has been sent directly, and has not acknowledged.
+	out int
 	// progress is when it last acknowledged anything, or the majority left it behind.
 	// Time that the majority took too is not held against it.
 	progress time.Time
@@ -109,10 +112,12 @@ func (a *appender) Append(batch []byte, done func(error)) {
 
 // catchUp sends a member, directly, as much of what it has not been sent as may be out.
 func (a *appender) catchUp(s *stream) {
-	for s.sent < a.next && s.err == nil && !a.closed && s.sentBytes-s.syncedBytes < maxOutBytes {
+	for s.sent < a.next && s.err == nil && !a.closed && s.hasRoom() {
 		a.send(a.from(s.sent)[0], s)
 	}
 }
+
+func (s *stream) hasRoom() bool { return s.out < maxOutBytes }
 
 // from returns the kept batches from an offset on.
 func (a *appender) from(offset loglet.Offset) []*outgoing {
@@ -128,13 +133,16 @@ func (a *appender) send(b *outgoing, chain ...*stream) {
 		if s.synced == b.offset {
 			s.heard = a.endpoint.Now()
 		}
-		s.sent, s.sentBytes = max(s.sent, b.offset+1), max(s.sentBytes, b.endBytes)
+		s.sent = max(s.sent, b.offset+1)
 		if i > 0 {
 			ticket := appendMethod.Expect(a.endpoint, s.member.Node, callTimeout, a.onAnswer(s, b))
 			request.Onward = append(request.Onward, hop{s.member, ticket})
 		}
 	}
 	appendMethod.Go(a.endpoint, chain[0].member.Node, request, callTimeout, a.onAnswer(chain[0], b))
+	if !slices.Contains(b.direct, chain[0]) {
+		b.direct, chain[0].out = append(b.direct, chain[0]), chain[0].out+len(b.blobs[0])
+	}
 	if len(chain) > 1 {
 		b.chains = append(b.chains, chain)
 		a.watchRelays()
@@ -152,6 +160,7 @@ func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
 			for s.member.Node == a.endpoint.Name && a.commit+loglet.Offset(len(a.ahead)) <= offset {
 				a.ahead = append(a.ahead, a.endpoint.Now())
 			}
+			a.release(s, offset+1)
 			s.synced, s.syncedBytes, s.progress = offset+1, endBytes, a.endpoint.Now()
 			a.acknowledged(s, appended)
 			a.catchUp(s)
@@ -159,6 +168,18 @@ func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
 			a.drop(s, err)
 		}
 		a.settle()
+	}
+}
+
+// release takes the batches below an offset off what is out to a member.
+func (a *appender) release(s *stream, below loglet.Offset) {
+	if s.err != nil {
+		return // They may have been forgotten.
+	}
+	for _, b := range a.from(s.synced)[:below-s.synced] {
+		if slices.Contains(b.direct, s) {
+			s.out -= len(b.blobs[0])
+		}
 	}
 }
 

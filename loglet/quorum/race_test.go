@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -178,6 +179,7 @@ func TestAReplicaIsNotBlamedForTheTimeThatTheMajorityTook(t *testing.T) {
 
 func TestOnlyAWindowIsOutToAReplicaThatIsBehindAndTheRestFollows(t *testing.T) {
 	story(t, func(s *stage) {
+		s.caller.RelayAbove = math.MaxInt32
 		var held []func()
 		s.Intercept = func(_, to string, f rpc.Frame, deliver func()) {
 			if to == "b" && len(f.Blobs) > 0 {

@@ -54,8 +54,8 @@ type standing struct {
 
 // route sends a new batch to the members that have been sent all before it.
 //
-// A chain takes no notice of maxOutBytes. A member that fell that far behind would otherwise be sent
-// its batches directly, just when this node's link is fullest, and would never catch up with the rest.
+// Only the first of a chain needs room on this node's link. If a member that is far behind left the chain,
+// it would be sent its batches directly just when that link is fullest, and would never catch up.
 func (a *appender) route(b *outgoing, members []*stream) {
 	var chain []*stream
 	relaying := a.heavy(len(b.blobs[0]))
@@ -71,10 +71,8 @@ func (a *appender) route(b *outgoing, members []*stream) {
 	}
 	// With nobody demoted the order is the placement's. Readers are fed from its end, which relays nothing.
 	slices.SortStableFunc(chain, func(x, y *stream) int { return x.demoted.Compare(y.demoted) })
-	if len(chain) > 1 {
-		a.send(b, chain...)
-	} else if len(chain) == 1 {
-		a.catchUp(chain[0])
+	if first := slices.IndexFunc(chain, (*stream).hasRoom); first >= 0 {
+		a.send(b, slices.Concat(chain[first:], chain[:first])...)
 	}
 }
 

@@ -205,6 +205,17 @@ func TestAMemberThatIsFarBehindCostsTheAppendersLinkNothing(t *testing.T) {
 	})
 }
 
+// Its disk is hung, so it goes on relaying, and nothing else would move it from the head of the chain.
+func TestOnlyAWindowIsOutToARelayThatIsBehind(t *testing.T) {
+	relayScenario(t, 3, func(s *relayStage) {
+		s.lose(func(from, to string) bool { return from == "b" && to == "a" })
+		const window = maxOutBytes >> 20
+		s.load(window+4, 1<<20)
+		assert.Equal(t, window, s.batches["a>b"])
+		assert.Equal(t, window+4, s.committed)
+	})
+}
+
 func TestARelayThatFailsIsBypassedAtOnce(t *testing.T) {
 	relayScenario(t, 3, func(s *relayStage) {
 		s.lose(func(_, to string) bool { return to == "b" })
