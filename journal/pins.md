@@ -17,7 +17,7 @@ that was created on the three best had copies on all seven within ten seconds, a
 - **Failover ignores it.** The standby is best placed where it holds no copy, and a pin of three nodes has no such place. The planned swap
   that follows every failover, to replace the dead replica, also returns the log to a pinned sequencer.
 - **Returning must end.** Nodes can differ on who is fit. So a working log moves only up the pin's list, and the node that asks for other replicas is the one that places them.
-  The rule that spreads replicas over zones is off for a pinned log, because the two would undo each other for ever.
+- **Zones outrank a pin.** At first the pin won, as the operator's own word. Within a hundred seeds the simulator had pinned two replicas into one zone, cut that zone's power, and reported the outage.
 - **Penalties still count.** A log returns to a node that was too slow only when its penalty has ended, so a weak pinned machine is tried ever more rarely.
   But a saturated sequencer is relieved only by another pinned node. An overload looks the same as a weak machine, and the operator has said which machines are strong.
 - **A swap to nodes outside the pin is refused** unless it says what becomes of the pin. It would have been undone 200 ms later.

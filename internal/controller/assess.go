@@ -122,13 +122,10 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 	if absent := s.AbsentWriters(open); len(absent) > 0 && s.Since(s.peers.Get(absent[0]).Since) > probation {
 		return &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s stayed away", absent[0])}
 	}
-	if s.log.Chain.Layout.Pin != "" { // The operator's choice of nodes outranks their zones.
-		return s.returnToPin(open)
-	}
 	if fault == nil && s.crowded(open.Placement) {
 		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
 	}
-	return nil
+	return s.returnToPin(open)
 }
 
 // replicaLost reports whether a replica is gone, and not merely late with its pings.

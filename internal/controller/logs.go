@@ -65,7 +65,7 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, e
 	if err := settlePin(wish, base.Pin); err != nil {
 		return nil, err
 	}
-	candidates := c.Candidates(c.preferred(*l, wish.Nodes...)...)
+	candidates := c.candidatesFor(l.Pin, wish.Nodes...)
 	if len(candidates) == 0 || candidates[0].fitness == down {
 		return nil, errors.New("no node is ready")
 	}

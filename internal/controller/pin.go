@@ -12,7 +12,8 @@ import (
 
 // A pin keeps a log's open segments on the nodes that an operator chose, such as the machines with the
 // fastest links. It is a preference and never a condition: a pinned node that fails is replaced as any
-// other would be, and the log returns to it once its penalty has ended. Failovers take no notice of it.
+// other would be, and the log returns to it once its penalty has ended. Failovers take no notice of it,
+// and the spread over zones comes first.
 
 // settlePin gives a wish's layout its pin, given the one that the log has.
 func settlePin(wish *chain.Wish, had chain.Pin) error {
@@ -36,19 +37,20 @@ func pinAllows(pin chain.Pin, name string) bool {
 	return pin == "" || slices.Contains(pin.Nodes(), name)
 }
 
-// pinned returns the nodes of a pin that have a certain fitness, in its order.
-func (c *Controller) pinned(pin chain.Pin, f fitness) []string {
-	return slices.DeleteFunc(pin.Nodes(), func(name string) bool { return c.fitness(name) != f })
-}
-
-// preferred adds the pinned nodes that can take a segment to some that come first.
-func (c *Controller) preferred(layout chain.Layout, first ...string) []string {
-	return slices.Concat(first, c.pinned(layout.Pin, fit), c.pinned(layout.Pin, distrusted))
+// pinned returns the nodes of a pin that can take a segment, in its order but for those that have been too slow.
+// One that has just been relieved as the sequencer stays a replica, which has less to send.
+func (c *Controller) pinned(pin chain.Pin) []string {
+	nodes := slices.DeleteFunc(pin.Nodes(), func(name string) bool {
+		f := c.fitness(name)
+		return f > onProbation || f == onProbation && c.penalty(name).fault != slowSequencer
+	})
+	slices.SortStableFunc(nodes, func(a, b string) int { return int(c.fitness(a) - c.fitness(b)) })
+	return nodes
 }
 
 // heirs lists the nodes to which a sequencer might give its log, best first.
 func (s *steward) heirs() []Candidate {
-	return s.Candidates(append(s.preferred(s.log.Chain.Layout), s.log.Chain.Open().Standby)...)
+	return s.Candidates(append(s.pinned(s.log.Chain.Layout.Pin), s.log.Chain.Open().Standby)...)
 }
 
 // pinnedSequencer names the first pinned node that is fit, if there is one. This node counts if it is well at
@@ -73,19 +75,22 @@ func (s *steward) mayRelieve(name string) bool {
 	return pinAllows(pin, name) || !pinAllows(pin, s.Name)
 }
 
-// returnToPin is a cause if a pinned node is fit for a place that another has.
+// returnToPin is a cause if a pinned node is fit for a place that another has, and the next segment would give it that place.
 func (s *steward) returnToPin(open *chain.Segment) *cause {
-	pin, holders := s.log.Chain.Layout.Pin, open.Placement.Nodes()
-	name := s.pinnedSequencer()
-	if name == "" || name == s.Name {
-		fit := s.pinned(pin, fit)
-		unused := slices.IndexFunc(fit, func(name string) bool { return !slices.Contains(holders, name) && name != s.Name })
-		if unused < 0 || !slices.ContainsFunc(holders, func(name string) bool { return name != s.Name && !pinAllows(pin, name) }) {
-			return nil
-		}
-		name = fit[unused]
+	layout, holders := s.log.Chain.Layout, open.Placement.Nodes()
+	because := func(name string) *cause { return &cause{Kind: chain.ForUpkeep, Reason: "the log is pinned to " + name} }
+	if name := s.pinnedSequencer(); name != "" && name != s.Name {
+		return because(name)
 	}
-	return &cause{Kind: chain.ForUpkeep, Reason: "the log is pinned to " + name}
+	if slices.ContainsFunc(holders, func(name string) bool { return name != s.Name && !pinAllows(layout.Pin, name) }) {
+		candidates := s.candidatesFor(layout.Pin, s.Name)
+		for _, c := range candidates[:min(layout.Replicas, len(candidates))] {
+			if c.pinned > 0 && c.fitness == fit && c.Node != s.Name && !slices.Contains(holders, c.Node) {
+				return because(c.Node)
+			}
+		}
+	}
+	return nil
 }
 
 // PinWarning says so if a log cannot be where it is pinned.
@@ -105,7 +110,7 @@ func (c *Controller) PinWarning(log *chain.Chain) string {
 		return fmt.Sprintf("log %q is pinned to %s, which takes no segments any more: choose other nodes with 'switchyard swap %[1]s --nodes NODES --pin'",
 			log.Name, strings.Join(gone, ","))
 	case len(absent) > 0 && len(others) > 0:
-		return fmt.Sprintf("log %q uses %s in place of the pinned %s: it returns by itself once that has been well for a while",
+		return fmt.Sprintf("log %q uses %s in place of the pinned %s: it returns by itself once that is well, unless it shares a zone with another copy",
 			log.Name, strings.Join(others, ","), strings.Join(absent, ","))
 	}
 	return ""

@@ -68,6 +68,8 @@ type Candidate struct {
 	Followers int
 
 	fitness fitness
+	// pinned is higher for a node that the log's pin asks for more, and zero for one that it does not.
+	pinned int
 }
 
 // Fit reports whether the node can take a segment now, if perhaps slowly.
@@ -79,10 +81,17 @@ func (c Candidate) Well() bool { return c.fitness <= onProbation }
 
 // Candidates returns the nodes, best first, after those that are preferred and answer.
 func (c *Controller) Candidates(preferred ...string) []Candidate {
+	return c.candidatesFor("", preferred...)
+}
+
+// candidatesFor is Candidates for a log with a pin.
+func (c *Controller) candidatesFor(pin chain.Pin, preferred ...string) []Candidate {
+	pinned := c.pinned(pin)
+	slices.Reverse(pinned)
 	var all []Candidate
 	for _, n := range c.logs.Store.Nodes() {
 		p := c.peers.Get(n.Name)
-		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, 0, c.fitness(n.Name)}
+		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, 0, c.fitness(n.Name), 1 + slices.Index(pinned, n.Name)}
 		for _, n := range p.Followers {
 			candidate.Followers += max(0, n)
 		}
@@ -121,10 +130,10 @@ func (c *Controller) crowded(p loglet.Placement) bool {
 // is drawn this much less often for each. That is still now and then, after which its disk fills like the others.
 const followerWeight = 50
 
-// rank puts first the nodes that work. It orders them so as to spread over zones, then by
+// rank puts first the nodes that work. It orders them so as to spread over zones, then by the pin and by
 // penalty, and then by a draw that favours free space and a light load.
 //
-// Zones come before penalties: a doubtful third replica costs the majority nothing, but with two
+// Zones come before both: a doubtful third replica costs the majority nothing, but with two
 // replicas in one zone the loss of that zone stops the log. And always taking the emptiest node
 // would send every log of the cluster to it at once.
 func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate {
@@ -142,7 +151,7 @@ func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate 
 	for i := range nodes {
 		for j := i + 1; j < len(nodes); j++ {
 			if a, b := nodes[j], nodes[i]; cmp.Or(preference(a)-preference(b), int(max(a.fitness, onProbation)-max(b.fitness, onProbation)),
-				taken[a.Zone]-taken[b.Zone], int(a.fitness-b.fitness), cmp.Compare(draws[a.Node], draws[b.Node])) < 0 {
+				taken[a.Zone]-taken[b.Zone], b.pinned-a.pinned, int(a.fitness-b.fitness), cmp.Compare(draws[a.Node], draws[b.Node])) < 0 {
 				nodes[i], nodes[j] = a, b
 			}
 		}

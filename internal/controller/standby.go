@@ -138,7 +138,7 @@ func (s *steward) planNext(cause *cause, wish *chain.Wish) (*chain.Successor, er
 	if wish != nil {
 		layout, preferred = wish.Layout, append(preferred, wish.Nodes...)
 	}
-	candidates := s.Candidates(s.preferred(layout, preferred...)...)
+	candidates := s.candidatesFor(layout.Pin, preferred...)
 	if len(candidates) == 0 || candidates[0].Node != s.Name {
 		return nil, errors.New("this node is not in the cluster")
 	}

@@ -29,12 +29,12 @@ func (s *story) pinWarnings(m *machine) (n int) {
 
 func TestAPinOutlastsSwapsUntilItIsLifted(t *testing.T) {
 	tell(t, setting{nodes: 6, zones: 3}, func(s *story) {
-		s.succeed(s.tryPin(new(true), "", "n4", "n1", "n5")) // Two of these share a zone.
+		s.succeed(s.tryPin(new(true), "", "n4", "n3", "n5"))
 		for _, protocol := range []string{"quorum", "striped", "quorum", "quorum"} {
 			s.swapTo(protocol)
 			number := s.chain().Open().Number
 			s.trickle(s.n2, time.Second)
-			s.expect(s.isOn("n4", "n1", "n5") && s.chain().Open().Number == number, "the log is on %q, because %s", s.chain().Open().Nodes(), s.chain().Open().Origin.Reason)
+			s.expect(s.isOn("n4", "n3", "n5") && s.chain().Open().Number == number, "the log is on %q, because %s", s.chain().Open().Nodes(), s.chain().Open().Origin.Reason)
 		}
 		s.expect(s.pinWarnings(s.n1) == 0, "status warns of a pin that holds")
 		s.expect(s.tryPin(nil, "", "n2") != nil, "a swap left the pinned nodes")
@@ -42,6 +42,17 @@ func TestAPinOutlastsSwapsUntilItIsLifted(t *testing.T) {
 		s.succeed(s.tryPin(new(false), "", "n1", "n2", "n3"))
 		s.trickle(s.n2, time.Second)
 		s.expect(s.isOn("n1", "n2", "n3") && s.chain().Layout.Pin == "", "the log is on %q", s.chain().Open().Nodes())
+	})
+}
+
+func TestAPinDoesNotPutAMajorityInOneZone(t *testing.T) {
+	tell(t, setting{nodes: 6, zones: 3}, func(s *story) {
+		s.succeed(s.tryPin(new(true), "", "n4", "n1", "n5"))
+		s.trickle(s.n2, time.Second)
+		number := s.chain().Open().Number
+		s.trickle(s.n2, 2*time.Second)
+		s.expect(s.isOn("n4", "n5", "n3") || s.isOn("n4", "n5", "n6"), "the log is on %q", s.chain().Open().Nodes())
+		s.expect(s.chain().Open().Number == number && s.pinWarnings(s.n1) == 1, "the log moved on because %s", s.chain().Open().Origin.Reason)
 	})
 }
 
