@@ -92,6 +92,10 @@ finish.`,
 		if heap.Keep(cmd.Context(), heap.Bounds{Floor: 160 << 20, Percent: 400}) && (config.Rate == 0 || config.Rate > 20_000) {
 			heap.Warm(cmd.Context())
 		}
+		// One collection among 12,000 clients takes a fifth of a second, which a service with one client never sees.
+		allowance := int64(config.Clients) * (256 << 10)
+		heap.Allow(allowance)
+		defer heap.Allow(-allowance)
 		if config.Rate > 0 && config.Clients > 1000 {
 			limitProcs(max(4, int(config.Rate/10_000))) // A crowd is several of these on one machine.
 		}

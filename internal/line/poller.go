@@ -2,10 +2,13 @@ package line
 
 import (
 	"context"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/heap"
 )
 
 // To wake a thread costs more than to serve a small message. So a poller that is busy with thousands of
@@ -15,6 +18,9 @@ const (
 	gapPerLine     = 150 * time.Nanosecond
 	minGap, maxGap = 75 * time.Microsecond, 400 * time.Microsecond
 )
+
+// Every collection visits every line's few objects, so each line lets the heap grow by this much more before the next.
+const garbagePerLine = 32 << 10
 
 // What a socket is watched for.
 type interest uint8
@@ -69,13 +75,17 @@ func (p *poller) add(l *Parked) bool {
 		return false
 	}
 	p.lines[l.fd] = l
+	heap.Allow(garbagePerLine)
 	return true
 }
 
 func (p *poller) remove(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.lines, fd)
+	if p.lines[fd] != nil {
+		delete(p.lines, fd)
+		heap.Allow(-garbagePerLine)
+	}
 }
 
 // A round is one pass over the lines that have something to read.
@@ -153,8 +163,8 @@ func (p *poller) read() {
 
 func (p *poller) stop() {
 	p.mu.Lock()
-	lines := p.lines
-	p.lines, p.stopped = nil, true
+	lines := slices.Collect(maps.Values(p.lines))
+	p.stopped = true
 	p.mu.Unlock()
 	for _, l := range lines {
 		l.hangUp()
