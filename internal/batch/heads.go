@@ -8,8 +8,17 @@ type Heads []byte
 
 // Heads returns those of the batch. A checkpoint has none.
 func (b Batch) Heads() (heads Heads) {
-	for r := range b.Records() {
-		heads = r.AppendHead(heads)
+	const usualHead = 48
+	var r Record
+	for body := b.Body(); b.Kind() == Records && len(body) > 0; {
+		size, rest, err := r.ParseHead(body)
+		if err != nil || size > len(rest) {
+			panic(ErrMalformed) // Only Encode makes a batch that passes Check.
+		}
+		if heads == nil { // The other records are likely to be like the first.
+			heads = make(Heads, 0, usualHead*(1+len(body)/(usualHead+size)))
+		}
+		heads, body = append(heads, body[:len(body)-len(rest)]...), rest[size:]
 	}
 	return heads
 }

@@ -1,9 +1,11 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/peers"
@@ -47,8 +49,33 @@ type submitRequest struct {
 	rpc.Payload
 }
 
+// A submitReply has a code and a value for each answer, as varints. Reflection would take longer than deciding them did.
 type submitReply struct {
-	Answers []writers.Answer
+	Answers []byte
+}
+
+func packAnswers(answers []writers.Answer) *submitReply {
+	packed := make([]byte, 0, 7*len(answers))
+	for _, a := range answers {
+		packed = binary.AppendUvarint(binary.AppendUvarint(packed, uint64(a.Code)), a.Value)
+	}
+	return &submitReply{packed}
+}
+
+func (r *submitReply) unpack(count int) ([]writers.Answer, error) {
+	answers, rest := make([]writers.Answer, 0, count), r.Answers
+	for len(rest) > 0 {
+		code, n := binary.Uvarint(rest)
+		value, m := binary.Uvarint(rest[max(n, 0):])
+		if n <= 0 || m <= 0 {
+			return nil, batch.ErrMalformed
+		}
+		answers, rest = append(answers, writers.Answer{Code: api.Error_Code(code), Value: value}), rest[n+m:]
+	}
+	if len(answers) != count {
+		return nil, fmt.Errorf("%d answers to %d records", len(answers), count)
+	}
+	return answers, nil
 }
 
 type markRequest struct {
@@ -65,13 +92,10 @@ func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, step Step, 
 	}
 	count := len(records)
 	submitMethod.Go(e, to.Sequencer, request, submitTimeout, func(reply *submitReply, err error) {
-		switch {
-		case err != nil:
+		if err != nil {
 			done(nil, err)
-		case len(reply.Answers) != count:
-			done(nil, fmt.Errorf("%d answers to %d records", len(reply.Answers), count))
-		default:
-			done(reply.Answers, nil)
+		} else {
+			done(reply.unpack(count))
 		}
 	})
 }
@@ -136,7 +160,7 @@ func (h *Host) serve() {
 			reply(nil, err)
 			return
 		}
-		s.submit(req.Step, records, func(answers []writers.Answer, err error) { reply(&submitReply{answers}, err) })
+		s.submit(req.Step, records, func(answers []writers.Answer, err error) { reply(packAnswers(answers), err) })
 	})
 	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
 		with(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })

@@ -61,7 +61,7 @@ func (l *ledger) advance(u update) {
 		return
 	}
 	if l.backlog = append(l.backlog, u.heads); l.encoders == 0 {
-		l.applyBacklog()
+		l.applyOldest()
 	}
 	l.recent, l.recentBytes = append(l.recent, u), l.recentBytes+len(u.heads)
 	for oldest := l.recent[0]; len(l.recent) > 1 && (l.recentBytes > recentBytes || u.time.Sub(oldest.time) > recentFor); oldest = l.recent[0] {
@@ -70,16 +70,29 @@ func (l *ledger) advance(u update) {
 	}
 }
 
-func (l *ledger) applyBacklog() {
-	for _, heads := range l.backlog {
-		if l.draft != nil {
-			l.draft.Commit(heads)
-		} else {
-			l.table.Apply(heads)
-		}
+func (l *ledger) applyOldest() {
+	if l.draft != nil {
+		l.draft.Commit(l.backlog[0])
+	} else {
+		l.table.Apply(l.backlog[0])
 	}
-	clear(l.backlog)
-	l.backlog = l.backlog[:0]
+	l.backlog = slices.Delete(l.backlog, 0, 1)
+}
+
+// applyBacklog brings a table that is not being encoded up to date.
+func (l *ledger) applyBacklog() {
+	for len(l.backlog) > 0 {
+		l.applyOldest()
+	}
+}
+
+// thaw is applyBacklog one batch at a time, between the loop's other work. Thousands of appends
+// commit while a large table is encoded, and to apply them all at once would stop those behind for milliseconds.
+func (l *ledger) thaw(on *loop.Loop) {
+	if l.encoders == 0 && len(l.backlog) > 0 {
+		l.applyOldest()
+		on.Soon(func() { l.thaw(on) })
+	}
 }
 
 // since returns the batches after a place, if the ledger still has them all.
@@ -101,6 +114,7 @@ func (l *ledger) since(place virtuallog.Bookmark) (_ []update, ok bool) {
 // keeps the decisions that have committed meanwhile as if they had not.
 func (l *ledger) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallog.Bookmark)) {
 	if l.encoders == 0 {
+		l.applyBacklog()
 		if l.frozenAt = l.at; l.table.CheckpointSize() <= smallTable {
 			done(l.table.Checkpoint(), l.at)
 			return
@@ -111,7 +125,7 @@ func (l *ledger) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallo
 	l.encoders++
 	on.Offload(func(context.Context) { checkpoint = table.Checkpoint() }, func() {
 		if l.encoders--; l.encoders == 0 {
-			l.applyBacklog()
+			l.thaw(on)
 			l.thawed.Broadcast()
 		}
 		done(checkpoint, at)
@@ -123,6 +137,7 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits writers.Limit
 	for l.encoders > 0 {
 		l.thawed.Wait(t)
 	}
+	l.applyBacklog()
 	l.draft = nil
 	c := log.Chain
 	open, end := c.Open(), virtuallog.Bookmark{Segment: c.Open().Number}

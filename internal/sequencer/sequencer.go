@@ -231,6 +231,7 @@ func (s *Sequencer) cut() {
 	}
 	used, whole := 0, 0
 	for _, sub := range s.queue {
+		s.draft.Prefetch(sub.records)
 		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= api.StepBytes); sub.records = sub.records[1:] {
 			record := sub.records[0]
 			s.queuedBytes -= record.MaxSize()
@@ -265,24 +266,25 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	}
 	s.next, s.flights = b.End(), append(s.flights, flight{s.host.Now(), completes, s.draft.State()})
 	s.out += len(b)
+	heads := b.Heads() // now, while the batch is in the cache
 	s.appender.Append(b, func(err error) {
 		if errors.Is(err, loglet.ErrSealed) || err != nil && s.Started.IsZero() {
 			s.stop(err)
 		} else if err != nil {
 			s.stopAppends(err)
 		} else if s.Err == nil {
-			s.commit(b)
+			s.commit(b, heads)
 		}
 	})
 }
 
-func (s *Sequencer) commit(b batch.Batch) {
+func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	f := s.flights[0]
 	s.flights = slices.Delete(s.flights, 0, 1)
 	s.progress, s.out = s.host.Now(), s.out-len(b)
 	s.window.Answered(len(b), s.progress.Sub(f.sent))
 	s.mark, s.state, s.longestCommit = b.End(), f.state, max(s.longestCommit, s.progress.Sub(f.sent))
-	s.ledger.advance(update{b.Heads(), virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}, s.progress})
+	s.ledger.advance(update{heads, virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}, s.progress})
 	if s.Started.IsZero() {
 		if s.Started = s.progress; s.handover != nil {
 			s.decided()

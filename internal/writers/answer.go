@@ -7,7 +7,6 @@ import (
 
 // An Answer is what a writer is told about one append.
 type Answer struct {
-	_ struct{} `cbor:",toarray"`
 	// Code is zero if the append landed.
 	Code api.Error_Code
 	// Value is the position, or else the number that the code describes.

@@ -76,6 +76,7 @@ func Restore(checkpoint []byte) (*Table, error) {
 			}
 			d.failed = d.failed || w.settled >= w.sequence || uint64(len(w.answers)) > w.sequence
 			t.link(w)
+			t.charge(w, w.bytes())
 		}
 	}
 	if d.failed || len(d.rest) > 0 || len(t.writers) != t.named.count+t.unnamed.count {

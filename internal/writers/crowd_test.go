@@ -33,6 +33,9 @@ func BenchmarkCrowd(b *testing.B) {
 			records[i] = batch.Record{Born: true, Sequence: sequences[w], Settled: sequences[w], Count: 1, Entries: batch.Entries("\x0a\x00")}
 			binary.LittleEndian.PutUint64(records[i].Writer[:], uint64(w)<<32)
 			sequences[w]++
+		}
+		draft.Prefetch(records)
+		for i := range records {
 			draft.Decide(&records[i])
 		}
 		encoded := batch.Encode(1, at, time.Now(), records)

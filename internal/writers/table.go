@@ -59,6 +59,8 @@ type Table struct {
 	// is one cache miss after another. Those not in use are listed in spare.
 	blocks []*[blockWriters]writer
 	spare  *writer
+
+	group []batch.Record // scratch; see [prefetchGroup]
 }
 
 // State is what an append's conditions are checked against.
@@ -108,24 +110,41 @@ func (t *Table) Apply(b batch.Heads) {
 		return
 	}
 	for r := range b.Records() {
-		if r.Verdict == batch.Tick {
-			t.tick(r)
-		} else {
-			t.remember(r)
+		if t.group = append(t.group, *r); len(t.group) == prefetchGroup {
+			t.applyGroup()
 		}
 	}
+	t.applyGroup()
 	t.forget()
 	t.shed()
 }
 
-func (t *Table) remember(r *batch.Record) {
-	w := t.writers[r.Writer]
+func (t *Table) applyGroup() {
+	found := t.lookUp(t.group)
+	touch(found[:len(t.group)], true)
+	for i := range t.group {
+		if r := &t.group[i]; r.Verdict == batch.Tick {
+			t.tick(r)
+		} else {
+			t.remember(r, found[i])
+		}
+	}
+	t.group = t.group[:0]
+}
+
+// remember is given the record's writer, if the table had it before the record's group.
+func (t *Table) remember(r *batch.Record, w *writer) {
+	if w == nil {
+		w = t.writers[r.Writer]
+	}
+	charged := 0
 	if w == nil {
 		// This may be a writer that was forgotten while the record was in flight. Its
 		// earlier pipelines then stay stopped, because they began before this one.
 		w = t.add(r.Writer)
 		w.named, w.first, w.settled, w.stoppedBelow = r.Named, r.Sequence, r.Sequence, min(r.PipelineStart, r.Sequence)
 	} else {
+		charged = w.bytes()
 		t.unlink(w)
 	}
 	if r.Born {
@@ -138,6 +157,7 @@ func (t *Table) remember(r *batch.Record) {
 	w.push(r.Sequence, t.advance(r))
 	t.trim(w)
 	t.link(w)
+	t.charge(w, w.bytes()-charged)
 }
 
 // trim drops the answers that a writer need not keep. It must not be linked.
@@ -171,10 +191,13 @@ func (t *Table) shed() {
 	}
 	for t.named.settled > t.limits.Settled {
 		t.depth /= 2
-		for w := t.named.oldest; w != nil; w = w.next {
-			before := len(w.answers)
-			t.trim(w)
-			t.named.settled -= before - len(w.answers)
+		for _, block := range t.blocks { // In order of address, which is far faster than the list's.
+			for i := range block {
+				if w, before := &block[i], len(block[i].answers); w.named && before > t.depth {
+					t.trim(w)
+					t.named.settled -= before - len(w.answers)
+				}
+			}
 		}
 	}
 }

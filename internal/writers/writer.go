@@ -32,7 +32,7 @@ type writer struct {
 	stoppedBelow uint64
 
 	prev, next *writer
-	room       [1]remembered // for its answer, while it has only one
+	room       [2]remembered // for its answer while it has only one, and for the one that replaces that
 	longest    int           // the most answers that their present array has held
 }
 
@@ -80,6 +80,8 @@ func (w *writer) bytes() int { return writerBytes + w.unsettled()*answerBytes }
 func (w *writer) keep(n int) {
 	w.longest = max(w.longest, len(w.answers))
 	switch latest := w.answers[max(len(w.answers)-n, 0):]; {
+	case len(latest) <= 1:
+		w.answers, w.longest = w.room[:copy(w.room[:], latest)], 0
 	case w.longest > 8 && w.longest > 4*len(latest):
 		w.answers, w.longest = slices.Clone(latest), 0
 	case len(latest) <= 8:
@@ -111,7 +113,7 @@ func (t *Table) listOf(w *writer) *lru {
 	return &t.unnamed
 }
 
-// link makes a writer the most recently used, and charges its account. The writer
+// link makes a writer the most recently used, and adds it to its list's sums. The writer
 // must not change until [Table.unlink].
 func (t *Table) link(w *writer) {
 	list := t.listOf(w)
@@ -122,7 +124,7 @@ func (t *Table) link(w *writer) {
 		list.newest.next = w
 	}
 	list.newest = w
-	t.charge(w, +1)
+	t.count(w, +1)
 }
 
 func (t *Table) unlink(w *writer) {
@@ -137,15 +139,24 @@ func (t *Table) unlink(w *writer) {
 	} else {
 		w.next.prev = w.prev
 	}
-	t.charge(w, -1)
+	t.count(w, -1)
 }
 
-func (t *Table) charge(w *writer, sign int) {
+func (t *Table) count(w *writer, sign int) {
 	list := t.listOf(w)
 	list.count += sign
 	list.bytes += sign * w.bytes()
 	list.settled += sign * (len(w.answers) - w.unsettled())
-	t.used[w.account()] += sign * w.bytes()
+}
+
+// charge adds to what a writer's account holds. Most appends only replace an answer, and add nothing.
+func (t *Table) charge(w *writer, bytes int) {
+	if bytes == 0 {
+		return
+	}
+	if t.used[w.account()] += bytes; t.used[w.account()] == 0 {
+		delete(t.used, w.account())
+	}
 }
 
 // add makes a writer, which is not linked yet.
@@ -168,9 +179,7 @@ func (t *Table) add(id batch.WriterID) *writer {
 func (t *Table) drop(w *writer) {
 	t.horizon = max(t.horizon, w.pastBirth, 1)
 	t.unlink(w)
-	if t.used[w.account()] == 0 {
-		delete(t.used, w.account())
-	}
+	t.charge(w, -w.bytes())
 	delete(t.writers, w.id)
 	*w = writer{next: t.spare}
 	t.spare = w
