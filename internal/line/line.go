@@ -6,7 +6,7 @@
 // handler use the socket themselves, TCP does the flow control, and to cancel is
 // to hang up. The port, the handshake, the messages and the handlers are gRPC's.
 //
-// Both ends first send the preface. After it come frames:
+// docs/direct-transport.md specifies it for other clients. Both ends first send the preface. After it come frames:
 //
 //	| kind (1) | length (4) | payload |
 //

@@ -57,6 +57,7 @@ class Client:
         access_token: str | None = None,
         access_token_file: StrPath | None = None,
         in_order: bool = False,
+        only_grpc: bool = False,
     ) -> None:
         self._client = aio.Client(
             endpoints,
@@ -65,6 +66,7 @@ class Client:
             access_token=access_token,
             access_token_file=access_token_file,
             in_order=in_order,
+            only_grpc=only_grpc,
         )
 
     def log(self, name: str) -> "Log":

@@ -31,6 +31,7 @@ class Client:
         access_token: An access token. Without `ca` it uses TLS too, and trusts the usual authorities.
         access_token_file: A file that holds one, and is read again as it changes.
         in_order: Try the endpoints in the order given. By default each client draws its own, which spreads the load.
+        only_grpc: Send every call by gRPC. By default appends, reads and tail checks take the direct transport.
     """
 
     def __init__(
@@ -42,13 +43,14 @@ class Client:
         access_token: str | None = None,
         access_token_file: StrPath | None = None,
         in_order: bool = False,
+        only_grpc: bool = False,
     ) -> None:
         endpoints = [e.strip() for e in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
         if not endpoints or not all(":" in e and e.rpartition(":")[2].isdigit() for e in endpoints):
             raise errors.Invalid(f"give the host:port of at least one node, not {endpoints}")
         if not in_order:
             random.SystemRandom().shuffle(endpoints)
-        self._nodes = Nodes(endpoints, Credentials(ca, access_token, access_token_file), timeout)
+        self._nodes = Nodes(endpoints, Credentials(ca, access_token, access_token_file, only_grpc), timeout)
         self._logs: dict[str, Log] = {}
         self._open_writers: set[Writer] = set()
 

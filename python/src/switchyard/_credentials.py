@@ -1,38 +1,53 @@
 """Whom the client trusts, and who it says it is."""
 
 import os
+import ssl
 from pathlib import Path
+from typing import cast
 
 import grpc
 
-from switchyard import errors
+from switchyard import _direct, errors
 
 StrPath = str | os.PathLike[str]
 
 _CHANNEL_OPTIONS = (
     ("grpc.enable_retries", 0),
-    ("grpc.max_receive_message_length", (4 << 20) + (256 << 10)),
+    ("grpc.max_receive_message_length", _direct.MAX_MESSAGE),
     # A new channel must dial afresh, not share a failed connection and its backoff.
     ("grpc.use_local_subchannel_pool", 1),
 )
 
 
 class Credentials:
-    def __init__(self, ca: StrPath | None, access_token: str | None, access_token_file: StrPath | None) -> None:
+    def __init__(
+        self, ca: StrPath | None, access_token: str | None, access_token_file: StrPath | None, only_grpc: bool = False
+    ) -> None:
         if access_token and access_token_file:
             raise errors.Invalid("give an access token or a file that holds one, not both")
         self._file = Path(access_token_file) if access_token_file else None
         self._text = (self._file.read_text() if self._file else access_token or "").strip()
         if self._file and not self._text:
             raise errors.Invalid(f"{self._file} holds no access token")
-        self._tls = None
+        self._only_grpc = only_grpc
+        self._tls = self._direct_tls = None
         if ca or self._text:  # An access token is never sent in the clear.
             self._tls = grpc.ssl_channel_credentials(Path(ca).read_bytes() if ca else None)
+            try:
+                self._direct_tls = ssl.create_default_context(cafile=ca)
+            except ssl.SSLError as error:
+                raise errors.Invalid(f"{ca} holds no certificate: {error}") from None
+            self._direct_tls.set_alpn_protocols(["h2"])
 
     def dial(self, endpoint: str) -> grpc.aio.Channel:
+        """Neither transport connects until a call needs it."""
         if self._tls is None:
-            return grpc.aio.insecure_channel(endpoint, _CHANNEL_OPTIONS)
-        return grpc.aio.secure_channel(endpoint, self._tls, _CHANNEL_OPTIONS)
+            shared = grpc.aio.insecure_channel(endpoint, _CHANNEL_OPTIONS)
+        else:
+            shared = grpc.aio.secure_channel(endpoint, self._tls, _CHANNEL_OPTIONS)
+        if self._only_grpc:
+            return shared
+        return cast(grpc.aio.Channel, _direct.Channel(endpoint, self._direct_tls, shared))
 
     def metadata(self) -> tuple[tuple[str, str], ...]:
         if self._file:

@@ -1,0 +1,234 @@
+"""The direct transport: gRPC's calls, each on a connection of its own, without HTTP/2. See docs/direct-transport.md.
+
+It costs a node far less than a gRPC connection does. It has the shape of a gRPC channel, and fails with gRPC's errors,
+so the generated stubs and the rest of the client do not know which of the two carries a call.
+"""
+
+import asyncio
+import contextlib
+import ssl
+import struct
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Any
+
+import grpc
+from google.protobuf.message import DecodeError
+from google.rpc.status_pb2 import Status
+
+PREFACE = b"switchyard line 1\r\n\r\n\r\n\n"
+MAX_MESSAGE = (4 << 20) + (256 << 10)
+MAX_CONNECTIONS = 8  # More calls than this at once do better to share one gRPC connection.
+IDLE_LIMIT = 30.0  # half as long as a node keeps a connection that has no call
+
+_CALL, _MESSAGE, _END, _STATUS = 1, 2, 3, 4
+_HEADER = struct.Struct("<BI")
+_CARRIED = {
+    "/switchyard.v1.Log/AppendStream",
+    "/switchyard.v1.Log/Read",
+    "/switchyard.v1.Log/Tail",
+    "/grpc.health.v1.Health/Check",
+}
+_CODES = {code.value[0]: code for code in grpc.StatusCode}
+
+Metadata = Sequence[tuple[str, str]]
+
+
+def _frame(kind: int, payload: bytes = b"") -> bytes:
+    return _HEADER.pack(kind, len(payload)) + payload
+
+
+def _failure(code: grpc.StatusCode, message: str, status: bytes = b"") -> grpc.aio.AioRpcError:
+    trailers = [("grpc-status-details-bin", status)] if status else []
+    return grpc.aio.AioRpcError(code, grpc.aio.Metadata(), grpc.aio.Metadata(*trailers), message)
+
+
+class _Link:
+    """One connection, which carries one call at a time. It counts as open from before it is dialled."""
+
+    def __init__(self, channel: "Channel") -> None:
+        self._channel = channel
+        self.streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self.expiry: asyncio.TimerHandle | None = None  # while it is idle
+        channel.links.add(self)
+
+    async def connect(self) -> bool:
+        """Returns whether the other end speaks this transport."""
+        host, _, port = self._channel.endpoint.rpartition(":")
+        self.streams = reader, writer = await asyncio.open_connection(
+            host.strip("[]"), int(port), ssl=self._channel.tls, limit=1 << 20
+        )
+        if self not in self._channel.links:
+            raise ConnectionAbortedError("the connection was closed")
+        writer.write(PREFACE)
+        for due in PREFACE:  # An HTTP/2 server may send less than a preface, and then wait.
+            if (await reader.readexactly(1))[0] != due:
+                return False
+        return True
+
+    def rest(self) -> None:
+        self.expiry = asyncio.get_running_loop().call_later(IDLE_LIMIT, self.hang_up)
+        self._channel.idle.append(self)
+
+    def hang_up(self) -> None:
+        self._channel.links.discard(self)
+        if self.expiry is not None:
+            self.expiry.cancel()
+            self.expiry = None
+            self._channel.idle.remove(self)
+        if self.streams is not None:
+            self.streams[1].transport.abort()  # TLS would wait to say goodbye to a frozen node.
+
+
+class Channel:
+    """The way to one node. A call goes by the direct transport if it can, and otherwise by the gRPC channel."""
+
+    def __init__(self, endpoint: str, tls: ssl.SSLContext | None, shared: grpc.aio.Channel) -> None:
+        self.endpoint, self.tls = endpoint, tls
+        self.links: set[_Link] = set()
+        self.idle: list[_Link] = []
+        self.refused = False  # the other end did not answer with the preface
+        self._shared = shared
+
+    def take(self) -> _Link | None:
+        """Returns an idle connection, or one that is yet to be dialled, or None if the call must go by gRPC."""
+        if self.idle:
+            link = self.idle.pop()
+            assert link.expiry is not None
+            link.expiry.cancel()
+            link.expiry = None
+            return link
+        return None if self.refused or len(self.links) >= MAX_CONNECTIONS else _Link(self)
+
+    async def close(self, grace: float | None) -> None:
+        self.refused = True  # Later calls then fail as those of a closed gRPC channel do.
+        for link in list(self.links):
+            link.hang_up()
+        await self._shared.close(grace)
+
+    def unary_unary(self, method: str, **options: Any) -> Any:
+        by_grpc: Any = self._shared.unary_unary(method, **options)
+        if method not in _CARRIED:
+            return by_grpc
+
+        async def one_response(request: Any, metadata: Metadata) -> AsyncIterator[Any]:
+            yield await by_grpc(request, metadata=metadata)
+
+        async def invoke(request: Any, *, metadata: Metadata = ()) -> Any:
+            call = _Call(self, method, options, request, metadata, one_response)
+            try:
+                responses = [response async for response in call]
+            finally:
+                call.cancel()
+            if len(responses) != 1:
+                raise _failure(grpc.StatusCode.INTERNAL, f"the call ended with {len(responses)} responses")
+            return responses[0]
+
+        return invoke
+
+    def unary_stream(self, method: str, **options: Any) -> Any:
+        return self._streaming(method, options, self._shared.unary_stream(method, **options))
+
+    def stream_stream(self, method: str, **options: Any) -> Any:
+        return self._streaming(method, options, self._shared.stream_stream(method, **options))
+
+    def _streaming(self, method: str, options: dict[str, Any], by_grpc: Any) -> Any:
+        if method not in _CARRIED:
+            return by_grpc
+        return lambda request, *, metadata=(): _Call(self, method, options, request, metadata, by_grpc)
+
+
+class _Call:
+    """A call's responses. The request is one message, or an asynchronous iterator of them."""
+
+    def __init__(
+        self,
+        channel: Channel,
+        method: str,
+        options: dict[str, Any],
+        request: Any,
+        metadata: Metadata,
+        by_grpc: Callable[..., Any],
+    ) -> None:
+        self._channel, self._request, self._metadata, self._by_grpc = channel, request, metadata, by_grpc
+        self._opening = _frame(_CALL, "\0".join([method, *(text for pair in metadata for text in pair)]).encode())
+        self._encode = options.get("request_serializer") or bytes
+        self._decode = options.get("response_deserializer") or bytes
+        self._begun = False
+        self._link: _Link | None = None
+        self._sender: asyncio.Task[None] | None = None
+        self._grpc_call: Any = None
+        self._grpc_responses: AsyncIterator[Any] | None = None
+
+    def __aiter__(self) -> "_Call":
+        return self
+
+    async def __anext__(self) -> Any:
+        try:
+            if not self._begun:
+                self._begun = True
+                await self._begin()
+            if self._grpc_responses is None:
+                return await self._receive()
+        except (OSError, EOFError, DecodeError) as error:
+            self.cancel()
+            raise _failure(grpc.StatusCode.UNAVAILABLE, f"connection error: {error}") from None
+        except BaseException:  # After a cancellation, half a frame may have been read.
+            self.cancel()
+            raise
+        return await anext(self._grpc_responses)
+
+    def cancel(self) -> None:
+        """To cancel is to hang up."""
+        self._begun = True
+        if self._sender is not None:
+            self._sender.cancel()
+        if self._link is not None:
+            self._link.hang_up()
+            self._link = None
+        if hasattr(self._grpc_call, "cancel"):
+            self._grpc_call.cancel()
+
+    async def _begin(self) -> None:
+        self._link = link = self._channel.take()
+        if link is not None and link.streams is None and not await link.connect():
+            self._channel.refused = True
+            link.hang_up()
+            self._link = link = None
+        if link is None:
+            self._grpc_call = self._by_grpc(self._request, metadata=self._metadata)
+            self._grpc_responses = aiter(self._grpc_call)
+            return
+        assert link.streams is not None
+        if isinstance(self._request, AsyncIterator):
+            self._sender = asyncio.create_task(self._send(link.streams[1]))
+        else:
+            link.streams[1].write(self._opening + _frame(_MESSAGE, self._encode(self._request)))
+
+    async def _send(self, writer: asyncio.StreamWriter) -> None:
+        """The receiver learns why a write failed, since a status may be on its way."""
+        opening = self._opening  # It goes with the first message.
+        with contextlib.suppress(OSError):
+            async for request in self._request:
+                writer.write(opening + _frame(_MESSAGE, self._encode(request)))
+                opening = b""
+                await writer.drain()
+            writer.write(opening + _frame(_END))
+
+    async def _receive(self) -> Any:
+        link = self._link
+        if link is None or link.streams is None:
+            raise ConnectionAbortedError("the call is over")
+        reader = link.streams[0]
+        kind, size = _HEADER.unpack(await reader.readexactly(_HEADER.size))
+        if kind not in (_MESSAGE, _STATUS) or size > MAX_MESSAGE:
+            raise ConnectionError(f"the node sent a frame of kind {kind} and {size} bytes")
+        payload = await reader.readexactly(size)
+        if kind == _MESSAGE:
+            return self._decode(payload)
+        status = Status.FromString(payload)
+        if status.code:
+            raise _failure(_CODES.get(status.code, grpc.StatusCode.UNKNOWN), status.message, payload)
+        if self._sender is None and link in self._channel.links:
+            self._link = None
+            link.rest()
+        raise StopAsyncIteration

@@ -1,0 +1,102 @@
+"""The direct transport, against the vectors that the Go tests read too, and against a real node."""
+
+import asyncio
+import contextlib
+import json
+from pathlib import Path
+from typing import Any
+
+import grpc
+import pytest
+from conftest import Cluster
+
+from switchyard import _direct, aio, errors
+from switchyard._failures import from_status
+from switchyard.v1 import log_pb2
+
+VECTORS = json.loads((Path(__file__).parents[2] / "api" / "direct_transport_vectors.json").read_text())
+
+
+class Shared:
+    """Stands in for the gRPC channel."""
+
+    def unary_unary(self, method: str, **options: Any) -> Any:
+        async def invoke(request: bytes, metadata: Any) -> bytes:
+            return b"by gRPC"
+
+        return invoke
+
+    unary_stream = stream_stream = unary_unary
+
+    async def close(self, grace: float | None) -> None:
+        pass
+
+
+@pytest.mark.parametrize("vector", VECTORS, ids=[vector["name"] for vector in VECTORS])
+def test_vector(vector: dict[str, Any]) -> None:
+    requests, due, answer = (
+        [bytes.fromhex(text) for text in vector[key]] for key in ("requests", "client_sends", "server_sends")
+    )
+    method, metadata = vector["method"], tuple(vector["headers"].items())
+    heard: list[bytes] = []
+    responses: list[bytes] = []
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer):
+            heard.append(await reader.readexactly(len(due[0])))
+            writer.write(answer[0])
+            heard.extend([await reader.readexactly(len(frame)) for frame in due[1:]])
+            writer.write(b"".join(answer[1:]))
+
+    async def stream() -> Any:
+        for request in requests:
+            yield request
+
+    async def call() -> None:
+        async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+            shared: Any = Shared()
+            channel = _direct.Channel(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", None, shared)
+            try:
+                if method.endswith("/AppendStream"):
+                    answers = channel.stream_stream(method)(stream(), metadata=metadata)
+                elif method.endswith("/Read"):
+                    answers = channel.unary_stream(method)(requests[0], metadata=metadata)
+                else:
+                    responses.append(await channel.unary_unary(method)(requests[0], metadata=metadata))
+                    return
+                async for response in answers:
+                    responses.append(response)
+            finally:
+                await channel.close(None)
+
+    if vector["outcome"] in ("ok", "use_grpc"):
+        asyncio.run(call())
+    else:
+        with pytest.raises(grpc.aio.AioRpcError) as failure:
+            asyncio.run(call())
+        error = from_status(failure.value)
+        if want := vector.get("error"):
+            assert (error.code, error.value) == (log_pb2.Error.Code.Value(want["code"]), want["value"])
+        else:
+            assert isinstance(error, errors.Unknown)
+    assert heard == due
+    if vector["outcome"] == "use_grpc":
+        assert responses == [b"by gRPC"]
+    else:
+        assert [response.hex() for response in responses] == vector["responses"]
+
+
+@pytest.mark.parametrize("only_grpc", [False, True])
+def test_more_calls_than_connections_all_succeed(cluster: Cluster, only_grpc: bool) -> None:
+    async def story() -> None:
+        async with aio.Client(cluster.endpoints()[:1], only_grpc=only_grpc) as client:
+            log = await client.create_log(f"many-calls-{only_grpc}".lower())
+            writers = [log.writer() for _ in range(3 * _direct.MAX_CONNECTIONS)]
+            positions = await asyncio.gather(*[await writer.send(b"entry") for writer in writers])
+            assert sorted(positions) == [entry.position async for entry in log.read()]
+            assert await log.tail() == len(writers)
+            channels = [connection.channel for connection in client._nodes._open]
+            assert all(isinstance(channel, _direct.Channel) != only_grpc for channel in channels)
+            assert not any(getattr(channel, "refused", False) for channel in channels)
+
+    asyncio.run(story())
