@@ -53,12 +53,12 @@ const (
 	minGathered = 16 << 10
 )
 
-// Carries reports whether a method goes by line: those that are worth it, and
-// the probe that a client sends ahead of them.
+// Carries reports whether a method goes by line: those that are worth it, and those that a client sends ahead
+// of them. A named writer begins with an Append, and would otherwise keep a gRPC connection as well.
 func Carries(method string) bool {
 	switch method {
 	case api.Log_AppendStream_FullMethodName, api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName,
-		grpc_health_v1.Health_Check_FullMethodName:
+		api.Log_Append_FullMethodName, grpc_health_v1.Health_Check_FullMethodName:
 		return true
 	}
 	return false

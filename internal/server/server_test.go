@@ -1,11 +1,14 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -389,4 +392,31 @@ func TestARetriedDeletionSparesTheNextLogOfThatName(t *testing.T) {
 	tail, err := other.Log("log").Tail(d.ctx)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, tail)
+}
+
+func TestANamedWriterOpensNoGRPCConnection(t *testing.T) {
+	d := start(t)
+	var dials atomic.Int64
+	c, err := client.Dial(d.cluster.Endpoints()[:1], client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
+		conn, err := tcp.Dial(ctx, endpoint)
+		return &greetingSpy{Conn: conn, notALine: &dials}, err
+	}))
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.Log("log").NewWriter(client.Named("w", 0)).Append(d.ctx, client.Batch{})
+	require.NoError(t, err)
+	require.Zero(t, dials.Load())
+}
+
+// A greetingSpy counts the connections that begin as HTTP/2 does.
+type greetingSpy struct {
+	net.Conn
+	notALine *atomic.Int64
+}
+
+func (s *greetingSpy) Write(b []byte) (int, error) {
+	if bytes.HasPrefix(b, []byte("PRI * HTTP/2")) {
+		s.notALine.Add(1)
+	}
+	return s.Conn.Write(b)
 }

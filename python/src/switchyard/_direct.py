@@ -23,6 +23,7 @@ IDLE_LIMIT = 30.0  # half as long as a node keeps a connection that has no call
 _CALL, _MESSAGE, _END, _STATUS = 1, 2, 3, 4
 _HEADER = struct.Struct("<BI")
 _CARRIED = {
+    "/switchyard.v1.Log/Append",
     "/switchyard.v1.Log/AppendStream",
     "/switchyard.v1.Log/Read",
     "/switchyard.v1.Log/Tail",
