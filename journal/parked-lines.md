@@ -35,3 +35,17 @@ Five nodes and five load processes shared one 32-core machine, whose host was co
 | Latency: p50; p99 (ms) | 1,775; 4,633 | 43; 171 |
 | The nodes' cores | 17.2 | 12.2 |
 | Resident memory that the load added, for each connection (KiB) | 43 | 12 |
+
+## The sequencer's loop
+
+With the connections cheap, the limit moved. Twelve heavy writers join thousands of appends into one record, but here each append is its own, and a profile put about 8 µs of each on the sequencer's loop:
+more than the 6.7 µs that 150,000 a second leave. Most of it was cache misses in the deduplication table, one after another.
+
+| Change | Why |
+|---|---|
+| The writers of 32 records are read in short loops first | The processor then waits for their misses together |
+| A writer has room for two answers, and its account is charged only when its size changes | An append touches three objects fewer |
+| Heads are copied out as a batch is sent, and answers are varints | The batch is still in the cache, and reflection cost more than deciding did |
+| What commits during a checkpoint is applied a batch at a time | It was applied all at once, after every handover |
+
+`BenchmarkCrowd`, with cold caches on a busy machine, went from 2.6 and 3.2 µs an append to 1.4 and 1.6.
