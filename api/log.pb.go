@@ -153,7 +153,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -467,9 +467,9 @@ type AppendStreamRequest struct {
 	// The writer has the answers to all batches below this sequence number. The log
 	// keeps the others, and refuses a principal whose writers leave too many unsettled.
 	Settled uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
-	// Until the next request, a sign of life every 250 ms will do. Set it while
-	// appends are rare: thousands of clients that each want one every 25 ms can
-	// turn a short pause into an overload.
+	// Until the next request, the first sign of life may take 60 ms instead of 20.
+	// Set it while appends are rare: thousands of clients that each want one so
+	// soon can turn a short pause into an overload.
 	Patient bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
 	// The sequence number at which the pipeline of these batches started. Once a
 	// batch fails its condition, every later one of that pipeline is STOPPED, however
@@ -564,8 +564,9 @@ func (x *AppendStreamRequest) GetIndependent() bool {
 type AppendStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answers to the oldest unanswered batches. While any is unanswered, a
-	// response comes at least every 25 ms (but see patient), empty if need be:
-	// silence means that the node is frozen or cut off.
+	// response comes within 20 ms (but see patient), empty if need be. Each empty
+	// one in a row doubles that, up to 250 ms. Silence means that the node is
+	// frozen or cut off.
 	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Where the log's sequencer is, sent when that changes. A heavy writer saves a
 	// hop by going there.
@@ -573,8 +574,10 @@ type AppendStreamResponse struct {
 	// Where it is likely to be next if that node is lost; sent with it, and when
 	// this alone changes. A writer that loses the sequencer's node does best there.
 	StandbyEndpoint string `protobuf:"bytes,3,opt,name=standby_endpoint,json=standbyEndpoint,proto3" json:"standby_endpoint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Sent in the first response, and when it changes.
+	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendStreamResponse) Reset() {
@@ -628,6 +631,70 @@ func (x *AppendStreamResponse) GetStandbyEndpoint() string {
 	return ""
 }
 
+func (x *AppendStreamResponse) GetRouting() *Routing {
+	if x != nil {
+		return x.Routing
+	}
+	return nil
+}
+
+// Routing is a node's advice on which nodes to use. It may be wrong or out of date.
+type Routing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that are up. Try any other, which may be dead or retired, only after these.
+	Endpoints []string `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// This node cannot reach the log, and the endpoints are those that might. It still
+	// holds what it was sent, since it may be they that are dead. So leave only for a
+	// node whose gRPC health check of the service switchyard.v1.Log says SERVING.
+	Leave         bool `protobuf:"varint,2,opt,name=leave,proto3" json:"leave,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Routing) Reset() {
+	*x = Routing{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Routing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Routing) ProtoMessage() {}
+
+func (x *Routing) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Routing.ProtoReflect.Descriptor instead.
+func (*Routing) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Routing) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *Routing) GetLeave() bool {
+	if x != nil {
+		return x.Leave
+	}
+	return false
+}
+
 type AwaitTakeoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -639,7 +706,7 @@ type AwaitTakeoverRequest struct {
 
 func (x *AwaitTakeoverRequest) Reset() {
 	*x = AwaitTakeoverRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[6]
+	mi := &file_switchyard_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +718,7 @@ func (x *AwaitTakeoverRequest) String() string {
 func (*AwaitTakeoverRequest) ProtoMessage() {}
 
 func (x *AwaitTakeoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[6]
+	mi := &file_switchyard_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +731,7 @@ func (x *AwaitTakeoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitTakeoverRequest.ProtoReflect.Descriptor instead.
 func (*AwaitTakeoverRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AwaitTakeoverRequest) GetLog() string {
@@ -691,7 +758,7 @@ type AwaitTakeoverResponse struct {
 
 func (x *AwaitTakeoverResponse) Reset() {
 	*x = AwaitTakeoverResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[7]
+	mi := &file_switchyard_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +770,7 @@ func (x *AwaitTakeoverResponse) String() string {
 func (*AwaitTakeoverResponse) ProtoMessage() {}
 
 func (x *AwaitTakeoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[7]
+	mi := &file_switchyard_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +783,7 @@ func (x *AwaitTakeoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitTakeoverResponse.ProtoReflect.Descriptor instead.
 func (*AwaitTakeoverResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AwaitTakeoverResponse) GetSequencerEndpoint() string {
@@ -738,7 +805,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[8]
+	mi := &file_switchyard_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +817,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[8]
+	mi := &file_switchyard_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +830,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetPosition() uint64 {
@@ -806,7 +873,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[9]
+	mi := &file_switchyard_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +885,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[9]
+	mi := &file_switchyard_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +898,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetLog() string {
@@ -893,7 +960,8 @@ func (x *ReadRequest) GetLimit() uint64 {
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the first response, which comes at once and says where reading
-	// starts, and in one sent every 250 ms while there is nothing else to send.
+	// starts. Empty also in those that come while there is nothing else to send:
+	// within 20 ms, which each empty response in a row doubles, up to 250 ms.
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The position of the first entry here, or of the next one to come.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
@@ -907,14 +975,16 @@ type ReadResponse struct {
 	// Advice to a follower of a busy log: the endpoints of nodes that have more room
 	// for it, best first. A client should resume at the first that it may use. This
 	// stream goes on meanwhile, and for good if the client stays.
-	MoveTo        []string `protobuf:"bytes,6,rep,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
+	MoveTo []string `protobuf:"bytes,6,rep,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
+	// Sent when it changes. A read that does not follow has it only while it is kept waiting.
+	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[10]
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +996,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[10]
+	mi := &file_switchyard_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1009,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetEntries() [][]byte {
@@ -984,6 +1054,13 @@ func (x *ReadResponse) GetMoveTo() []string {
 	return nil
 }
 
+func (x *ReadResponse) GetRouting() *Routing {
+	if x != nil {
+		return x.Routing
+	}
+	return nil
+}
+
 // A Span describes consecutive entries that have the same time and fence, and
 // whose atomic batches are of one size. The entry at position p is in the batch that
 // starts at p - (p - batch_start) % batch_size.
@@ -1007,7 +1084,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1096,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[11]
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1109,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Span) GetCount() uint32 {
@@ -1086,7 +1163,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1175,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1188,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TailRequest) GetLog() string {
@@ -1142,7 +1219,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1231,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1244,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TailResponse) GetTail() uint64 {
@@ -1234,7 +1311,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1323,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1336,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResetFenceRequest) GetLog() string {
@@ -1300,7 +1377,7 @@ type ResetFenceResponse struct {
 
 func (x *ResetFenceResponse) Reset() {
 	*x = ResetFenceResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1389,7 @@ func (x *ResetFenceResponse) String() string {
 func (*ResetFenceResponse) ProtoMessage() {}
 
 func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1402,7 @@ func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
 func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResetFenceResponse) GetGeneration() uint64 {
@@ -1344,7 +1421,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1433,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1446,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -1390,7 +1467,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1479,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1492,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -1439,7 +1516,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1528,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1541,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -1506,7 +1583,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1595,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1608,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -1555,7 +1632,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1644,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1657,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -1619,7 +1696,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1708,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1721,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 type DeleteCursorRequest struct {
@@ -1659,7 +1736,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1748,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1761,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -1716,7 +1793,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1805,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1818,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -1756,7 +1833,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1845,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1858,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1844,11 +1921,15 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
 	"\apatient\x18\x05 \x01(\bR\apatient\x12%\n" +
 	"\x0epipeline_start\x18\x06 \x01(\x04R\rpipelineStart\x12 \n" +
-	"\vindependent\x18\a \x01(\bR\vindependent\"\xa4\x01\n" +
+	"\vindependent\x18\a \x01(\bR\vindependent\"\xd6\x01\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
-	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\"W\n" +
+	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x120\n" +
+	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\arouting\"=\n" +
+	"\aRouting\x12\x1c\n" +
+	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +
+	"\x05leave\x18\x02 \x01(\bR\x05leave\"W\n" +
 	"\x14AwaitTakeoverRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\"F\n" +
@@ -1869,14 +1950,15 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_lastB\b\n" +
-	"\x06_limit\"\xbe\x01\n" +
+	"\x06_limit\"\xf0\x01\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x15\n" +
 	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01\x12)\n" +
 	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spans\x12\x17\n" +
-	"\amove_to\x18\x06 \x03(\tR\x06moveToB\x06\n" +
+	"\amove_to\x18\x06 \x03(\tR\x06moveTo\x120\n" +
+	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\aroutingB\x06\n" +
 	"\x04_end\"\xc2\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12.\n" +
@@ -1996,7 +2078,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -2005,63 +2087,66 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*AppendResponse)(nil),        // 4: switchyard.v1.AppendResponse
 	(*AppendStreamRequest)(nil),   // 5: switchyard.v1.AppendStreamRequest
 	(*AppendStreamResponse)(nil),  // 6: switchyard.v1.AppendStreamResponse
-	(*AwaitTakeoverRequest)(nil),  // 7: switchyard.v1.AwaitTakeoverRequest
-	(*AwaitTakeoverResponse)(nil), // 8: switchyard.v1.AwaitTakeoverResponse
-	(*Outcome)(nil),               // 9: switchyard.v1.Outcome
-	(*ReadRequest)(nil),           // 10: switchyard.v1.ReadRequest
-	(*ReadResponse)(nil),          // 11: switchyard.v1.ReadResponse
-	(*Span)(nil),                  // 12: switchyard.v1.Span
-	(*TailRequest)(nil),           // 13: switchyard.v1.TailRequest
-	(*TailResponse)(nil),          // 14: switchyard.v1.TailResponse
-	(*ResetFenceRequest)(nil),     // 15: switchyard.v1.ResetFenceRequest
-	(*ResetFenceResponse)(nil),    // 16: switchyard.v1.ResetFenceResponse
-	(*IdentifyRequest)(nil),       // 17: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),      // 18: switchyard.v1.IdentifyResponse
-	(*TrimRequest)(nil),           // 19: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),          // 20: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),      // 21: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),     // 22: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),   // 23: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil),  // 24: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                 // 25: switchyard.v1.Error
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*Routing)(nil),               // 7: switchyard.v1.Routing
+	(*AwaitTakeoverRequest)(nil),  // 8: switchyard.v1.AwaitTakeoverRequest
+	(*AwaitTakeoverResponse)(nil), // 9: switchyard.v1.AwaitTakeoverResponse
+	(*Outcome)(nil),               // 10: switchyard.v1.Outcome
+	(*ReadRequest)(nil),           // 11: switchyard.v1.ReadRequest
+	(*ReadResponse)(nil),          // 12: switchyard.v1.ReadResponse
+	(*Span)(nil),                  // 13: switchyard.v1.Span
+	(*TailRequest)(nil),           // 14: switchyard.v1.TailRequest
+	(*TailResponse)(nil),          // 15: switchyard.v1.TailResponse
+	(*ResetFenceRequest)(nil),     // 16: switchyard.v1.ResetFenceRequest
+	(*ResetFenceResponse)(nil),    // 17: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),       // 18: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 19: switchyard.v1.IdentifyResponse
+	(*TrimRequest)(nil),           // 20: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 21: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 22: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 23: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 24: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 25: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 26: switchyard.v1.Error
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
 	2,  // 1: switchyard.v1.AppendRequest.batch:type_name -> switchyard.v1.Batch
 	1,  // 2: switchyard.v1.AppendStreamRequest.writer:type_name -> switchyard.v1.Writer
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
-	9,  // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
-	25, // 5: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	26, // 6: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
-	12, // 7: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
-	26, // 8: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
-	0,  // 9: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	3,  // 10: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 11: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	7,  // 12: switchyard.v1.Log.AwaitTakeover:input_type -> switchyard.v1.AwaitTakeoverRequest
-	10, // 13: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	13, // 14: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	17, // 15: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	15, // 16: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	19, // 17: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	21, // 18: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	23, // 19: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 20: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 21: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	8,  // 22: switchyard.v1.Log.AwaitTakeover:output_type -> switchyard.v1.AwaitTakeoverResponse
-	11, // 23: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	14, // 24: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	18, // 25: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	16, // 26: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	20, // 27: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	22, // 28: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	24, // 29: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	20, // [20:30] is the sub-list for method output_type
-	10, // [10:20] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
+	7,  // 5: switchyard.v1.AppendStreamResponse.routing:type_name -> switchyard.v1.Routing
+	26, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	27, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	13, // 8: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
+	7,  // 9: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
+	27, // 10: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	0,  // 11: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	3,  // 12: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 13: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 14: switchyard.v1.Log.AwaitTakeover:input_type -> switchyard.v1.AwaitTakeoverRequest
+	11, // 15: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	14, // 16: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	18, // 17: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	16, // 18: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	20, // 19: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	22, // 20: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	24, // 21: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	4,  // 22: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 23: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 24: switchyard.v1.Log.AwaitTakeover:output_type -> switchyard.v1.AwaitTakeoverResponse
+	12, // 25: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	15, // 26: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	19, // 27: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	17, // 28: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	21, // 29: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	23, // 30: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	25, // 31: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -2072,15 +2157,15 @@ func file_switchyard_v1_log_proto_init() {
 	file_switchyard_v1_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[1].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
-	file_switchyard_v1_log_proto_msgTypes[9].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ func (r *run) serveGRPC() error {
 	}
 	r.server = server.New(server.Config{
 		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.folder.get().Cluster, Connections: r.connections,
+		Ready: r.isReady,
 	})
 	handshake, options, guards := r.guardClients(r.connections)
 	guards.Ready = r.admit

@@ -61,6 +61,7 @@ const (
 	responseLogID    = 3
 	responseEnd      = 4
 	responseMoveTo   = 6
+	responseRouting  = 16
 	responseSpans    = 5
 
 	spanCount, spanTime, spanFence, spanGeneration, spanBatchStart, spanBatchSize = 1, 2, 3, 4, 5, 6
@@ -74,6 +75,7 @@ const (
 // written when the transport gives that buffer back.
 type readResponse struct {
 	*gateway.Chunk
+	routing *api.Routing
 	written chan struct{}
 }
 
@@ -107,7 +109,11 @@ func (r *readResponse) encode() mem.BufferSlice {
 	for i := range c.Spans {
 		numbers = appendSpan(numbers, &c.Spans[i])
 	}
-	pieces := make(mem.BufferSlice, 0, len(c.Pieces)+1)
+	pieces := make(mem.BufferSlice, 0, len(c.Pieces)+2)
+	if r.routing != nil {
+		encoded, _ := proto.Marshal(r.routing) // Its addresses were valid text in the metadata store.
+		pieces = append(pieces, mem.SliceBuffer(protowire.AppendBytes(protowire.AppendTag(nil, responseRouting, protowire.BytesType), encoded)))
+	}
 	for _, entries := range c.Pieces {
 		pieces = append(pieces, mem.SliceBuffer(entries))
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -12,9 +13,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/quota"
 	"github.com/switchyard-log/switchyard/loop"
 )
-
-// readHeartbeat is how often a reader with nothing to read hears that this node is alive.
-const readHeartbeat = 250 * time.Millisecond
 
 // Each read that is starting has a step waiting on the loop, and tens of thousands would keep
 // appends and heartbeats waiting too. So only maxStarting are let onto the loop until they have
@@ -29,8 +27,12 @@ const (
 // Read implements [api.LogServer].
 func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 	ctx := stream.Context()
+	var told *api.Routing
 	return s.ReadChunks(ctx, req, func(chunk *gateway.Chunk) error {
-		response := &readResponse{chunk, make(chan struct{})}
+		response := &readResponse{Chunk: chunk, written: make(chan struct{})}
+		if heartbeat := chunk.Count == 0 && chunk.LogID == 0; heartbeat || req.Follow {
+			response.routing = s.route(req.Log, heartbeat, &told)
+		}
 		if err := stream.SendMsg(response); err != nil || chunk.Count == 0 {
 			return err
 		}
@@ -83,10 +85,10 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	})
 	defer s.Loop.Post(func() { task.Cancel() })
 
-	heartbeat := time.NewTicker(readHeartbeat)
+	heartbeat := time.NewTimer(math.MaxInt64) // There is none before the first response.
 	defer heartbeat.Stop()
-	var next *batch.Position
-	for quiet := true; ; {
+	var next batch.Position
+	for empty := 0; ; heartbeat.Reset(api.NextHeartbeat(api.FirstHeartbeat, empty)) {
 		var (
 			chunk gateway.Chunk
 			taken func(error)
@@ -96,13 +98,9 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 			if chunk, taken = o.chunk, o.taken; chunk.Count == 0 { // It holds nothing, so the task need not wait.
 				s.Loop.Post(func() { o.taken(nil) })
 			}
-			next, quiet = new(chunk.Position+batch.Position(chunk.Count)), false
+			next = chunk.Position + batch.Position(chunk.Count)
 		case <-heartbeat.C:
-			if !quiet || next == nil {
-				quiet = true
-				continue
-			}
-			chunk.Position = *next
+			chunk.Position = next
 		case err := <-ended:
 			if api.AsError(err).GetCode() == api.Error_REFUSED {
 				starting.refusals.Add(1)
@@ -114,7 +112,8 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 		if err := send(&chunk); err != nil {
 			return err
 		}
-		if chunk.Count > 0 {
+		if empty++; chunk.Count > 0 {
+			empty = 0
 			s.Loop.Post(func() { taken(nil) })
 		}
 	}

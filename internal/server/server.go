@@ -4,10 +4,10 @@ package server
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -33,6 +33,8 @@ type Config struct {
 	Cluster string
 	// Connections are the clients'.
 	Connections *overload.Connections
+	// Ready, if set, reports whether the node lets calls in yet.
+	Ready func() bool
 }
 
 // A Server implements the API's services.
@@ -45,6 +47,7 @@ type Server struct {
 	budget                           *budget
 	startingReads, startingFollowers *budget
 	writers                          writerPool
+	routing                          atomic.Pointer[routing]
 
 	lookups       rounds[engine.Ref, engine.Lookup]
 	cursorChanges rounds[engine.CursorChange, error]
@@ -58,6 +61,9 @@ func New(config Config) *Server {
 		startingFollowers: newBudget("new followers", maxStarting, maxWaitingReads, maxReadWait),
 	}
 	s.lookups.serve, s.cursorChanges.serve = s.lookUp, s.changeCursors
+	if s.Engine != nil { // Without one, a server can only list its methods.
+		s.Loop.Post(func() { s.Loop.Go(s.publishRoutes) })
+	}
 	if s.Keyring != nil {
 		s.fillKeyring()
 	}
@@ -86,7 +92,7 @@ func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
 	api.RegisterLogServer(g, s)
 	api.RegisterAdminServer(g, s)
 	api.RegisterAccessServer(g, s)
-	grpc_health_v1.RegisterHealthServer(g, health.NewServer())
+	grpc_health_v1.RegisterHealthServer(g, s.healthServer())
 	reflection.Register(g)
 	return g
 }
@@ -96,7 +102,7 @@ func (s *Server) Lines(guards line.Guards) *line.Server {
 	l := line.NewServer(codec{}, guards)
 	l.Post = s.Loop.Post
 	api.RegisterLogServer(l, s)
-	grpc_health_v1.RegisterHealthServer(l, health.NewServer())
+	grpc_health_v1.RegisterHealthServer(l, s.healthServer())
 	return l
 }
 

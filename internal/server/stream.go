@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,12 +13,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/line"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
-)
-
-// A client whose appends are held hears this often that the node is alive.
-const (
-	eagerHeartbeat   = 20 * time.Millisecond
-	patientHeartbeat = 240 * time.Millisecond
 )
 
 // A waker is what sends a stream's responses. After Wake it calls [appendStream.take] until that has nothing.
@@ -46,7 +41,10 @@ type appendStream struct {
 	room                      chan struct{} // closed when those fall; nil if nobody waits
 	receiving, sending, ended bool
 	heartbeat                 *time.Timer
-	interval                  time.Duration
+	interval                  time.Duration // to the first heartbeat
+	beats                     int           // since the last response that had answers
+	logName                   string
+	routing                   *api.Routing // what the client was last told
 	beating, beatDue          bool
 	// closing ends the stream once all before it is answered, and failure at once.
 	closing, failure error
@@ -128,6 +126,7 @@ func (a *appendStream) setReceiving(req *appendRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.receiving = req != nil; a.receiving {
+		a.logName = cmp.Or(a.logName, req.Log)
 		a.adoptInterval(req)
 	}
 	a.pace(false)
@@ -135,9 +134,9 @@ func (a *appendStream) setReceiving(req *appendRequest) {
 
 // adoptInterval gives the heartbeat the interval that a request asks for. The lock is held.
 func (a *appendStream) adoptInterval(req *appendRequest) {
-	interval := eagerHeartbeat
+	interval := api.FirstHeartbeat
 	if req.Patient {
-		interval = patientHeartbeat
+		interval = api.FirstPatientHeartbeat
 	}
 	a.beating, a.interval = a.beating && interval >= a.interval, interval
 }
@@ -146,7 +145,7 @@ func (a *appendStream) adoptInterval(req *appendRequest) {
 func (a *appendStream) pace(sent bool) {
 	owing := !a.ended && (a.heldBatches > 0 || a.receiving)
 	if owing && (sent || !a.beating) {
-		a.heartbeat.Reset(a.interval)
+		a.heartbeat.Reset(api.NextHeartbeat(a.interval, a.beats))
 	} else if !owing && a.beating {
 		a.heartbeat.Stop()
 	}
@@ -333,6 +332,12 @@ func (a *appendStream) take() (response *api.AppendStreamResponse, end error) {
 	}
 	if response == nil && a.beatDue {
 		response = new(api.AppendStreamResponse)
+	}
+	if response != nil {
+		if a.beats++; len(response.Outcomes) > 0 {
+			a.beats = 0
+		}
+		response.Routing = a.route(a.logName, a.beats > 0, &a.routing)
 	}
 	a.response, a.answeredBytes, a.beatDue = nil, 0, false
 	a.sending = response != nil || end != nil

@@ -205,9 +205,9 @@ class AppendStreamRequest(_message.Message):
     keeps the others, and refuses a principal whose writers leave too many unsettled.
     """
     patient: _builtins.bool
-    """Until the next request, a sign of life every 250 ms will do. Set it while
-    appends are rare: thousands of clients that each want one every 25 ms can
-    turn a short pause into an overload.
+    """Until the next request, the first sign of life may take 60 ms instead of 20.
+    Set it while appends are rare: thousands of clients that each want one so
+    soon can turn a short pause into an overload.
     """
     pipeline_start: _builtins.int
     """The sequence number at which the pipeline of these batches started. Once a
@@ -251,6 +251,7 @@ class AppendStreamResponse(_message.Message):
     OUTCOMES_FIELD_NUMBER: _builtins.int
     SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
     STANDBY_ENDPOINT_FIELD_NUMBER: _builtins.int
+    ROUTING_FIELD_NUMBER: _builtins.int
     sequencer_endpoint: _builtins.str
     """Where the log's sequencer is, sent when that changes. A heavy writer saves a
     hop by going there.
@@ -262,9 +263,14 @@ class AppendStreamResponse(_message.Message):
     @_builtins.property
     def outcomes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Outcome]:
         """The answers to the oldest unanswered batches. While any is unanswered, a
-        response comes at least every 25 ms (but see patient), empty if need be:
-        silence means that the node is frozen or cut off.
+        response comes within 20 ms (but see patient), empty if need be. Each empty
+        one in a row doubles that, up to 250 ms. Silence means that the node is
+        frozen or cut off.
         """
+
+    @_builtins.property
+    def routing(self) -> Global___Routing:
+        """Sent in the first response, and when it changes."""
 
     def __init__(
         self,
@@ -272,14 +278,46 @@ class AppendStreamResponse(_message.Message):
         outcomes: _abc.Iterable[Global___Outcome] | None = ...,
         sequencer_endpoint: _builtins.str = ...,
         standby_endpoint: _builtins.str = ...,
+        routing: Global___Routing | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["routing", b"routing"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___AppendStreamResponse: _TypeAlias = AppendStreamResponse  # noqa: Y015
+
+@_typing.final
+class Routing(_message.Message):
+    """Routing is a node's advice on which nodes to use. It may be wrong or out of date."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ENDPOINTS_FIELD_NUMBER: _builtins.int
+    LEAVE_FIELD_NUMBER: _builtins.int
+    leave: _builtins.bool
+    """This node cannot reach the log, and the endpoints are those that might. It still
+    holds what it was sent, since it may be they that are dead. So leave only for a
+    node whose gRPC health check of the service switchyard.v1.Log says SERVING.
+    """
+    @_builtins.property
+    def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The nodes that are up. Try any other, which may be dead or retired, only after these."""
+
+    def __init__(
+        self,
+        *,
+        endpoints: _abc.Iterable[_builtins.str] | None = ...,
+        leave: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "leave", b"leave"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Routing: _TypeAlias = Routing  # noqa: Y015
 
 @_typing.final
 class AwaitTakeoverRequest(_message.Message):
@@ -427,6 +465,7 @@ class ReadResponse(_message.Message):
     END_FIELD_NUMBER: _builtins.int
     SPANS_FIELD_NUMBER: _builtins.int
     MOVE_TO_FIELD_NUMBER: _builtins.int
+    ROUTING_FIELD_NUMBER: _builtins.int
     position: _builtins.int
     """The position of the first entry here, or of the next one to come."""
     log_id: _builtins.int
@@ -438,7 +477,8 @@ class ReadResponse(_message.Message):
     @_builtins.property
     def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
         """Empty in the first response, which comes at once and says where reading
-        starts, and in one sent every 250 ms while there is nothing else to send.
+        starts. Empty also in those that come while there is nothing else to send:
+        within 20 ms, which each empty response in a row doubles, up to 250 ms.
         """
 
     @_builtins.property
@@ -452,6 +492,10 @@ class ReadResponse(_message.Message):
         stream goes on meanwhile, and for good if the client stays.
         """
 
+    @_builtins.property
+    def routing(self) -> Global___Routing:
+        """Sent when it changes. A read that does not follow has it only while it is kept waiting."""
+
     def __init__(
         self,
         *,
@@ -461,10 +505,11 @@ class ReadResponse(_message.Message):
         end: _builtins.int | None = ...,
         spans: _abc.Iterable[Global___Span] | None = ...,
         move_to: _abc.Iterable[_builtins.str] | None = ...,
+        routing: Global___Routing | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "routing", b"routing"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "move_to", b"move_to", "position", b"position", "spans", b"spans"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "move_to", b"move_to", "position", b"position", "routing", b"routing", "spans", b"spans"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015

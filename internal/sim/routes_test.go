@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// advice is where a node would send the clients of the log. Asking is also what has it watch the other nodes.
+func (s *story) advice(m *machine) []string {
+	routes := m.node.engine.Gateway.Routes()
+	if to, known := routes.Elsewhere["log"]; known {
+		return to
+	}
+	return routes.Otherwise
+}
+
+func (s *story) cutFrom(name string, from ...string) {
+	s.drop(func(m *message) bool {
+		return m.from == name && slices.Contains(from, m.to) || m.to == name && slices.Contains(from, m.from)
+	})
+}
+
+func TestANodeThatIsCutOffNamesTheOthers(t *testing.T) {
+	for _, name := range []string{"n1", "n2"} { // the sequencer, and another
+		tell(t, setting{nodes: 3}, func(s *story) {
+			m := map[string]*machine{"n1": s.n1, "n2": s.n2}[name]
+			others := slices.DeleteFunc([]string{"n1", "n2", "n3"}, func(other string) bool { return other == name })
+			s.write(m)
+			s.cutFrom(name, others...)
+			s.start(m)
+			s.soon(400*time.Millisecond, "the node advises the others", func() bool { return slices.Equal(s.advice(m), others) })
+			s.expect(s.advice(s.n3) == nil, "n3 advises %q", s.advice(s.n3))
+		})
+	}
+}
+
+func TestANodeThatHasLostOnlyTheSequencerNamesThoseThatHaveNot(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		m, want := s.n5, []string{"n2", "n3", "n4"}
+		if s.chain().Open().Standby == m.name { // It would take the log over.
+			m, want = s.n4, []string{"n2", "n3", "n5"}
+		}
+		s.write(m)
+		s.cutFrom(m.name, "n1")
+		s.start(m)
+		s.soon(500*time.Millisecond, "the node advises the others", func() bool { return slices.Equal(s.advice(m), want) })
+	})
+}
+
+// Otherwise every failover would have all the clients of all the nodes connect to one another.
+func TestNobodyIsAdvisedToLeaveWhileASequencerIsReplaced(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.write(s.n2)
+		s.hold(messages("quorum.seal", "", ""))
+		s.pause(s.n1)
+		s.start(s.n2)
+		for range 100 {
+			s.wait(10 * time.Millisecond)
+			s.expect(s.advice(s.n2) == nil, "n2 advises %q", s.advice(s.n2))
+		}
+		s.expect(s.chain().Open().Sequencer == "n1", "the failover was not held up")
+	})
+}
