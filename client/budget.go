@@ -11,6 +11,8 @@ import (
 // stay overloaded after the cause had gone. So a retry after a refusal or a stall takes a
 // token, and waits while there is none. Retries after a node's failure are free.
 //
+// A hedge costs a node a new connection, and so takes many tokens: a client can make three at once, and then one in three seconds.
+//
 // Tokens come with time, so that a client which gets nothing through keeps probing, and with
 // success. A retry that succeeds earns more than it took, so that once the overload has ended,
 // the calls that are waiting go through at a rate that doubles with each round trip.
@@ -19,6 +21,7 @@ const (
 	tokensPerSecond = 10
 	tokensPerCall   = 0.1
 	tokensPerRetry  = 2
+	tokensPerHedge  = 30
 )
 
 // A retryBudget is shared by calls of one kind on one log, so that a log that is stuck costs
@@ -35,21 +38,21 @@ func (b *retryBudget) earn(tokens float64) {
 	b.missing = max(0, b.missing-tokens)
 }
 
-func (b *retryBudget) spend() bool {
+func (b *retryBudget) spend(tokens float64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
 	b.missing, b.counted = max(0, b.missing-tokensPerSecond*now.Sub(b.counted).Seconds()), now
-	if b.missing+1 > maxTokens {
+	if b.missing+tokens > maxTokens {
 		return false
 	}
-	b.missing++
+	b.missing += tokens
 	return true
 }
 
 // delay returns how long to wait before asking again, or zero if the next attempt may go now.
 func (r *retrier) delay(b *retryBudget) time.Duration {
-	if r.owes && !b.spend() {
+	if r.owes && !b.spend(1) {
 		return backoff(longestBackoff)
 	}
 	r.paid, r.owes = r.owes, false

@@ -28,7 +28,7 @@ func overload(t *testing.T, refuse func(*fakeNode, func() error), call func(*Log
 	})
 	f.fill(1)
 	// A node that is slow to answer so many at once must not be taken for silent, since those retries are free.
-	c, began := f.dial(t, func(t *timing) { t.silence, t.readSilence, t.stall = time.Hour, time.Hour, time.Hour }), time.Now()
+	c, began := f.dial(t), time.Now()
 	for range calls {
 		running.Go(func() {
 			if err := call(c.Log("log")); err != nil {
@@ -81,7 +81,7 @@ func TestRefusedCallsAreRetriedWithinABudgetAndAllPassWhenTheOverloadEnds(t *tes
 
 func TestRetriesThatSucceedReleaseMoreThanTheyTook(t *testing.T) {
 	var b retryBudget
-	for b.spend() {
+	for b.spend(1) {
 	}
 	b.earn(1)
 	for round, want := range []int{1, 2, 4, 8, 16} {

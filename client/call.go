@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -35,8 +36,21 @@ func final(err error) *api.Error {
 // query makes a call that changes nothing. When a node is slow it asks another
 // as well, and takes the first answer.
 func query[T any](ctx context.Context, c *Client, call func(context.Context, *conn) (T, error)) (T, error) {
+	return queryWithin(ctx, c, unhurried, call)
+}
+
+// An asking is one node's part in a query.
+type asking struct {
+	*conn
+	began time.Time // less what earlier calls had waited for the same silence
+	heard uint64    // the connection's count then
+}
+
+// queryWithin is [query] for a call whose answer is owed after a given time.
+func queryWithin[T any](ctx context.Context, c *Client, owedAfter time.Duration, call func(context.Context, *conn) (T, error)) (T, error) {
 	type result struct {
 		from  *conn
+		late  time.Duration
 		value T
 		err   error
 	}
@@ -44,14 +58,17 @@ func query[T any](ctx context.Context, c *Client, call func(context.Context, *co
 		none    T
 		ns      = c.nodes
 		retry   retrier
-		asked   []*conn // and not yet heard from, oldest first
+		asked   []asking // and not yet heard from, oldest first
 		results = make(chan result, len(ns.all))
 	)
 	attempts, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
-		for _, to := range asked {
-			to.release()
+		for _, a := range asked {
+			if ctx.Err() != nil {
+				a.wasSilent(time.Since(a.began), a.heard)
+			}
+			a.release()
 		}
 	}()
 	next := time.NewTimer(0)
@@ -65,7 +82,11 @@ func query[T any](ctx context.Context, c *Client, call func(context.Context, *co
 			if len(asked) == len(ns.all) {
 				continue
 			}
-			if wait := retry.delay(&c.retries); wait > 0 {
+			if len(asked) > 0 && !asked[0].mayAskAnother() {
+				next.Reset(backoff(longestBackoff))
+				continue
+			}
+			if wait := retry.delay(&ns.retries); wait > 0 {
 				next.Reset(wait)
 				continue
 			}
@@ -73,43 +94,59 @@ func query[T any](ctx context.Context, c *Client, call func(context.Context, *co
 			if err != nil {
 				return none, err
 			}
-			limit := min(ns.patience(ns.stall, retry.timeouts), 4*ns.stall)
+			began, owed, silent, margin := time.Now(), to.owedAfter(owedAfter), to.silentFor(), ns.currentMargin()
+			asked = append(asked, asking{to, began.Add(-silent), to.heard.Load()})
+			next.Reset(max(ns.stretch(owed+margin, len(asked)-1)-silent, margin/ticksPerMargin))
+			limit := min(ns.stretch(ns.stall, retry.timeouts), 4*ns.stall)
 			go func() {
-				attempt, cancel := context.WithCancelCause(attempts)
+				attempt, cancel := to.attempt(attempts)
 				defer cancel(nil)
 				defer time.AfterFunc(limit, func() { cancel(errStalled) }).Stop()
 				value, err := call(attempt, to)
 				if err != nil {
 					err = reason(attempt, err)
 				}
-				results <- result{to, value, err}
+				results <- result{to, time.Since(began) - owed, value, err}
 			}()
-			next.Reset(ns.patience(ns.silence, len(asked)))
-			asked = append(asked, to)
 
 		case r := <-results:
+			i := slices.IndexFunc(asked, func(a asking) bool { return a.conn == r.from })
 			if r.err == nil {
-				for _, overtaken := range asked[:slices.Index(asked, r.from)] {
-					overtaken.fail(errStalled)
+				if owedAfter < unhurried {
+					r.from.hear(r.late)
+				} else {
+					r.from.hear(0) // Such a query may rightly be slow.
 				}
-				retry.succeeded(&c.retries)
+				for _, overtaken := range asked[:i] {
+					overtaken.overtakenBy(r.from)
+				}
+				retry.succeeded(&ns.retries)
 				return r.value, nil
 			}
 			if expired(ctx) {
 				return none, c.gaveUp(ctx)
 			}
 			if e := final(r.err); e != nil {
+				r.from.hear(0)
 				return none, e
 			}
 			next.Reset(retry.failed(r.from, r.err))
-			i := slices.Index(asked, r.from)
 			asked = slices.Delete(asked, i, i+1)
 			r.from.release()
 		}
 	}
 }
 
-func nodesOf(conns []*conn) []*node {
+// overtakenBy sends later calls elsewhere. If the node has answered no call since it was asked, the streams leave too.
+func (a asking) overtakenBy(winner *conn) {
+	if a.conn.heard.Load() == a.heard {
+		a.leave(errOvertaken, winner)
+	} else {
+		a.fail(errStalled)
+	}
+}
+
+func nodesOf(conns []asking) []*node {
 	var nodes []*node
 	for _, c := range conns {
 		nodes = append(nodes, c.node)
@@ -141,12 +178,12 @@ func change[T any](ctx context.Context, c *Client, call func(context.Context, *c
 			}
 			return none, err
 		}
-		value, err := changeAt(ctx, to, retry.timeouts, call)
+		value, err := changeAt(ctx, to, retry, call)
 		if err == nil || expired(ctx) || final(err) != nil {
 			to.release()
 			switch {
 			case err == nil:
-				retry.succeeded(&c.retries)
+				retry.succeeded(&c.nodes.retries)
 				return value, nil
 			case ctx.Err() != nil:
 				return none, c.gaveUp(ctx)
@@ -155,25 +192,26 @@ func change[T any](ctx context.Context, c *Client, call func(context.Context, *c
 		}
 		wait := retry.failed(to, err)
 		to.release()
-		if !retry.await(ctx, &c.retries, wait) {
+		if !retry.await(ctx, &c.nodes.retries, wait) {
 			return none, c.gaveUp(ctx)
 		}
 	}
 }
 
-func changeAt[T any](ctx context.Context, to *conn, timeouts int, call func(context.Context, *conn) (T, error)) (value T, err error) {
-	// A frozen node would act on the request whenever it woke, so look first.
-	if err := to.probe(ctx, timeouts); err != nil {
+func changeAt[T any](ctx context.Context, to *conn, retry retrier, call func(context.Context, *conn) (T, error)) (value T, err error) {
+	ns, timeouts := to.nodes, retry.timeouts
+	// A frozen node would act on the request whenever it woke, so look first. One that says that it is
+	// cut off gets the request only once all have been tried: the call may be the one that mends the cluster.
+	if err := to.probe(ctx, timeouts); err != nil && (err != errNotServing || retry.failures+timeouts < len(ns.all)-1) {
 		return value, err
 	}
-	ns := to.nodes
 	var probing sync.WaitGroup
 	defer probing.Wait()
 	attempt, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer time.AfterFunc(ns.patience(2*ns.stall, timeouts), func() { cancel(errStalled) }).Stop()
+	defer time.AfterFunc(ns.stretch(2*ns.stall, timeouts), func() { cancel(errStalled) }).Stop()
 	probing.Go(func() {
-		for sleep(attempt, ns.silence) {
+		for sleep(attempt, ns.probeTimeout(0)) {
 			if err := to.probe(attempt, timeouts); err == errSilent {
 				cancel(err)
 			}
@@ -191,7 +229,7 @@ type probing struct {
 	err  error
 }
 
-// probe checks that the node is alive. Calls share the check that is under way: a process that
+// probe checks that the node is alive and serving. Calls share the check that is under way: a process that
 // moves thousands of cursors would otherwise slow the node down with checks, and so send more.
 func (c *conn) probe(ctx context.Context, timeouts int) error {
 	c.mu.Lock()
@@ -216,17 +254,25 @@ func (c *conn) probe(ctx context.Context, timeouts int) error {
 	}
 }
 
-// check asks for a sign of life. Any answer of the node's own will do.
+// check asks for a sign of life. Any answer of the node's own will do, but for that it is not serving.
 func (c *conn) check(timeouts int) error {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	dog := watchdog{cancel: cancel}
-	dog.start(c.nodes.patience(c.nodes.silence, timeouts))
-	_, err := grpc_health_v1.NewHealthClient(c).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	took := dog.stop()
-	if err != nil && final(err) == nil {
+	var ticks atomic.Int64 // As for a watchdog, a pause of this process counts as one.
+	tick := c.nodes.probeTimeout(timeouts) / ticksPerMargin
+	go func() {
+		for sleep(ctx, tick) && ticks.Add(1) < ticksPerMargin {
+		}
+		cancel(errSilent)
+	}()
+	began, owed := time.Now(), c.owedAfter(api.FirstHeartbeat)
+	health, err := grpc_health_v1.NewHealthClient(c).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: api.Log_ServiceDesc.ServiceName})
+	if err != nil && final(err) == nil && status.Code(err) != codes.NotFound {
 		return reason(ctx, err)
 	}
-	c.nodes.observe(took)
+	c.hear(min(time.Since(began), time.Duration(ticks.Load()+1)*tick) - owed)
+	if health.GetStatus() == grpc_health_v1.HealthCheckResponse_NOT_SERVING {
+		return errNotServing
+	}
 	return nil
 }

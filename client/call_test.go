@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -124,43 +123,6 @@ func TestGivingUpSaysWhy(t *testing.T) {
 	if !strings.Contains(err.Error(), f.nodes[0].endpoint) {
 		t.Errorf("%q does not name the node", err)
 	}
-}
-
-func TestPatienceAdapts(t *testing.T) {
-	ns := newNodes([]string{"a:1", "b:1", "c:1", "d:1", "e:1"}, options{timing: defaultTiming})
-	if got := ns.patience(ns.silence, 2); got != ns.silence {
-		t.Errorf("two frozen nodes stretch the wait to %v", got)
-	}
-	if got := ns.patience(ns.silence, 6); got != 4*ns.silence {
-		t.Errorf("six timeouts stretch the wait to %v", got)
-	}
-	const roundTrip = 300 * time.Millisecond
-	ns.observe(roundTrip)
-	if got := ns.patience(ns.silence, 0); got <= roundTrip {
-		t.Errorf("on a slow network the wait is %v", got)
-	}
-	for range 50 {
-		ns.observe(0)
-	}
-	if got := ns.patience(ns.silence, 0); got != ns.silence {
-		t.Errorf("back on a fast network the wait is %v", got)
-	}
-}
-
-func TestWatchdogCountsAPauseAsOneTick(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancelCause(t.Context())
-		dog := watchdog{cancel: cancel}
-		dog.start(120 * time.Millisecond)
-		dog.timer.Reset(time.Hour) // as if the process were stopped
-		time.Sleep(time.Hour + 60*time.Millisecond)
-		synctest.Wait()
-		if ctx.Err() != nil {
-			t.Fatal("the pause was taken for silence")
-		}
-		<-ctx.Done()
-		wantError(t, context.Cause(ctx), errSilent)
-	})
 }
 
 func TestSendTailAnswersEveryCallerOnce(t *testing.T) {

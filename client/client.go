@@ -31,8 +31,6 @@ import (
 // use one node, and what one of them learns of a failed node helps all.
 type Client struct {
 	nodes *nodes
-	// retries is for the calls that are neither reads nor appends.
-	retries retryBudget
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -50,7 +48,7 @@ type options struct {
 	grpc     []grpc.DialOption
 	onlyGRPC bool
 	inOrder  bool
-	timing
+	timeouts
 
 	tls       *tls.Config
 	trust     *trust // nil in the clear
@@ -106,7 +104,7 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, api.Errorf(api.Error_INVALID, "endpoint %q is not a host:port", endpoint)
 		}
 	}
-	o := options{timing: defaultTiming, dial: tcp.Dial, transport: insecure.NewCredentials()}
+	o := options{timeouts: defaultTimeouts, dial: tcp.Dial, transport: insecure.NewCredentials()}
 	for _, opt := range opts {
 		opt(&o)
 	}

@@ -42,6 +42,7 @@ const (
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
 	batchEntriesEach, responseSpans                                           = 6, 5
 	responseMoveTo                                                            = 6
+	responseRouting                                                           = 16
 )
 
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
@@ -120,14 +121,16 @@ func encodeRequest(greeting []byte, batches []*batch, sequence uint64, t terms) 
 // A readResponse is an api.ReadResponse whose entries lie in one buffer.
 type readResponse struct {
 	Chunk
-	logID, end uint64   // kept until a message has others
-	moveTo     []string // kept until the reader has acted on it
-	borrow     bool     // each message overwrites the last
+	routing    *api.Routing // of the last message
+	logID, end uint64       // kept until a message has others
+	moveTo     []string     // kept until the reader has acted on it
+	borrow     bool         // each message overwrites the last
 	lent       mem.Buffer
 }
 
 func (r *readResponse) decode(data mem.BufferSlice) error {
 	var message []byte
+	r.routing = nil
 	if r.borrow {
 		if r.lent != nil {
 			r.lent.Free()
@@ -173,6 +176,13 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			var endpoint string
 			endpoint, n = protowire.ConsumeString(rest)
 			r.moveTo = append(r.moveTo, endpoint)
+		case field == responseRouting && kind == protowire.BytesType:
+			var encoded []byte
+			encoded, n = protowire.ConsumeBytes(rest)
+			r.routing = new(api.Routing)
+			if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, r.routing); err != nil {
+				return err
+			}
 		default:
 			n = protowire.ConsumeFieldValue(field, kind, rest)
 		}

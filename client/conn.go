@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -22,6 +23,14 @@ type conn struct {
 
 	lines line.Client
 
+	// left ends when the client moves its calls to another node: see hedge.go.
+	left     context.Context
+	markLeft context.CancelCauseFunc
+	heard    atomic.Uint64 // counts the node's signs of life
+	silent   atomic.Int64  // how long calls that were given up had waited since the last
+	hedging  atomic.Bool
+	paidFor  atomic.Uint64 // one more than heard, as it was when a query last paid for a hedge
+
 	mu      sync.Mutex
 	shared  *grpc.ClientConn
 	closed  bool
@@ -29,9 +38,11 @@ type conn struct {
 }
 
 func newConn(ns *nodes, n *node) *conn {
-	return &conn{nodes: ns, node: n, lines: line.Client{
+	c := &conn{nodes: ns, node: n, lines: line.Client{
 		Endpoint: n.endpoint, Dial: ns.dial, Transport: ns.transport, Caller: ns.caller, Codec: codec{},
 	}}
+	c.left, c.markLeft = context.WithCancelCause(context.Background())
+	return c
 }
 
 func (c *conn) Invoke(ctx context.Context, method string, request, response any, opts ...grpc.CallOption) error {

@@ -17,6 +17,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/line"
@@ -40,6 +42,8 @@ func TestMain(m *testing.M) {
 // test can break. It uses the generated codec, and so checks the client's.
 type fakeCluster struct {
 	nodes []*fakeNode
+	// inMemory, if a script makes it, takes the place of sockets, so that a test can run in virtual time.
+	inMemory map[string]*bufconn.Listener
 
 	mu        sync.Mutex
 	entries   [][]byte
@@ -52,6 +56,7 @@ type fakeCluster struct {
 	window    time.Duration // that tail checks tell of
 	sequencer string
 	standby   string
+	up        []string // if set, what the nodes say is up
 	requests  []*api.AppendStreamRequest
 }
 
@@ -63,6 +68,7 @@ type fakeAnswer struct {
 type fakeNode struct {
 	api.UnimplementedLogServer
 	api.UnimplementedAdminServer
+	health.UnimplementedHealthServer
 	cluster  *fakeCluster
 	endpoint string
 	server   *grpc.Server
@@ -72,6 +78,8 @@ type fakeNode struct {
 	holding gate        // appends wait, and empty responses go on
 	mute    atomic.Bool // appends land, and only empty responses are sent
 	behind  atomic.Bool // readers get only empty responses
+	// cutOff is what the node says in empty responses, while it takes itself to be cut off.
+	cutOff atomic.Pointer[api.Routing]
 
 	// Scripts. An error from one ends the call.
 	onRequest func(*api.AppendStreamRequest) error
@@ -145,10 +153,20 @@ func startFake(t testing.TB, n int, scripts ...func(*fakeCluster)) *fakeCluster 
 	for _, script := range scripts {
 		script(f)
 	}
-	for _, node := range f.nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		node.endpoint = listener.Addr().String()
+	for i, node := range f.nodes {
+		var listener net.Listener
+		if f.inMemory != nil {
+			node.endpoint = fmt.Sprint("node:", i)
+			f.inMemory[node.endpoint] = bufconn.Listen(1 << 20)
+			listener = f.inMemory[node.endpoint]
+		} else {
+			var err error
+			listener, err = net.Listen("tcp", "127.0.0.1:0")
+			must(t, err)
+			node.endpoint = listener.Addr().String()
+		}
+		health.RegisterHealthServer(node.server, node)
+		health.RegisterHealthServer(node.lines, node)
 		api.RegisterLogServer(node.server, node)
 		api.RegisterLogServer(node.lines, node)
 		api.RegisterAdminServer(node.server, node)
@@ -167,17 +185,22 @@ func (n *fakeNode) stop() {
 	n.lines.Stop()
 }
 
-// dial returns a client that starts at the first node. It never runs out of
-// patience, but for the waits that the test shortens.
-func (f *fakeCluster) dial(t testing.TB, shorten ...func(*timing)) *Client {
+// dial returns a client that starts at the first node. It never times
+// out, but for the timeouts that the test shortens.
+func (f *fakeCluster) dial(t testing.TB, shorten ...func(*timeouts)) *Client {
 	var endpoints []string
 	for _, node := range f.nodes {
 		endpoints = append(endpoints, node.endpoint)
 	}
 	c, err := Dial(endpoints, InOrder(), func(o *options) {
-		o.timing, o.onlyGRPC = timing{time.Hour, time.Hour, time.Hour, time.Hour}, onlyGRPC
+		o.timeouts, o.onlyGRPC = timeouts{time.Hour, time.Hour, time.Hour, time.Hour}, onlyGRPC
 		for _, f := range shorten {
-			f(&o.timing)
+			f(&o.timeouts)
+		}
+		if f.inMemory != nil {
+			o.onlyGRPC, o.dial = true, func(ctx context.Context, endpoint string) (net.Conn, error) {
+				return f.inMemory[endpoint].DialContext(ctx)
+			}
 		}
 	})
 	must(t, err)
@@ -185,8 +208,9 @@ func (f *fakeCluster) dial(t testing.TB, shorten ...func(*timing)) *Client {
 	return c
 }
 
-func bySilence(t *timing) { t.silence, t.readSilence = defaultTiming.silence, defaultTiming.silence }
-func byStall(t *timing)   { t.stall = 200 * time.Millisecond }
+func bySilence(t *timeouts) { t.margin, t.silence = defaultTimeouts.margin, defaultTimeouts.silence }
+func byStall(t *timeouts)   { t.stall = 200 * time.Millisecond }
+func byDefault(t *timeouts) { *t = defaultTimeouts }
 
 func (f *fakeCluster) locked(do func()) {
 	f.mu.Lock()
@@ -247,6 +271,28 @@ func (f *fakeCluster) append(writer string, pipelineStart uint64, b *api.Batch) 
 	return outcome
 }
 
+func (n *fakeNode) Check(context.Context, *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+	if n.cutOff.Load() != nil {
+		return &health.HealthCheckResponse{Status: health.HealthCheckResponse_NOT_SERVING}, nil
+	}
+	return &health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}, nil
+}
+
+// routing returns what is new since a stream was last told.
+func (n *fakeNode) routing(told **api.Routing) *api.Routing {
+	now := n.cutOff.Load()
+	n.cluster.locked(func() {
+		if now == nil && n.cluster.up != nil {
+			now = &api.Routing{Endpoints: n.cluster.up}
+		}
+	})
+	if now == *told {
+		return nil
+	}
+	*told = now
+	return now
+}
+
 func (n *fakeNode) Append(_ context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
 	outcome := n.cluster.append(request.Writer.Name, request.Batch.Sequence, request.Batch)
 	if outcome.Error != nil {
@@ -283,6 +329,7 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 		writer  string
 		waiting []*api.AppendStreamRequest
 		owing   bool
+		told    *api.Routing
 	)
 	heartbeat := time.NewTicker(5 * time.Millisecond)
 	defer heartbeat.Stop()
@@ -301,7 +348,7 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 		if !owing {
 			continue
 		}
-		response := &api.AppendStreamResponse{}
+		response := &api.AppendStreamResponse{Routing: n.routing(&told)}
 		f.locked(func() { response.SequencerEndpoint, response.StandbyEndpoint = f.sequencer, f.standby })
 		for ; len(waiting) > 0 && n.holding.opened.Load() == nil; waiting = waiting[1:] {
 			if n.onRequest != nil {
@@ -352,8 +399,9 @@ func (n *fakeNode) Read(request *api.ReadRequest, stream api.Log_ReadServer) err
 	if request.Limit != nil {
 		end = min(end, next+*request.Limit)
 	}
-	for first := true; first || next < end; first = false {
-		response := &api.ReadResponse{Position: next}
+	var told *api.Routing
+	for first := true; (first || next < end) && stream.Context().Err() == nil; first = false {
+		response := &api.ReadResponse{Position: next, Routing: n.routing(&told)}
 		if first && !request.Follow {
 			response.End = &end
 		}

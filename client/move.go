@@ -19,7 +19,7 @@ func (m *move) consider(ctx context.Context, from *conn, endpoints []string, pro
 		return
 	}
 	for _, endpoint := range endpoints {
-		to := from.nodes.acquireAt(endpoint)
+		to := from.nodes.acquireAt(endpoint, from.nodes.retry)
 		if to == nil {
 			continue
 		}

@@ -149,10 +149,10 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	ns := from.nodes
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := from.attempt(ctx)
 	defer cancel(nil)
-	dog := watchdog{cancel: cancel}
-	defer dog.stop()
+	dog := watchdog{conn: from, cancel: cancel}
+	defer dog.abandon()
 
 	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow, LogId: r.response.logID, Since: r.since, Last: r.last, Limit: r.limit}
 	if r.placed {
@@ -161,17 +161,20 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	if r.to != math.MaxUint64 {
 		request.To = &r.to
 	}
-	dog.start(ns.patience(ns.readSilence, r.retry.timeouts))
+	dog.start(api.SlowestHeartbeat, r.retry.timeouts) // A read may wait that long to be let in.
 	stream, err := api.NewLogClient(from).Read(ctx, request)
 	if err != nil {
 		return reason(ctx, err)
 	}
 	r.response.end = r.to   // unless the node names one
 	var idleSince time.Time // of the first empty response in a row
-	for {
-		dog.start(ns.patience(ns.readSilence, r.retry.timeouts))
+	for empty := 0; ; {
+		dog.start(api.NextHeartbeat(api.FirstHeartbeat, empty), r.retry.timeouts)
 		err := stream.RecvMsg(&r.response)
-		dog.stop()
+		if err == nil {
+			dog.hear()
+			from.route(r.response.routing)
+		}
 		chunk := r.response.Chunk
 		switch {
 		case errors.Is(err, io.EOF) && (!r.follow || r.next >= r.to || r.limit != nil && *r.limit == 0):
@@ -188,14 +191,14 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			r.place(chunk.Position)
 		}
 
-		if len(chunk.Entries) > 0 {
+		if empty++; len(chunk.Entries) > 0 {
 			r.retry.succeeded(&r.log.readRetries)
-			idleSince = time.Time{}
+			idleSince, empty = time.Time{}, 0
 			if !r.yield(chunk, nil) {
 				return nil
 			}
 			if r.next >= r.to {
-				dog.start(ns.silence)
+				defer time.AfterFunc(ns.probeTimeout(0), func() { cancel(nil) }).Stop()
 				_ = stream.RecvMsg(&r.response) // The status is next, and a line left before it is hung up.
 				return nil
 			}
@@ -208,8 +211,8 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			}
 		} else if idleSince.IsZero() {
 			idleSince = time.Now()
-		} else if time.Since(idleSince) > ns.patience(ns.stall, r.retry.timeouts) {
-			// A node that is cut off from the others looks just like an idle log.
+		} else if time.Since(idleSince) > ns.stretch(ns.stall, r.retry.timeouts) {
+			// A node that has fallen behind without knowing it looks just like an idle log.
 			// A tail check, which any node may answer, tells them apart.
 			if !r.follow || r.tail.Load() > r.next {
 				return errStalled

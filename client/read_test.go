@@ -75,10 +75,10 @@ func TestBoundedReadsShareAConnection(t *testing.T) {
 
 func TestReaderLeavesAFailedNode(t *testing.T) {
 	for name, test := range map[string]struct {
-		timing func(*timing)
+		timing func(*timeouts)
 		fail   func(*fakeNode)
 	}{
-		"killed":  {func(*timing) {}, func(n *fakeNode) { n.stop() }},
+		"killed":  {func(*timeouts) {}, func(n *fakeNode) { n.stop() }},
 		"frozen":  {bySilence, func(n *fakeNode) { n.frozen.shut() }},
 		"cut off": {byStall, func(n *fakeNode) { n.behind.Store(true) }},
 	} {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -51,7 +50,8 @@ type appendStream struct {
 	timeouts   int
 	patient    bool      // what the node was last told
 	delivering bool      // the receiver is in the caller's callbacks
-	fromIdle   bool      // the next response is the first since nothing was owed
+	beats      int       // the empty responses since the last answer
+	told       bool      // the standby will say if it takes over from this node
 	spent      bool      // the log takes nothing more from this identity
 	scouting   bool      // the sequencer's node is being tried
 	better     *conn     // where to go next, acquired
@@ -73,15 +73,15 @@ type appendStream struct {
 // run returns why the stream ended, with the queue rewound.
 func (s *appendStream) run() (why error) {
 	w := s.w
-	s.ctx, s.cancel = context.WithCancelCause(w.ctx)
-	s.dog.cancel = s.cancel
+	s.ctx, s.cancel = s.conn.attempt(w.ctx)
+	s.dog.conn, s.dog.cancel = s.conn, s.cancel
 	defer func() {
 		s.cancel(nil)
 		w.mu.Lock()
 		w.stream = nil
 		w.mu.Unlock()
 		s.helpers.Wait()
-		s.dog.stop()
+		s.dog.abandon()
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		s.discount(why)
@@ -89,7 +89,7 @@ func (s *appendStream) run() (why error) {
 	}()
 
 	w.mu.Lock()
-	s.timeouts, s.fromIdle = s.retry.timeouts, true
+	s.timeouts = s.retry.timeouts
 	s.patient = w.queue.quiet
 	s.watch()
 	w.mu.Unlock()
@@ -132,16 +132,14 @@ func (s *appendStream) discount(why error) {
 }
 
 // watch starts the watchdog. The writer's lock is held.
-func (s *appendStream) watch() { s.dog.start(s.patience()) }
-
-func (s *appendStream) patience() time.Duration {
-	ns := s.conn.nodes
-	silence := ns.silence
-	if s.patient {
-		silence = min(silence*patientFactor<<min(2*s.timeouts, 4), maxPatience)
-		silence += rand.N(silence / 2)
+func (s *appendStream) watch() {
+	first := api.FirstHeartbeat
+	if s.told {
+		first = unhurried // A hedge over one lost packet would send a large backlog twice, and by a longer way.
+	} else if s.patient {
+		first = api.FirstPatientHeartbeat
 	}
-	return ns.patience(silence, s.timeouts)
+	s.dog.start(api.NextHeartbeat(first, s.beats), s.timeouts)
 }
 
 // send returns when nothing is ready, or for good at the first failure, whose cause the receiver learns.
@@ -167,7 +165,6 @@ func (s *appendStream) send() {
 			}
 		}
 		if w.queue.sent == 0 && !s.delivering {
-			s.fromIdle = true
 			s.watch()
 		}
 		batches, sequence := w.queue.take()
@@ -193,11 +190,12 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	}
 
 	w.mu.Lock()
-	took := s.dog.stop()
-	if s.fromIdle {
-		s.conn.nodes.observe(took)
+	s.dog.hear()
+	if s.beats++; len(response.Outcomes) > 0 {
+		s.beats = 0
 	}
-	s.fromIdle, s.delivering = false, true
+	s.delivering = true
+	s.conn.route(response.Routing)
 	err := s.match(response.Outcomes)
 	w.wakeIfReady()
 	w.mu.Unlock()
@@ -272,7 +270,7 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 }
 
 // checkStall gives up on a node that only ever says that it is alive: it may be
-// cut off from the others.
+// in trouble that it does not know of.
 func (s *appendStream) checkStall() error {
 	if s.waitingSince.IsZero() {
 		s.waitingSince = time.Now()
@@ -300,7 +298,7 @@ func (s *appendStream) followSequencer() {
 	if !heavy || s.scouting || s.sequencer == s.conn.node.endpoint {
 		return
 	}
-	to := s.conn.nodes.acquireAt(s.sequencer)
+	to := s.conn.nodes.acquireAt(s.sequencer, s.conn.nodes.retry)
 	if to == nil {
 		return
 	}
@@ -331,25 +329,43 @@ func (s *appendStream) listenToStandby() {
 	if s.stopListening != nil {
 		s.stopListening()
 	}
-	ns := s.conn.nodes
-	standby := ns.acquireAt(s.standby)
-	if standby == nil {
-		return
-	}
 	ctx, stop := context.WithCancel(s.ctx)
-	s.listening, s.stopListening = s.standby, stop
-	request := &api.AwaitTakeoverRequest{Log: s.w.log.name, SequencerEndpoint: s.sequencer}
+	s.listening, s.stopListening, s.told = s.standby, stop, false
+	standby, request := s.standby, &api.AwaitTakeoverRequest{Log: s.w.log.name, SequencerEndpoint: s.sequencer}
 	s.helpers.Go(func() {
-		defer standby.release()
-		response, err := api.NewLogClient(standby).AwaitTakeover(ctx, request)
-		s.w.mu.Lock()
-		defer s.w.mu.Unlock()
-		if err == nil && s.better == nil {
-			if s.better = ns.acquireAt(response.SequencerEndpoint); s.better != nil {
-				s.cancel(errMoving)
-			}
+		for s.awaitTakeover(ctx, standby, request) && sleep(ctx, s.conn.nodes.retry) {
 		}
 	})
+}
+
+// awaitTakeover makes one call to the standby, and reports whether to make another. It does so even if
+// that node has failed lately: a sequencer that is back from a failure is often the next one's standby.
+func (s *appendStream) awaitTakeover(ctx context.Context, endpoint string, request *api.AwaitTakeoverRequest) (again bool) {
+	ns := s.conn.nodes
+	standby := ns.acquireAt(endpoint, 0)
+	if standby == nil {
+		return false
+	}
+	defer standby.release()
+	s.w.mu.Lock()
+	s.told = s.told || ctx.Err() == nil
+	s.w.mu.Unlock()
+	response, err := api.NewLogClient(standby).AwaitTakeover(ctx, request)
+	s.w.mu.Lock()
+	defer s.w.mu.Unlock()
+	if err != nil {
+		if ctx.Err() == nil {
+			s.told = false
+			standby.fail(err)
+		}
+		return true
+	}
+	if s.better == nil {
+		if s.better = ns.acquireAt(response.SequencerEndpoint, 0); s.better != nil {
+			s.cancel(errMoving)
+		}
+	}
+	return false
 }
 
 // moveIfDue ends the stream if there is a better node, and little to send again. The writer's lock is held.
@@ -363,8 +379,8 @@ func (s *appendStream) moveIfDue() {
 // sequencer's. Its backlog then crosses one link, where by way of any other node
 // it would cross two, and wait behind the newer appends of those who came directly.
 func (s *appendStream) heir(why error) *conn {
-	if s.patient || s.sequencer != s.conn.node.endpoint || errors.Is(api.AsError(why), ErrRefused) {
+	if s.patient || why == errOvertaken || why == errCutOff || s.sequencer != s.conn.node.endpoint || errors.Is(api.AsError(why), ErrRefused) {
 		return nil
 	}
-	return s.conn.nodes.acquireAt(s.standby)
+	return s.conn.nodes.acquireAt(s.standby, s.conn.nodes.retry)
 }

@@ -123,7 +123,7 @@ func (l *Log) startTailCheck() {
 
 func (l *Log) runTailCheck(check *tailCheck) {
 	began := time.Now()
-	check.response, check.err = query(check.ctx, l.client, func(ctx context.Context, to *conn) (*api.TailResponse, error) {
+	check.response, check.err = queryWithin(check.ctx, l.client, api.FirstHeartbeat, func(ctx context.Context, to *conn) (*api.TailResponse, error) {
 		return api.NewLogClient(to).Tail(ctx, &api.TailRequest{Log: l.name})
 	})
 	t := &l.checks

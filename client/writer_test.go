@@ -148,10 +148,10 @@ func TestNamedWriterCanReplay(t *testing.T) {
 
 func TestWriterLeavesAFailedNode(t *testing.T) {
 	for name, test := range map[string]struct {
-		timing func(*timing)
+		timing func(*timeouts)
 		fail   func(*fakeNode)
 	}{
-		"killed":  {func(*timing) {}, func(n *fakeNode) { n.stop() }},
+		"killed":  {func(*timeouts) {}, func(n *fakeNode) { n.stop() }},
 		"frozen":  {bySilence, func(n *fakeNode) { n.frozen.shut() }},
 		"cut off": {byStall, func(*fakeNode) {}},
 	} {
@@ -210,20 +210,20 @@ func TestRefusalsAndUnknownsAreRetried(t *testing.T) {
 }
 
 func TestSlowCallbacksAreNotBlamedOnTheNode(t *testing.T) {
-	f := startFake(t, 1)
-	c := f.dial(t, func(t *timing) { t.silence = 5 * defaultTiming.silence })
-	w := c.Log("log").NewWriter()
-	must(t, w.Send(bounded(t), one("a"), func(uint64, error) {
-		if err := w.TrySend(one("b"), nil); err != nil {
-			t.Error(err)
+	virtually(t, 1, func(t *testing.T, f *fakeCluster, log *Log) {
+		before, w := f.nodes[0].streams.Load(), log.NewWriter()
+		must(t, w.Send(bounded(t), one("a"), func(uint64, error) {
+			if err := w.TrySend(one("b"), nil); err != nil {
+				t.Error(err)
+			}
+			sleep(t.Context(), 10*defaultTimeouts.silence)
+		}))
+		must(t, w.Flush(bounded(t)))
+		must(t, w.Flush(bounded(t)))
+		if streams := f.nodes[0].streams.Load() - before; streams != 1 {
+			t.Errorf("the writer used %d streams", streams)
 		}
-		sleep(t.Context(), 2*c.nodes.silence)
-	}))
-	must(t, w.Flush(bounded(t)))
-	must(t, w.Flush(bounded(t)))
-	if streams := f.nodes[0].streams.Load(); streams != 1 {
-		t.Errorf("the writer used %d streams", streams)
-	}
+	})
 }
 
 func TestForgottenWriterCarriesOn(t *testing.T) {
