@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 import grpc
+import pytest
 from google.protobuf.any_pb2 import Any as Detail
 from google.rpc.status_pb2 import Status
 
@@ -16,7 +17,11 @@ from switchyard.v1 import log_pb2
 CALLS = 200
 
 
-def test_refused_reads_are_retried_within_a_budget_and_all_pass_when_the_overload_ends() -> None:
+def test_refused_reads_are_retried_within_a_budget_and_all_pass_when_the_overload_ends(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    # A node that is slow to answer so many at once must not be taken for silent, since those retries are free.
+    monkeypatch.setattr("switchyard._timeouts.MARGIN", 60)
     attempts, over = 0, False
 
     async def serve(_: bytes, context: Any) -> AsyncIterator[bytes]:

@@ -36,7 +36,7 @@ class Node(log_pb2_grpc.LogServicer):
 
 
 async def append(script: list[log_pb2.Outcome], monkeypatch: pytest.MonkeyPatch) -> int:
-    monkeypatch.setattr("switchyard._stream.SILENCE", 60)  # Only the script makes the writer send again.
+    monkeypatch.setattr("switchyard._timeouts.MARGIN", 60)  # Only the script makes the writer send again.
     server = grpc.aio.server()
     log_pb2_grpc.add_LogServicer_to_server(Node(script), server)  # type: ignore[abstract]
     port = server.add_insecure_port("127.0.0.1:0")

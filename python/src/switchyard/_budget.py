@@ -11,6 +11,7 @@ MAX_TOKENS = 100
 TOKENS_PER_SECOND = 10
 TOKENS_PER_CALL = 0.1
 TOKENS_PER_RETRY = 2
+TOKENS_PER_HEDGE = 30  # It costs a node a new connection.
 
 
 class RetryBudget:
@@ -21,11 +22,11 @@ class RetryBudget:
     def earn(self, tokens: float) -> None:
         self._tokens = min(MAX_TOKENS, self._tokens + tokens)
 
-    def spend(self) -> bool:
+    def spend(self, tokens: float = 1) -> bool:
         now = time.monotonic()
         self.earn(TOKENS_PER_SECOND * (now - self._counted))
         self._counted = now
-        if self._tokens < 1:
+        if self._tokens < tokens:
             return False
-        self._tokens -= 1
+        self._tokens -= tokens
         return True

@@ -1,15 +1,18 @@
 """Calls that have one request and one answer."""
 
 import asyncio
-import itertools
+import contextlib
+import time
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import grpc
 
 from switchyard import errors
-from switchyard._failures import RETRYABLE, Stalled, in_doubt
-from switchyard._nodes import SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
+from switchyard._failures import RETRYABLE, Left, NotServing, Stalled, in_doubt
+from switchyard._hedge import ask_health, await_response, hedge, is_serving, probe
+from switchyard._nodes import Connection, Nodes, Retrier, result, running
+from switchyard._timeouts import FIRST_HEARTBEAT, STALL, UNHURRIED, next_heartbeat
 
 Request = TypeVar("Request")
 Response = TypeVar("Response")
@@ -30,34 +33,63 @@ async def call(
     while True:
         with nodes.use() as connection:
             try:
-                if changes:  # A frozen node would act on the request whenever it woke, so look first.
-                    await _probe(nodes, connection, retry.timeouts)
-                limit = nodes.patience(2 * STALL if changes else STALL, retry.timeouts)
+                if changes:
+                    await _look_first(nodes, connection, retry)
                 with running(method(connection)(request, metadata=nodes.credentials.metadata())) as answer:
-                    for waits in itertools.count(1):
-                        await asyncio.wait([answer], timeout=SILENCE / 2)
-                        if answer.done():
-                            response = result(answer)
-                            retry.succeeded()
-                            return response
-                        if waits * SILENCE / 2 > limit:
-                            raise Stalled("the node is alive but makes no progress")
-                        await _probe(nodes, connection, retry.timeouts)
+                    await (_await_change if changes else _await_query)(nodes, connection, answer, retry.timeouts)
+                    response = result(answer)
+                    retry.succeeded()
+                    return response
             except RETRYABLE as error:
                 await retry.failed(connection, error)
         if changes and nodes.closed:
             raise in_doubt(errors.Closed("the client is closed"))
 
 
-async def _probe(nodes: Nodes, connection: Connection, timeouts: int) -> None:
-    """Checks that the node is alive. Any answer of its own will do."""
-    check: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes]
-    check = connection.channel.unary_unary("/grpc.health.v1.Health/Check")
-    with running(check(b"", metadata=nodes.credentials.metadata())) as answer:
-        took = await outwait(answer, nodes.patience(SILENCE, timeouts))
+async def _look_first(nodes: Nodes, connection: Connection, retry: Retrier) -> None:
+    """A frozen node would act on a change whenever it woke.
+
+    One that says that it is cut off gets the change only once all have been tried, since the change may mend that.
+    """
     try:
-        result(answer)
-    except errors.Error as error:
-        if isinstance(error, RETRYABLE):
+        await probe(nodes, connection, retry.timeouts)
+    except NotServing:
+        if retry.failures + retry.timeouts < len(nodes.endpoints) - 1:
             raise
-    nodes.observe(took)
+
+
+async def _await_change(nodes: Nodes, connection: Connection, answer: asyncio.Future[Any], timeouts: int) -> None:
+    """A change is not hedged, since sending it again may make it twice."""
+    for _ in range(round(nodes.stretch(2 * STALL, timeouts) / UNHURRIED)):
+        if (await asyncio.wait([answer], timeout=UNHURRIED))[0]:
+            return
+        with contextlib.suppress(NotServing):
+            await probe(nodes, connection, timeouts)
+    raise Stalled("the node is alive but makes no progress")
+
+
+async def _await_query(nodes: Nodes, connection: Connection, answer: asyncio.Future[Any], timeouts: int) -> None:
+    """A query has no heartbeats, so health checks take their place."""
+    waited, checks, heard = 0.0, 0, connection.heard
+    while waited < nodes.stretch(STALL, timeouts):
+        if connection.left.done():
+            raise Left(connection.left.result())
+        # Earlier calls may have been given up during a silence, and then there is no reason to wait before checking.
+        pause, began = 0 if connection.silent else next_heartbeat(checks), time.monotonic()
+        try:
+            await asyncio.wait([answer, connection.left], timeout=pause, return_when=asyncio.FIRST_COMPLETED)
+        except asyncio.CancelledError:
+            if connection.heard == heard:
+                connection.silent = max(connection.silent, min(time.monotonic() - began, pause))
+            raise
+        if not answer.done():
+            with running(ask_health(nodes, connection)) as health:
+                with running(asyncio.wait([answer, health], return_when=asyncio.FIRST_COMPLETED)) as either:
+                    await await_response(nodes, connection, either, FIRST_HEARTBEAT, timeouts)
+                if not answer.done() and not is_serving(health):
+                    hedge(nodes, connection, cut_off=True)
+        if answer.done():
+            nodes.hear(connection, 0)
+            return
+        waited, checks = waited + pause, checks + 1
+    raise Stalled("the node is alive but makes no progress")

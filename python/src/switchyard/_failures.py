@@ -28,6 +28,14 @@ class Stalled(Timeout):
     """The node is alive but makes no progress, perhaps because it is overloaded."""
 
 
+class Left(errors.Unknown):
+    """A hedge has found another node that answers."""
+
+
+class NotServing(errors.Unknown):
+    """The node's health check says to go elsewhere."""
+
+
 def from_message(error: log_pb2.Error) -> errors.Error:
     return _BY_CODE.get(error.code, errors.Error)(error.message, error.value)
 

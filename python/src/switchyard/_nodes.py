@@ -1,7 +1,4 @@
-"""Which node to talk to, and how long to wait for it.
-
-Moving is cheap and always safe, so the waits are a few times what a healthy node needs and no more.
-"""
+"""Which node to talk to, and when to try again."""
 
 import asyncio
 import collections
@@ -9,7 +6,7 @@ import contextlib
 import math
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterator, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import grpc
@@ -17,7 +14,8 @@ import grpc
 from switchyard import errors
 from switchyard._budget import TOKENS_PER_CALL, TOKENS_PER_RETRY, RetryBudget
 from switchyard._credentials import Credentials
-from switchyard._failures import Stalled, Timeout, from_status
+from switchyard._failures import Left, Stalled, Timeout, from_status
+from switchyard._timeouts import STALL, Estimator
 from switchyard.v1 import admin_pb2_grpc, log_pb2_grpc
 
 if TYPE_CHECKING:
@@ -26,11 +24,6 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-SILENCE = 0.12  # for any sign of life; a node gives one every 25 ms
-READ_SILENCE = 1.0  # the same for a reader, which gets one every 250 ms
-STALL = 2.0  # for progress from a node that is alive
-
-_TICKS = 4
 _LONGEST_BACKOFF = 8
 
 
@@ -43,6 +36,11 @@ class Connection:
         self.log: LogAsyncStub = log_pb2_grpc.LogStub(channel)
         self.admin: AdminAsyncStub = admin_pb2_grpc.AdminStub(channel)
         self.users = 0
+        self.heard = 0  # counts the node's signs of life
+        self.silent = 0.0  # how long calls that were given up had waited since the last
+        self.hedging: asyncio.Task[None] | None = None
+        # Its result says why the client has moved its calls to another node.
+        self.left: asyncio.Future[str] = asyncio.get_running_loop().create_future()
 
 
 class Nodes:
@@ -51,26 +49,41 @@ class Nodes:
     def __init__(self, endpoints: Sequence[str], credentials: Credentials, timeout: float | None) -> None:
         self.credentials = credentials
         self.timeout = timeout
-        self.endpoints = list(endpoints)  # the current one, and then the others by how long ago they failed
+        self.endpoints = list(endpoints)  # the current one first
+        self.estimator = Estimator()
         self.closed = False
         # Each log's reads and appends have their own, so that a log that is stuck costs no other its retries.
         self.budgets: dict[str, RetryBudget] = collections.defaultdict(RetryBudget)
         self._current: Connection | None = None
         self._open: set[Connection] = set()
         self._closing: set[asyncio.Task[None]] = set()
-        self._delay = 0.0  # how long a healthy node has lately taken to give a first sign of life
+        self._hedges: set[asyncio.Task[None]] = set()
+        self._failed: dict[str, float] = {}  # when each endpoint last did
+        self._gone: set[str] = set()  # those that the cluster last said were down or retired
         self._failure = ""
         self._failed_at = -math.inf
 
-    @contextlib.contextmanager
-    def use(self, endpoint: str | None = None) -> Iterator[Connection]:
+    def use(self, endpoint: str | None = None) -> contextlib.AbstractContextManager[Connection]:
         """Lends the connection to the current node, or one of its own to another endpoint."""
+        if endpoint is not None and endpoint != self.endpoints[0]:
+            return self.use_other(endpoint)
+        if self._current is None or self.closed:
+            self._current = self._dial(self.endpoints[0])
+        return self._using(self._current)
+
+    def use_other(self, endpoint: str) -> contextlib.AbstractContextManager[Connection]:
+        """A new connection, which closes afterwards unless the client leaves for it."""
+        return self._using(self._dial(endpoint))
+
+    def _dial(self, endpoint: str) -> Connection:
         if self.closed:
             raise errors.Closed("the client is closed")
-        if endpoint is not None and endpoint != self.endpoints[0]:
-            connection = self._dial(endpoint)
-        else:
-            connection = self._current = self._current or self._dial(self.endpoints[0])
+        connection = Connection(endpoint, self.credentials.dial(endpoint))
+        self._open.add(connection)
+        return connection
+
+    @contextlib.contextmanager
+    def _using(self, connection: Connection) -> Iterator[Connection]:
         connection.users += 1
         try:
             yield connection
@@ -79,17 +92,55 @@ class Nodes:
             if connection.users == 0 and connection is not self._current:
                 self._hang_up(connection)
 
-    def _dial(self, endpoint: str) -> Connection:
-        connection = Connection(endpoint, self.credentials.dial(endpoint))
-        self._open.add(connection)
-        return connection
+    def alternatives(self, instead: str, among: Sequence[str] = ()) -> list[str]:
+        """Ranks the other endpoints, or only the given ones if the client has any of them.
 
-    def fail(self, connection: Connection, why: errors.Error) -> None:
+        First come those that have never failed, and then the others by how long ago they did. One that is gone counts
+        as having failed a moment ago. A client's only endpoint is its own alternative, since a load balancer may send
+        a new connection to another node.
+        """
+        lately = time.monotonic() - STALL
+        others = sorted(
+            (endpoint for endpoint in self.endpoints if endpoint != instead),
+            key=lambda e: max(self._failed.get(e, -math.inf), lately if e in self._gone else -math.inf),
+        )
+        return [endpoint for endpoint in others if endpoint in among] or others or [instead]
+
+    def note_up(self, endpoints: Sequence[str]) -> None:
+        """If none of the endpoints that are up is the client's, it reaches the nodes by other names."""
+        if set(endpoints) & set(self.endpoints):
+            self._gone = set(self.endpoints) - set(endpoints)
+
+    def note_failure(self, endpoint: str) -> None:
+        self._failed[endpoint] = time.monotonic()
+
+    def fail(self, connection: Connection, why: errors.Error | str) -> None:
         """Moves on to the next node. The caller is still using the connection."""
+        self.note_failure(connection.endpoint)
         if connection is self._current:
-            self._current = None
-            self.endpoints.append(self.endpoints.pop(0))
             self._failure, self._failed_at = f"{connection.endpoint}: {why}", time.monotonic()
+            self._move(self.alternatives(connection.endpoint)[0], None)
+
+    def leave(self, connection: Connection, to: Connection, why: str) -> None:
+        """Moves the client, with its streams and queries, to a connection that has just answered."""
+        self.fail(connection, why)
+        if self._current is None:
+            self._move(to.endpoint, to)
+        connection.left.set_result(why)
+
+    def _move(self, endpoint: str, connection: Connection | None) -> None:
+        old, self._current = self._current, connection
+        if old is not None and old.users == 0:
+            self._hang_up(old)
+        first = self.endpoints.index(endpoint)
+        self.endpoints = self.endpoints[first:] + self.endpoints[:first]
+
+    def spawn(self, hedge: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Runs a hedge until it ends or the client is closed."""
+        task = asyncio.create_task(hedge)
+        self._hedges.add(task)
+        task.add_done_callback(self._hedges.discard)
+        return task
 
     def _hang_up(self, connection: Connection) -> None:
         if connection in self._open:
@@ -100,20 +151,24 @@ class Nodes:
 
     async def close(self) -> None:
         self.closed = True
+        for task in self._hedges:
+            task.cancel()
+        await asyncio.gather(*self._hedges, return_exceptions=True)
         for connection in list(self._open):
             self._hang_up(connection)
         await asyncio.gather(*self._closing)
 
-    def patience(self, base: float, timeouts: int) -> float:
-        """Stretches a wait to suit the network, and doubles it for every few timeouts in a row.
+    def stretch(self, timeout: float, timeouts: int) -> float:
+        """Doubles a timeout for every few timeouts in a row.
 
-        One or two silent nodes are frozen, but more suggest that the wait is too short.
+        One or two silent nodes are frozen, but more suggest that the timeout is too short.
         """
-        return max(base, 4 * self._delay) * (1 << min(timeouts // min(len(self.endpoints), 3), 5))
+        return timeout * (1 << min(timeouts // min(len(self.endpoints), 3), 4))
 
-    def observe(self, took: float) -> None:
-        """Notes how long a first sign of life took. The estimate rises fast and falls slowly."""
-        self._delay += (took - self._delay) / (2 if took > self._delay else 8)
+    def hear(self, connection: Connection, late: float) -> None:
+        """Notes a sign of life from a node, and how late it was."""
+        connection.heard, connection.silent = connection.heard + 1, 0.0
+        self.estimator.observe(late)
 
     @contextlib.asynccontextmanager
     async def deadline(self) -> AsyncIterator[None]:
@@ -140,7 +195,7 @@ class Retrier:
         self.reset()
 
     def reset(self) -> None:
-        self._failures = self._refusals = self.timeouts = 0
+        self.failures = self._refusals = self.timeouts = 0
 
     def succeeded(self) -> None:
         self._budget.earn(TOKENS_PER_RETRY if self._paid else TOKENS_PER_CALL)
@@ -168,9 +223,9 @@ class Retrier:
         self._nodes.fail(connection, why)
         if isinstance(why, Timeout):
             self.timeouts += 1
-        else:
-            self._failures += 1
-            await backoff(self._failures - len(self._nodes.endpoints) + 1)
+        elif not isinstance(why, Left):
+            self.failures += 1
+            await backoff(self.failures - len(self._nodes.endpoints) + 1)
 
 
 async def backoff(n: int) -> None:
@@ -188,20 +243,6 @@ def running(work: Awaitable[T]) -> Iterator[asyncio.Future[T]]:
     finally:
         task.cancel()
         task.add_done_callback(lambda done: done.cancelled() or done.exception())
-
-
-async def outwait(task: asyncio.Future[Any], patience: float) -> float:
-    """Waits for a task, and returns how long that took in whole ticks.
-
-    It counts ticks instead of reading the clock, so that a pause of this process or of its event loop, however long,
-    counts as one tick and is not blamed on the node.
-    """
-    tick = patience / _TICKS
-    for ticks in range(_TICKS):
-        await asyncio.wait([task], timeout=tick)
-        if task.done():
-            return ticks * tick
-    raise Timeout("the node is silent")
 
 
 def result(task: asyncio.Future[T]) -> T:

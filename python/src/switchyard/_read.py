@@ -11,7 +11,9 @@ from typing import NamedTuple
 from switchyard import errors
 from switchyard._call import call
 from switchyard._failures import RETRYABLE, Stalled
-from switchyard._nodes import READ_SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
+from switchyard._hedge import await_response, route
+from switchyard._nodes import Connection, Nodes, Retrier, result, running
+from switchyard._timeouts import SLOWEST_HEARTBEAT, STALL, next_heartbeat
 from switchyard.v1 import log_pb2
 
 _NO_END = 2**64 - 1
@@ -103,16 +105,21 @@ class Reader:
         stream = connection.log.Read(request, metadata=nodes.credentials.metadata())
         responses = aiter(stream)
         position, end, idle_since = self._next or 0, self._stop, time.monotonic()
+        owed_after, empty = SLOWEST_HEARTBEAT, 0  # A read may wait that long to be let in.
         try:
             while True:
                 with running(anext(responses, None)) as reading:
-                    await outwait(reading, nodes.patience(READ_SILENCE, self._retry.timeouts))
+                    await await_response(nodes, connection, reading, owed_after, self._retry.timeouts)
                 if (response := result(reading)) is None:
                     if self._follow and not self._reached(position) and self._limit != 0:
                         raise errors.Unknown("the node ended the stream")
                     return
                 if self._next not in (None, response.position):
                     raise errors.Unknown(f"the node sent position {response.position} instead of {self._next}")
+                if response.HasField("routing"):
+                    route(nodes, connection, response.routing)
+                empty = 0 if response.entries else empty + 1
+                owed_after = next_heartbeat(empty)
                 self._log_id = self._log_id or response.log_id
                 if response.HasField("end"):
                     end = response.end
@@ -134,14 +141,14 @@ class Reader:
                     if self._move_to is not None:
                         return
                     idle_since = time.monotonic()
-                elif time.monotonic() - idle_since > nodes.patience(STALL, self._retry.timeouts):
+                elif time.monotonic() - idle_since > nodes.stretch(STALL, self._retry.timeouts):
                     await self._check_idle(position)
                     idle_since = time.monotonic()
         finally:
             stream.cancel()
 
     async def _check_idle(self, position: int) -> None:
-        """A node that is cut off looks just like an idle log. A tail check, which any node may answer, tells."""
+        """A node that has fallen behind looks just like an idle log. A tail check, which any node may answer, tells."""
         if not self._follow or self._tail > position:
             raise Stalled("the node is alive but makes no progress")
         request = log_pb2.TailRequest(log=self._log)

@@ -7,9 +7,11 @@ from typing import Any
 
 from switchyard import errors
 from switchyard._failures import FAILED_CONDITION, RETRYABLE, Stalled, from_message
+from switchyard._hedge import await_response, route
 from switchyard._identity import Identity
-from switchyard._nodes import SILENCE, STALL, Connection, Nodes, Retrier, outwait, result, running
+from switchyard._nodes import Connection, Nodes, Retrier, result, running
 from switchyard._queue import Queue
+from switchyard._timeouts import STALL, next_heartbeat
 from switchyard.v1 import log_pb2
 
 
@@ -54,20 +56,19 @@ class Stream:
         call = connection.log.AppendStream(self._requests(), metadata=nodes.credentials.metadata())
         responses = aiter(call)
         try:
-            progress = time.monotonic()
+            progress, empty = time.monotonic(), 0
             while True:
                 with running(anext(responses, None)) as reading:
-                    from_idle = not self._heard or not queue.sent
-                    while not queue and not reading.done():
-                        either: list[asyncio.Future[Any]] = [reading, self._changes.next()]
+                    while not queue and not reading.done() and not connection.left.done():
+                        either: list[asyncio.Future[Any]] = [reading, self._changes.next(), connection.left]
                         await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
                         progress = time.monotonic()
-                    took = await outwait(reading, nodes.patience(SILENCE, retry.timeouts))
+                    await await_response(nodes, connection, reading, next_heartbeat(empty), retry.timeouts)
                 if (response := result(reading)) is None:
                     raise Restart if self._stale else errors.Unknown("the node ended the stream")
-                self._heard = True
-                if from_idle:
-                    nodes.observe(took)
+                self._heard, empty = True, 0 if response.outcomes else empty + 1
+                if response.HasField("routing"):
+                    route(nodes, connection, response.routing)
                 if response.outcomes:
                     self._match(response.outcomes)
                     retry.succeeded()
