@@ -84,6 +84,8 @@ var faultKinds = []faultKind{
 		heal := n.network.Cut(slices.DeleteFunc(network.Links(from, to), func(l network.Link) bool { return !l.Metadata }))
 		return names(from) + " to " + names(to), func() { heal(oneIn(rng, 3)) }
 	}},
+	{name: "cut-clients", weight: 2, inject: (*nemesis).cutClients},
+	{name: "strand", weight: 2, inject: (*nemesis).strand},
 	{name: "flicker", weight: 2, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		// Loopback is too quick for most races. This delays, reorders and loses messages.
 		return "random links, for milliseconds each", repeat(rng, 3, func(ctx context.Context, rng *rand.Rand) {

@@ -38,6 +38,7 @@ type workload struct {
 	lives        history.Lives
 	betweenLives sync.Mutex
 	links        []*network.Flaky
+	clientLinks  network.ClientLinks
 
 	// Clients begin calls until loading ends, and wait for them until waiting does.
 	loading, waiting         context.Context
@@ -170,7 +171,7 @@ func (w *workload) connect() error {
 		if err != nil {
 			return err
 		}
-		c, err := client.Dial(slices.Concat(endpoints[i:], endpoints[:i]), append(w.cluster.ClientOptions(), client.InOrder())...)
+		c, err := client.Dial(slices.Concat(endpoints[i:], endpoints[:i]), append(w.cluster.ClientOptions(), client.InOrder(), client.WithDialer(w.clientLinks.Dial))...)
 		if err != nil {
 			return errors.Join(err, conn.Close())
 		}

@@ -315,6 +315,9 @@ var bugs = []bug{
 	{"doubt-goes-to-the-next-log", "", []edit{
 		{"client/writer.go", "w.failInDoubt(e)", ""},
 	}},
+	{"a-stranded-node-says-nothing", "", []edit{
+		{"internal/server/routing.go", "if leave != nil {", "if false {"},
+	}},
 
 	// The chain.
 	{"swap-ignores-the-version", "", []edit{
@@ -521,6 +524,8 @@ var onlyFaults = map[string]string{
 	"readers-have-no-budget":                   "greedy-neighbour",
 	"stalled-readers-stay":                     "greedy-neighbour",
 	"one-budget-for-all-logs":                  "greedy-neighbour",
+
+	"a-stranded-node-says-nothing": "strand",
 
 	"etcd-member-founds-on-an-empty-disk":         "etcd-wipe",
 	"etcd-member-keeps-its-seat-on-an-older-disk": "etcd-roll-back",
