@@ -35,7 +35,8 @@ type StateMachine[R any] interface {
 	Restore(*Source) error
 
 	// Reset returns to the state before the first command. The replica calls it when
-	// it has to apply the log again and has no snapshot that is old enough.
+	// it has to apply the log again and has no snapshot that is old enough, and, unless
+	// the machine is [Durable], to free its memory before a Restore.
 	Reset() error
 }
 

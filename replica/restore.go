@@ -21,6 +21,7 @@ var (
 	// ErrWrongSnapshot means that a snapshot is intact, but cannot be this database's.
 	ErrWrongSnapshot = errors.New("the snapshot does not fit")
 
+	errDropped     = fmt.Errorf("%w: it has dropped its state to restore a snapshot", ErrRecovering)
 	errWrongDigest = fmt.Errorf("%w: the state machine has restored a state with another digest than the one it saved", ErrWrongSnapshot)
 )
 
@@ -149,6 +150,14 @@ func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	// A replica restores only when it has no more use for its state. One in memory goes
+	// first, or a replica that the log was trimmed past would need room for two.
+	if _, durable := r.machine.(Durable); !durable && r.Position > 0 {
+		r.spoiled = errDropped
+		if err := r.machine.Reset(); err != nil {
+			return fmt.Errorf("reset the state machine: %w", err)
+		}
+	}
 	if err := r.machine.Restore(source); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -170,6 +171,48 @@ func TestOvertakenReplicaRestoresBeforeItAnswers(t *testing.T) {
 	require.GreaterOrEqual(t, status.Position, before)
 	require.LessOrEqual(t, status.Position, db.tail())
 	require.Equal(t, replica.Status{Position: status.Position, Checksum: ahead.Status().Checksum, Restores: 1}, status)
+}
+
+// cramped has memory for only one state.
+type cramped struct{ tally }
+
+func (m *cramped) Restore(from *replica.Source) error {
+	if m.count > 0 {
+		return fmt.Errorf("%w: out of memory", replica.ErrWrongSnapshot)
+	}
+	return m.tally.Restore(from)
+}
+
+func TestAnOvertakenReplicaDropsItsStateBeforeItRestores(t *testing.T) {
+	t.Parallel()
+	cluster := switchyardtest.Start(t)
+	db := newDatabase(t, cluster.Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), Trim: true, ReportInterval: math.MaxInt64, SingleReplica: true})
+	ahead := db.start(new(tally))
+	ahead.add(1)
+
+	var deaf atomic.Bool
+	config := db.config
+	config.Name, config.Log = "behind", cluster.Client(deafness(&deaf)).Log(config.Log.Name())
+	behind, err := replica.Start(db.ctx, new(cramped), config)
+	require.NoError(t, err)
+	defer behind.Close()
+	deaf.Store(true)
+	ahead.add(9)
+	trimPoint := ahead.snapshot()
+	ahead.add(10)
+	ahead.snapshot()
+	for _, endpoint := range cluster.Endpoints() {
+		c, err := client.Dial([]string{endpoint})
+		require.NoError(t, err)
+		defer c.Close()
+		db.config.Log = c.Log(db.config.Log.Name())
+		db.awaitTrim(trimPoint)
+	}
+
+	deaf.Store(false)
+	require.NoError(t, behind.Sync(db.ctx))
+	require.Equal(t, 1, behind.Status().Restores)
+	require.Equal(t, ahead.Status().Checksum, behind.Status().Checksum)
 }
 
 func TestDamageToAnyByteFallsBackOnTheOlderSnapshot(t *testing.T) {
