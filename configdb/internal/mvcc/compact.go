@@ -41,7 +41,7 @@ func (s *Store) Leap(revision int64) {
 func (s *Store) CompactionFor(budget int64) (revision int64, due bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.costFrom(s.historyFrom(s.compacted)) <= budget {
+	if s.history.costFrom(s.history.index(s.compacted)) <= budget {
 		return 0, false
 	}
 	revision = s.oldestWithin(budget - budget/10)
@@ -50,11 +50,11 @@ func (s *Store) CompactionFor(budget int64) (revision int64, due bool) {
 
 // oldestWithin is about the oldest revision from which history fits a budget.
 func (s *state) oldestWithin(budget int64) int64 {
-	i := sort.Search(len(s.history), func(i int) bool { return s.costFrom(i) <= budget })
-	if i == len(s.history) {
+	i := sort.Search(s.history.length, func(i int) bool { return s.history.costFrom(i) <= budget })
+	if i == s.history.length {
 		return s.revision
 	}
-	return s.history[i].modified
+	return s.history.at(i).modified
 }
 
 // Prune frees what has been compacted. It spares what a watch has yet to be sent,
@@ -62,7 +62,7 @@ func (s *state) oldestWithin(budget int64) int64 {
 func (s *Store) Prune(limit int64) {
 	s.mu.RLock()
 	before := s.compacted
-	if len(s.history) > 0 && s.history[0].modified < before {
+	if s.history.startsBefore(before) {
 		before = min(before, max(s.watches.oldestUnsent(), s.oldestWithin(limit)))
 	}
 	s.mu.RUnlock()
@@ -78,11 +78,10 @@ func (s *Store) pruneSome(before int64) (more bool) {
 		before = min(before, slices.Min(s.pins))
 	}
 	for range step {
-		if len(s.history) == 0 || s.history[0].modified >= before {
+		if !s.history.startsBefore(before) {
 			return false
 		}
-		v := s.history[0].version
-		s.history = dropFirst(s.history)
+		v := s.history.takeOldest()
 		s.pruned = v.modified
 
 		r := v.record

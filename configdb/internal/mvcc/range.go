@@ -86,16 +86,44 @@ func (s *Store) view(sp span, revision int64, look func(Stats, iter.Seq[*version
 	return err
 }
 
-// Range answers a range request.
-func (s *Store) Range(req *pb.RangeRequest) (*pb.RangeResponse, error) {
-	var f found
-	err := s.view(spanOf(req.Key, req.RangeEnd), max(req.Revision, 0), func(now Stats, versions iter.Seq[*version]) {
+func (s *Store) gather(req *pb.RangeRequest) (f found, err error) {
+	err = s.view(spanOf(req.Key, req.RangeEnd), max(req.Revision, 0), func(now Stats, versions iter.Seq[*version]) {
 		f = filter(req, now.Revision, versions)
 	})
+	return f, err
+}
+
+// Range answers a range request.
+func (s *Store) Range(req *pb.RangeRequest) (*pb.RangeResponse, error) {
+	f, err := s.gather(req)
 	if err != nil {
 		return nil, err
 	}
 	return f.response(req), nil
+}
+
+// RangeInPieces is [Store.Range] with the keys apart from the response, in pieces of about
+// pieceBytes. Each is built when it is asked for, so a range of the whole store takes
+// only a pointer for each key, and a slow reader holds up neither writes nor pruning.
+func (s *Store) RangeInPieces(req *pb.RangeRequest, pieceBytes int64) (*pb.RangeResponse, iter.Seq[[]*mvccpb.KeyValue], error) {
+	f, err := s.gather(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	resp, versions := f.arrange(req)
+	return resp, func(yield func([]*mvccpb.KeyValue) bool) {
+		for len(versions) > 0 {
+			n, size := 1, versions[0].size()
+			for ; n < len(versions) && size+versions[n].size() <= pieceBytes; n++ {
+				size += versions[n].size()
+			}
+			piece := keyValues(req, versions[:n])
+			clear(versions[:n])
+			if versions = versions[n:]; !yield(piece) {
+				return
+			}
+		}
+	}, nil
 }
 
 // Hash summarizes the keys that were live at a revision, or now if that is 0, by
@@ -112,11 +140,13 @@ func (s *Store) Hash(revision int64) (resp *pb.HashKVResponse, err error) {
 
 func (s *state) header() *pb.ResponseHeader { return &pb.ResponseHeader{Revision: s.revision} }
 
-func (s *state) checkRevision(revision int64) error {
+func (s *state) checkRevision(revision int64) error { return s.stats().checkRevision(revision) }
+
+func (s Stats) checkRevision(revision int64) error {
 	switch {
-	case revision > s.revision:
+	case revision > s.Revision:
 		return rpctypes.ErrGRPCFutureRev
-	case revision != 0 && revision < s.compacted:
+	case revision != 0 && revision < s.Compacted:
 		return rpctypes.ErrGRPCCompacted
 	}
 	return nil
@@ -128,12 +158,13 @@ type found struct {
 	count, revision int64
 }
 
-func (s *state) find(req *pb.RangeRequest) found {
-	revision := s.revision
-	if req.Revision > 0 {
-		revision = req.Revision
-	}
-	return filter(req, s.revision, s.scan(spanOf(req.Key, req.RangeEnd), revision))
+// A scanner is the store under its lock, or a pin.
+type scanner interface {
+	scan(sp span, revision int64) iter.Seq[*version]
+}
+
+func find(in scanner, now int64, req *pb.RangeRequest) *pb.RangeResponse {
+	return filter(req, now, in.scan(spanOf(req.Key, req.RangeEnd), cmp.Or(max(req.Revision, 0), now))).response(req)
 }
 
 func filter(req *pb.RangeRequest, now int64, versions iter.Seq[*version]) found {
@@ -167,6 +198,13 @@ var sortOrders = map[pb.RangeRequest_SortTarget]func(a, b *version) int{
 }
 
 func (f found) response(req *pb.RangeRequest) *pb.RangeResponse {
+	resp, versions := f.arrange(req)
+	resp.Kvs = keyValues(req, versions)
+	return resp
+}
+
+// arrange sorts and limits what was found. The response lacks its keys.
+func (f found) arrange(req *pb.RangeRequest) (*pb.RangeResponse, []*version) {
 	if order := sortOrders[req.SortTarget]; req.SortOrder == pb.RangeRequest_DESCEND {
 		slices.SortStableFunc(f.versions, func(a, b *version) int { return order(b, a) })
 	} else if req.SortTarget != pb.RangeRequest_KEY {
@@ -176,8 +214,12 @@ func (f found) response(req *pb.RangeRequest) *pb.RangeResponse {
 	if req.Limit > 0 && int64(len(f.versions)) > req.Limit {
 		f.versions, resp.More = f.versions[:req.Limit], true
 	}
-	resp.Kvs = make([]*mvccpb.KeyValue, len(f.versions))
-	for i, v := range f.versions {
+	return resp, f.versions
+}
+
+func keyValues(req *pb.RangeRequest, versions []*version) []*mvccpb.KeyValue {
+	kvs := make([]*mvccpb.KeyValue, len(versions))
+	for i, v := range versions {
 		kv := v.keyValue()
 		if req.KeysOnly {
 			kv.Value = nil
@@ -185,7 +227,7 @@ func (f found) response(req *pb.RangeRequest) *pb.RangeResponse {
 				kv.Lease = 0 // etcd answers these from its index, which has no leases.
 			}
 		}
-		resp.Kvs[i] = kv
+		kvs[i] = kv
 	}
-	return resp
+	return kvs
 }

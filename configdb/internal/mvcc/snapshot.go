@@ -21,6 +21,9 @@ import (
 // key order, and then history.
 const snapshotFormat = 2
 
+// LongestValue bounds the keys and values that a snapshot can hold.
+const LongestValue = 16 << 20
+
 // An image is the content of a snapshot.
 type image struct {
 	revision, compacted, imported int64
@@ -52,12 +55,11 @@ func (s *Store) capture() (im *image, gather, release func()) {
 		im.leases = append(im.leases, lease{Term: l.Term, ttl: l.ttl})
 	}
 	// While the pin holds, this part of history is not written to either.
-	past, history := s.pin(s.compacted), s.history[s.historyFrom(s.compacted):]
+	past, history := s.pin(s.compacted), s.history.from(s.history.index(s.compacted))
+	most := len(s.records) + s.history.length
 	return im, func() {
-		im.versions = slices.Collect(past.scan(span{end: unbounded}, im.compacted-1))
-		for _, c := range history {
-			im.versions = append(im.versions, c.version)
-		}
+		im.versions = slices.AppendSeq(make([]*version, 0, most), past.scan(span{end: unbounded}, im.compacted-1))
+		im.versions = slices.AppendSeq(im.versions, history)
 	}, past.release
 }
 
@@ -172,9 +174,8 @@ func (d *decoder) number() (n int64) {
 }
 
 func (d *decoder) bytes() []byte {
-	const longest = 16 << 20 // far beyond any request
 	n := d.number()
-	if d.err == nil && (n < 0 || n > longest) {
+	if d.err == nil && (n < 0 || n > LongestValue) {
 		d.err = errors.New("a string has an impossible length")
 	}
 	if d.err != nil || n == 0 {

@@ -17,8 +17,12 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// overhead is about what a version costs in memory beyond its key and value.
-const overhead = 128
+const (
+	// overhead is about what a version costs in memory beyond its key and value.
+	overhead = 128
+	// recordOverhead is about what a key costs besides: its record, and its place in the map and the tree.
+	recordOverhead = 160
+)
 
 // A Store is safe for concurrent use. Requests must be valid, and the values in
 // requests and responses are shared with the store: nobody may modify them.
@@ -45,9 +49,7 @@ type state struct {
 	records map[string]*record
 	ordered *btree.Map[string, *record]
 	// history holds every change after pruned, oldest first.
-	history []change
-	// spent is the cost of every change ever added to history.
-	spent int64
+	history history
 
 	leases leases
 
@@ -78,12 +80,6 @@ type version struct {
 	created, modified, count int64
 	lease                    int64
 	hash                     uint64
-}
-
-// A change costs the memory that pruning it frees: the version that it replaced.
-type change struct {
-	*version
-	spentBefore int64
 }
 
 // New returns an empty store, at revision 1.
@@ -117,7 +113,16 @@ func (s *Store) Stats() Stats {
 }
 
 func (s *state) stats() Stats {
-	return Stats{s.revision, s.compacted, s.liveKeys, int64(len(s.leases.byID)), s.liveBytes, s.costFrom(0)}
+	return Stats{s.revision, s.compacted, s.liveKeys, int64(len(s.leases.byID)), s.liveBytes + recordOverhead*s.liveKeys, s.history.costFrom(0)}
+}
+
+// Watches counts the watches.
+func (s *Store) Watches() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.watches.mu.Lock()
+	defer s.watches.mu.Unlock()
+	return s.watches.count
 }
 
 // Digest summarizes the revisions, the live keys and the leases, in constant
@@ -134,8 +139,7 @@ func (s *Store) Digest() uint64 {
 
 // add makes v the newest version of its key, and appends it to history.
 func (s *state) add(v *version) {
-	s.history = append(s.history, change{v, s.spent})
-	s.spent += overhead + s.install(v).size()
+	s.history.add(v, overhead+s.install(v).size())
 }
 
 // install makes v the newest version of its key, and returns the live one that it replaced.
@@ -171,19 +175,6 @@ func (s *state) recordOf(key []byte) *record {
 		s.ordered.Set(r.key, r)
 	}
 	return r
-}
-
-// historyFrom is the index of the first change at or after a revision.
-func (s *state) historyFrom(revision int64) int {
-	return sort.Search(len(s.history), func(i int) bool { return s.history[i].modified >= revision })
-}
-
-// costFrom is the cost of history from index i on.
-func (s *state) costFrom(i int) int64 {
-	if i == len(s.history) {
-		return 0
-	}
-	return s.spent - s.history[i].spentBefore
 }
 
 // after is the index of the first version newer than a revision.

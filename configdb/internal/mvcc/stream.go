@@ -10,10 +10,12 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
-// One poll stops at the first whole revision past either limit.
+// One poll stops at the first whole revision past either limit. An event counts as at
+// least leastEventBytes, so that a response has about a thousand, as etcd's do.
 const (
-	pollBytes    = 1 << 20
-	pollVersions = 4096
+	pollBytes       = 16 << 20
+	pollVersions    = 4096
+	leastEventBytes = pollBytes / 1000
 )
 
 // NoWatch is the ID in a response that is not about one watch.
@@ -195,7 +197,7 @@ func (s *state) read(w *watch, left *allowance) (events []*mvccpb.Event, reached
 			continue
 		}
 		event := &mvccpb.Event{Kv: v.keyValue()}
-		left.bytes -= v.size()
+		left.bytes -= max(v.size(), leastEventBytes)
 		if v.deletion() {
 			event.Type = mvccpb.Event_DELETE
 		}
@@ -213,11 +215,7 @@ func (s *state) read(w *watch, left *allowance) (events []*mvccpb.Event, reached
 func (s *state) changes(sp span, from int64) iter.Seq[*version] {
 	return func(yield func(*version) bool) {
 		if !sp.single() {
-			for _, c := range s.history[s.historyFrom(from):] {
-				if !yield(c.version) {
-					return
-				}
-			}
+			s.history.from(s.history.index(from))(yield)
 		} else if r := s.records[sp.key]; r != nil {
 			slices.Values(r.versions[r.after(from-1):])(yield)
 		}

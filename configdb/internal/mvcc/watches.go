@@ -48,7 +48,8 @@ type watches struct {
 	groups map[span]*group
 	ranges adt.IntervalTree // of the groups that are not single keys
 	// busy has the streams with watches that are not idle.
-	busy map[*Stream]struct{}
+	busy  map[*Stream]struct{}
+	count int64
 }
 
 func newWatches() watches {
@@ -71,10 +72,12 @@ func (ws *watches) join(w *watch, sp span) {
 		}
 	}
 	w.group.size++
+	ws.count++
 }
 
 func (ws *watches) leave(w *watch) {
 	g := w.group
+	ws.count--
 	if w.unsent == idle {
 		last := len(g.idle) - 1
 		g.idle[w.slot] = g.idle[last]

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -106,11 +107,38 @@ func (s *Store) Txn(req *pb.TxnRequest, answer bool) (*pb.TxnResponse, error) {
 	return w.txn(req)
 }
 
-// ReadTxn answers a transaction whose operations are all ranges.
+// ReadTxn answers a transaction whose operations are all ranges. Like [Store.Range], it
+// holds up writes for only a step at a time.
 func (s *Store) ReadTxn(req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return write{Store: s, answer: true}.txn(req)
+	longCompare := func(c *pb.Compare) bool { return !s.short(spanOf(c.Key, c.RangeEnd)) }
+	longRange := func(op *pb.RequestOp) bool {
+		return !s.short(spanOf(op.GetRequestRange().Key, op.GetRequestRange().RangeEnd))
+	}
+	if !slices.ContainsFunc(req.Compare, longCompare) && !slices.ContainsFunc(slices.Concat(req.Success, req.Failure), longRange) {
+		defer s.mu.RUnlock()
+		return readTxn(&s.state, s.stats(), req)
+	}
+	s.mu.RUnlock()
+
+	s.mu.Lock()
+	now, past := s.stats(), s.pin(s.compacted)
+	s.mu.Unlock()
+	defer past.release()
+	return readTxn(past, now, req)
+}
+
+func readTxn(in scanner, now Stats, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	b := branchOf(in, now.Revision, req)
+	resp := &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: now.Revision}, Succeeded: b.succeeded}
+	for _, op := range b.ops {
+		if err := now.checkRevision(op.GetRequestRange().Revision); err != nil {
+			return nil, err
+		}
+		found := find(in, now.Revision, op.GetRequestRange())
+		resp.Responses = append(resp.Responses, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: found}})
+	}
+	return resp, nil
 }
 
 func (w write) txn(req *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -134,13 +162,17 @@ type branch struct {
 	nested    []branch // one for each transaction in ops
 }
 
+func branchOf(in scanner, revision int64, req *pb.TxnRequest) branch {
+	if slices.ContainsFunc(req.Compare, func(c *pb.Compare) bool { return fails(c, in.scan(spanOf(c.Key, c.RangeEnd), revision)) }) {
+		return branch{ops: req.Failure}
+	}
+	return branch{succeeded: true, ops: req.Success}
+}
+
 // choose makes every comparison, nested ones too, before anything is written,
 // and checks the operations that will run.
 func (s *state) choose(req *pb.TxnRequest) (branch, error) {
-	b := branch{succeeded: true, ops: req.Success}
-	if slices.ContainsFunc(req.Compare, s.fails) {
-		b = branch{ops: req.Failure}
-	}
+	b := branchOf(s, s.revision, req)
 	for _, op := range b.ops {
 		var err error
 		switch op := op.Request.(type) {
@@ -166,7 +198,7 @@ func (w write) run(b branch) *pb.TxnResponse {
 		result := new(pb.ResponseOp)
 		switch op := op.Request.(type) {
 		case *pb.RequestOp_RequestRange:
-			result.Response = &pb.ResponseOp_ResponseRange{ResponseRange: w.find(op.RequestRange).response(op.RequestRange)}
+			result.Response = &pb.ResponseOp_ResponseRange{ResponseRange: find(&w.state, w.revision, op.RequestRange)}
 		case *pb.RequestOp_RequestPut:
 			result.Response = &pb.ResponseOp_ResponsePut{ResponsePut: w.put(op.RequestPut)}
 		case *pb.RequestOp_RequestDeleteRange:
@@ -194,11 +226,11 @@ func (w write) runSilently(b branch) {
 	}
 }
 
-// fails reports whether any key in c's span fails it. Where there is no key, its
+// fails reports whether any of the versions in c's span fails it. Where there is no key, its
 // numbers count as zero, and its value fails every comparison.
-func (s *state) fails(c *pb.Compare) bool {
+func fails(c *pb.Compare, versions iter.Seq[*version]) bool {
 	empty := true
-	for v := range s.scan(spanOf(c.Key, c.RangeEnd), s.revision) {
+	for v := range versions {
 		if empty = false; !v.satisfies(c) {
 			return true
 		}
