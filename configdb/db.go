@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -38,9 +39,13 @@ import (
 const (
 	DefaultHistoryBytes     = 256 << 20
 	DefaultQuotaBytes       = 8 << 30
+	DefaultMaxRequestBytes  = 3 << 19
 	DefaultProgressInterval = 5 * time.Second
 	DefaultLogTimeout       = 3 * time.Second
 )
+
+// LargestRequestBytes is the most that [Config.MaxRequestBytes] may be.
+const LargestRequestBytes = mvcc.LongestValue
 
 // Config configures one replica of the database.
 type Config struct {
@@ -55,6 +60,8 @@ type Config struct {
 	// QuotaBytes is about how much memory live keys and leases may take. Beyond it the
 	// replica refuses puts and new leases.
 	QuotaBytes int64
+	// MaxRequestBytes is the size of the largest write that the replica takes.
+	MaxRequestBytes int
 	// ClientURL, if set, is where clients reach this replica, and puts it on the list of members.
 	ClientURL string
 	// ProgressInterval is how often a quiet watch hears of progress, if it asks to.
@@ -71,7 +78,8 @@ type DB struct {
 	replica             *replica.Replica[result]
 	clusterID, memberID uint64
 	contact             atomic.Pointer[contact]
-	full                atomic.Bool
+	quota               quota
+	requests            requestMetrics
 	// large holds a value for each large request that is on its way.
 	large chan struct{}
 	local *clientv3.Client
@@ -87,16 +95,21 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	config.ProgressInterval = cmp.Or(config.ProgressInterval, DefaultProgressInterval)
 	config.QuotaBytes = cmp.Or(config.QuotaBytes, DefaultQuotaBytes)
 	config.LogTimeout = cmp.Or(config.LogTimeout, DefaultLogTimeout)
+	config.MaxRequestBytes = cmp.Or(config.MaxRequestBytes, DefaultMaxRequestBytes)
+	if config.MaxRequestBytes > LargestRequestBytes {
+		return nil, fmt.Errorf("a request can be at most %d MiB", LargestRequestBytes>>20)
+	}
 	db := &DB{config: config, store: mvcc.New(), clusterID: xxhash.Sum64String(config.Replica.Log.Name()), memberID: rand.Uint64() | 1}
 	if config.ClientURL != "" { // so that a replica which restarts takes its own place on the list
 		db.memberID = xxhash.Sum64String(config.ClientURL) | 1
 	}
+	db.quota.limit = config.QuotaBytes
 	db.large = make(chan struct{}, maxLarge)
 	db.contact.Store(newContact(true))
 
 	var background context.Context
 	background, db.stop = context.WithCancel(context.Background())
-	db.running.Go(func() { db.prune(background) }) // A long replay needs it too.
+	db.running.Go(func() { every(background, upkeepInterval, db.prune) }) // A long replay needs it too.
 	var err error
 	if db.replica, err = replica.Start(ctx, &machine{store: db.store}, config.Replica); err != nil {
 		db.stop()
@@ -142,8 +155,10 @@ func (db *DB) Status() replica.Status { return db.replica.Status() }
 // NewServer returns a gRPC server for etcd's API. It lets in whoever reaches it:
 // TLS and access control go in opts, as credentials and interceptors.
 func (db *DB) NewServer(opts ...grpc.ServerOption) *grpc.Server {
+	db.requests.init()
 	server := grpc.NewServer(append([]grpc.ServerOption{
-		grpc.MaxRecvMsgSize(2 << 20),
+		// A request that is only a little too large gets etcd's error rather than gRPC's.
+		grpc.MaxRecvMsgSize(db.config.MaxRequestBytes + 512<<10),
 		grpc.MaxSendMsgSize(math.MaxInt32),
 		// Without static windows, gRPC pings the client after every request to size them.
 		grpc.StaticStreamWindowSize(1 << 20),
@@ -152,6 +167,8 @@ func (db *DB) NewServer(opts ...grpc.ServerOption) *grpc.Server {
 		grpc.NumStreamWorkers(512),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.ChainUnaryInterceptor(db.requests.unary, db.requests.grpc.UnaryServerInterceptor()),
+		grpc.ChainStreamInterceptor(db.requests.stream, db.requests.grpc.StreamServerInterceptor()),
 	}, opts...)...)
 	pb.RegisterKVServer(server, kvServer{db: db})
 	pb.RegisterWatchServer(server, watchServer{db: db})
@@ -161,6 +178,7 @@ func (db *DB) NewServer(opts ...grpc.ServerOption) *grpc.Server {
 	v3lockpb.RegisterLockServer(server, v3lock.NewLockServer(db.local))
 	v3electionpb.RegisterElectionServer(server, v3election.NewElectionServer(db.local))
 	grpc_health_v1.RegisterHealthServer(server, healthServer{db: db})
+	db.requests.grpc.InitializeMetrics(server)
 	return server
 }
 
@@ -174,7 +192,9 @@ func (db *DB) sign(resp response) {
 }
 
 // sync makes the next look at the store linearizable.
-func (db *DB) sync(ctx context.Context) error { return etcdError(db.replica.Sync(ctx)) }
+func (db *DB) sync(ctx context.Context) error {
+	return db.withLog(ctx, 0, errTryAnother, db.replica.Sync)
+}
 
 // etcdError gives a failure of the replica the form that etcd's clients know.
 func etcdError(err error) error {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/switchyard-log/switchyard/internal/sleep"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -20,7 +21,22 @@ import (
 // nobody the wiser. So the replica keeps checking that it can reach the tail. When it
 // cannot, it behaves as an etcd member does that has no leader.
 
-var errCutOff = status.Error(codes.Unavailable, "this replica is cut off from the log")
+var (
+	errCutOff = status.Error(codes.Unavailable, "this replica is cut off from the log")
+	// errTryAnother refuses a call that has had no effect. etcd's Go client sends a write
+	// again, to its next endpoint, only after an error with exactly these words.
+	errTryAnother = status.Error(codes.Unavailable, "there is no connection available")
+)
+
+// refusalDelay is how long a replica that is cut off holds a call before it refuses it.
+// etcd's client tries a hundred times, so if every replica is cut off, a call still
+// outlasts an outage of twelve seconds.
+const refusalDelay = 100 * time.Millisecond
+
+// writeTimeout is how long a write that is under way may last once the replica is cut off,
+// from when it began. Nobody can tell its client whether to send it again, so it is worth
+// waiting for the log as long as etcd waits for a quorum.
+const writeTimeout = 7 * time.Second
 
 // A contact is a period in which the replica is in touch with the log, or one
 // LogTimeout in which it is not. Streams end when a period of the second kind begins.
@@ -28,10 +44,15 @@ var errCutOff = status.Error(codes.Unavailable, "this replica is cut off from th
 // clients that have nowhere else to go from reconnecting in a tight loop.
 type contact struct {
 	inTouch bool
-	ended   chan struct{}
+	// Context ends with the period.
+	context.Context
+	end context.CancelFunc
 }
 
-func newContact(inTouch bool) *contact { return &contact{inTouch, make(chan struct{})} }
+func newContact(inTouch bool) *contact {
+	ctx, end := context.WithCancel(context.Background())
+	return &contact{inTouch, ctx, end}
+}
 
 // probe counts a replica that is behind as in touch for as long as it makes progress:
 // to send its watchers away would only add to the others' load.
@@ -44,7 +65,7 @@ func (db *DB) probe(ctx context.Context) {
 		inTouch := attempt.Err() == nil || db.Status().Position > before
 		if old := db.contact.Load(); ctx.Err() == nil && !(inTouch && old.inTouch) {
 			db.contact.Store(newContact(inTouch))
-			close(old.ended)
+			old.end()
 		}
 	})
 }
@@ -55,6 +76,34 @@ func (db *DB) requireLeader(ctx context.Context) error {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil
+}
+
+// withLog runs a call that needs the log. Clients take their endpoints in turn, so a
+// replica that kept such calls while it is cut off would soon hold all of a client's
+// callers. It refuses new ones, and fails those under way with interrupted once they have
+// lasted for timeout.
+func (db *DB) withLog(ctx context.Context, timeout time.Duration, interrupted error, call func(context.Context) error) error {
+	contact := db.contact.Load()
+	if !contact.inTouch {
+		if !sleep.For(ctx, refusalDelay) {
+			return etcdError(ctx.Err())
+		}
+		if contact = db.contact.Load(); !contact.inTouch {
+			return errTryAnother
+		}
+	}
+	bounded, cancel := context.WithCancel(ctx)
+	defer cancel()
+	deadline := time.Now().Add(timeout)
+	defer context.AfterFunc(contact, func() {
+		sleep.For(bounded, time.Until(deadline))
+		cancel()
+	})()
+	err := call(bounded)
+	if err != nil && ctx.Err() == nil && bounded.Err() != nil {
+		return interrupted
+	}
+	return etcdError(err)
 }
 
 // unhealthy says why clients should go to another replica, in words that anyone may

@@ -101,3 +101,36 @@ func TestACutOffReplicaHasNoLeader(t *testing.T) {
 	resp = <-c.Watch(strict, "role", clientv3.WithRev(put.Header.Revision+1))
 	require.Equal(t, "nobody", string(resp.Events[0].Kv.Value))
 }
+
+// kube-apiserver takes its endpoints in turn, and asks for a leader only on its watches. A
+// replica that kept its calls while it was cut off made a third of them hang for a minute.
+func TestCallsLeaveAReplicaThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	ctx, cluster, link := testContext(t), switchyardtest.Start(t), new(cable)
+	log := newLog(t, cluster.Client())
+	healthy := serve(t, log, configdb.Config{LogTimeout: patience})
+	endpoint := serve(t, cluster.Client(link.option()).Log(log.Name()), configdb.Config{LogTimeout: time.Second})
+	alone := connect(t, endpoint)
+
+	link.Lock()
+	mend := sync.OnceFunc(link.Unlock)
+	defer mend()
+	_, err := pb.NewKVClient(alone.ActiveConnection()).Put(ctx, &pb.PutRequest{Key: []byte("under way")})
+	require.Equal(t, codes.Unavailable, status.Code(err), err)
+	awaitHealth(t, alone, grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+
+	both := connect(t, endpoint)
+	both.SetEndpoints(endpoint, healthy)
+	const puts = 6
+	for version := range int64(puts) {
+		must(both.Put(ctx, "k", "v"))(t)
+		require.Equal(t, version+1, must(both.Get(ctx, "k"))(t).Kvs[0].Version)
+	}
+	mend()
+	awaitHealth(t, alone, grpc_health_v1.HealthCheckResponse_SERVING)
+	require.Eventually(t, func() bool {
+		_, err := alone.Put(ctx, "behind all that was refused", "")
+		return err == nil
+	}, patience, time.Millisecond)
+	require.EqualValues(t, puts, must(alone.Get(ctx, "k"))(t).Kvs[0].Version, "a refused put is never applied")
+}

@@ -11,8 +11,6 @@ import (
 	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	etcdgateway "go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"go.etcd.io/etcd/api/v3/version"
@@ -34,7 +32,7 @@ func (db *DB) NewHandler(opts ...grpc.ServerOption) (http.Handler, error) {
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/v3/", http.MaxBytesHandler(gateway, 4*maxRequestBytes))
+	mux.Handle("/v3/", http.MaxBytesHandler(gateway, 4*int64(max(db.config.MaxRequestBytes, DefaultMaxRequestBytes))))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(db.newMetrics(), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: storageVersion, Storage: storageVersion})
@@ -88,27 +86,4 @@ func (db *DB) newGateway(opts []grpc.ServerOption) (http.Handler, error) {
 		err = errors.Join(err, register(context.Background(), gateway, conn))
 	}
 	return gateway, err
-}
-
-// newMetrics uses etcd's names where they mean the same, so that its alerts carry over.
-func (db *DB) newMetrics() *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	gauge := func(name, help string, value func() int64) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) }))
-	}
-	flag := func(name, help string, set func() bool) {
-		gauge(name, help, func() int64 { return map[bool]int64{true: 1}[set()] })
-	}
-	flag("etcd_server_has_leader", "Whether the replica reaches the log.", func() bool { return db.contact.Load().inTouch })
-	gauge("etcd_server_quota_backend_bytes", "The quota on live data.", func() int64 { return db.config.QuotaBytes })
-	gauge("etcd_mvcc_db_total_size_in_bytes", "The memory of live data and history.", func() int64 { return db.liveBytes() + db.store.Stats().HistoryBytes })
-	gauge("etcd_mvcc_db_total_size_in_use_in_bytes", "The memory of live data, which the quota limits.", db.liveBytes)
-	gauge("etcd_debugging_mvcc_keys_total", "The live keys.", func() int64 { return db.store.Stats().Keys })
-	gauge("etcd_debugging_mvcc_current_revision", "The store's revision.", func() int64 { return db.store.Stats().Revision })
-	gauge("etcd_debugging_mvcc_compact_revision", "The revision of the last compaction.", func() int64 { return max(0, db.store.Stats().Compacted) })
-	gauge("switchyard_db_position", "The first position of the log that the replica has not applied.", func() int64 { return int64(db.Status().Position) })
-	flag("switchyard_db_serving", "Whether the replica passes its health check.", func() bool { return db.unhealthy() == "" })
-	flag("switchyard_db_disputed", "Whether the replica is tied or outvoted.", func() bool { return db.Status().Disputed })
-	return registry
 }

@@ -1,12 +1,12 @@
 package configdb
 
 import (
-	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 type kvServer struct {
@@ -23,25 +23,30 @@ func (s kvServer) Range(ctx context.Context, req *pb.RangeRequest) (*pb.RangeRes
 
 // RangeStream sends what Range would, in pieces. The last has the header and the count.
 func (s kvServer) RangeStream(req *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
-	resp, err := s.Range(stream.Context(), req)
+	if err := checkRange(req); err != nil {
+		return err
+	}
+	var pieces iter.Seq[[]*mvccpb.KeyValue]
+	last, err := read(stream.Context(), s.db, req.Serializable, func() (resp *pb.RangeResponse, err error) {
+		resp, pieces, err = s.db.store.RangeInPieces(req, fragmentBytes)
+		return resp, err
+	})
 	if err != nil {
 		return err
 	}
-	from, size := 0, 0
-	for i, kv := range resp.Kvs {
-		if size += proto.Size(kv); size > fragmentBytes && i > from {
-			if err := stream.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: resp.Kvs[from:i]}}); err != nil {
+	for piece := range pieces {
+		if last.Kvs != nil {
+			if err := stream.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: last.Kvs}}); err != nil {
 				return err
 			}
-			from, size = i, proto.Size(kv)
 		}
+		last.Kvs = piece
 	}
-	resp.Kvs = resp.Kvs[from:]
-	return stream.Send(&pb.RangeStreamResponse{RangeResponse: resp})
+	return stream.Send(&pb.RangeStreamResponse{RangeResponse: last})
 }
 
 func (s kvServer) Put(ctx context.Context, req *pb.PutRequest) (*pb.PutResponse, error) {
-	if err := cmp.Or(checkPut(req), s.db.checkQuota()); err != nil {
+	if err := checkPut(req); err != nil {
 		return nil, err
 	}
 	return propose[*pb.PutResponse](ctx, s.db, opPut, req)
@@ -56,9 +61,6 @@ func (s kvServer) DeleteRange(ctx context.Context, req *pb.DeleteRangeRequest) (
 
 func (s kvServer) Txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if err := checkTxn(req); err != nil {
-		return nil, err
-	}
-	if err := s.db.checkQuota(); err != nil && mayPut(req) {
 		return nil, err
 	}
 	serializable := true

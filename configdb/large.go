@@ -22,8 +22,7 @@ import (
 //
 // Each number has 8 bytes.
 const (
-	maxRequestBytes = 3 << 19
-	partBytes       = replica.MaxCommand - 1 - 16
+	partBytes = replica.MaxCommand - 1 - 16
 	// maxLarge is how many large requests one replica has on their way. The store keeps
 	// the parts of 64, and one that is pushed out fails without having run.
 	maxLarge = 4

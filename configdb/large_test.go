@@ -66,19 +66,39 @@ func TestLargeRequestsAreAtomicOnEveryReplica(t *testing.T) {
 	}
 }
 
+func TestTheLargestRequestIsEachReplicasOwnSetting(t *testing.T) {
+	t.Parallel()
+	ctx, log, value := testContext(t), newLog(t, startCluster(t)), strings.Repeat("x", 3<<20)
+	roomy, strict := connect(t, serve(t, log, configdb.Config{MaxRequestBytes: 4 << 20})), connect(t, serve(t, log, configdb.Config{MaxRequestBytes: 100}))
+	must(roomy.Put(ctx, "k", value))(t)
+	require.True(t, value == string(must(strict.Get(ctx, "k"))(t).Kvs[0].Value))
+	_, err := strict.Put(ctx, "k", value[:100])
+	require.ErrorIs(t, err, rpctypes.ErrRequestTooLarge)
+}
+
 func TestAFullDatabaseRefusesPutsUntilSomethingIsDeleted(t *testing.T) {
 	t.Parallel()
 	ctx, c := testContext(t), connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{QuotaBytes: 100 << 10}))
-	must(c.Put(ctx, "large", strings.Repeat("x", 100<<10)))(t)
-	require.Eventually(t, func() bool { return len(must(c.AlarmList(ctx))(t).Alarms) == 1 }, patience, time.Millisecond)
-	_, err := c.Put(ctx, "k", "v")
+	_, err := c.Put(ctx, "large", strings.Repeat("x", 100<<10))
+	require.ErrorIs(t, err, rpctypes.ErrNoSpace, "a request counts towards the quota before it is applied")
+	require.Len(t, must(c.AlarmList(ctx))(t).Alarms, 1)
+	// With what an empty database and a key take, this fills it.
+	must(c.Put(ctx, "large", strings.Repeat("x", 96<<10-100)))(t)
+	require.Eventually(t, func() bool {
+		_, err = c.Put(ctx, "k", "v")
+		return err != nil
+	}, patience, time.Millisecond)
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 	_, err = c.Txn(ctx).Else(clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("k", "v")}, nil)).Commit()
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 	_, err = c.Grant(ctx, 60)
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 
-	must(c.Txn(ctx).Then(clientv3.OpGet("large"), clientv3.OpDelete("large")).Commit())(t)
+	// These are the steps of etcd's runbook for NOSPACE.
+	deleted := must(c.Txn(ctx).Then(clientv3.OpGet("large"), clientv3.OpDelete("large")).Commit())(t)
+	must(c.Compact(ctx, deleted.Header.Revision))(t)
+	must(c.Defragment(ctx, c.Endpoints()[0]))(t)
+	must(c.AlarmDisarm(ctx, &clientv3.AlarmMember{MemberID: deleted.Header.MemberId, Alarm: pb.AlarmType_NOSPACE}))(t)
 	require.Eventually(t, func() bool { return len(must(c.AlarmList(ctx))(t).Alarms) == 0 }, patience, time.Millisecond)
 	must(c.Put(ctx, "k", "v"))(t)
 }

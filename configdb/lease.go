@@ -31,9 +31,6 @@ func (s leaseServer) LeaseGrant(ctx context.Context, req *pb.LeaseGrantRequest) 
 	if req.TTL > maxTTL {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
-	if err := s.db.checkQuota(); err != nil {
-		return nil, err
-	}
 	grant := &pb.LeaseGrantRequest{ID: req.ID, TTL: max(req.TTL, minTTL)}
 	if grant.ID == 0 {
 		grant.ID = 1 + rand.Int64N(math.MaxInt64)
@@ -68,7 +65,7 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 				defer close(this)
 				resp, err := propose[*pb.LeaseKeepAliveResponse](ctx, s.db, opRenew, req)
 				if <-previous; err != nil {
-					return err
+					return cmp.Or(s.db.requireLeader(ctx), err)
 				}
 				return stream.Send(resp)
 			})
@@ -80,7 +77,7 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 			return err
 		case <-ctx.Done():
 			return renewals.Wait()
-		case <-contact.ended:
+		case <-contact.Done():
 			if contact = s.db.contact.Load(); !contact.inTouch {
 				abandon()
 				renewals.Wait()

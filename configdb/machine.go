@@ -2,6 +2,7 @@ package configdb
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -178,20 +179,23 @@ func propose[Response response](ctx context.Context, db *DB, op op, req proto.Me
 	if *command, err = (proto.MarshalOptions{}).MarshalAppend(append((*command)[:0], byte(op)), req); err != nil {
 		return resp, err
 	}
-	var result result
 	switch size := len(*command); {
-	case size > maxRequestBytes:
+	case size > db.config.MaxRequestBytes:
 		return resp, rpctypes.ErrGRPCRequestTooLarge
-	case size > replica.MaxCommand:
-		result, err = db.proposeLarge(ctx, bytes.NewReader(*command))
-	default:
-		result, err = db.replica.Propose(ctx, *command)
+	case grows(req) && !db.quota.admit(int64(size)):
+		return resp, rpctypes.ErrGRPCNoSpace
 	}
-	if err != nil {
-		return resp, etcdError(err)
-	}
-	if result.err != nil {
-		return resp, result.err
+	var result result
+	err = db.withLog(ctx, writeTimeout, rpctypes.ErrGRPCTimeoutDueToConnectionLost, func(ctx context.Context) (err error) {
+		if len(*command) > replica.MaxCommand {
+			result, err = db.proposeLarge(ctx, bytes.NewReader(*command))
+		} else {
+			result, err = db.replica.Propose(ctx, *command)
+		}
+		return err
+	})
+	if err = cmp.Or(err, result.err); err != nil {
+		return resp, err
 	}
 	db.sign(result.response)
 	return result.response.(Response), nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,8 +21,16 @@ func (db *DB) header() *pb.ResponseHeader {
 	return &pb.ResponseHeader{ClusterId: db.clusterID, MemberId: db.memberID, RaftTerm: 1, Revision: db.store.Stats().Revision}
 }
 
-// Status calls every replica that reaches the log the leader, since each takes writes,
-// and gives its position in the log as the Raft index.
+// leader is the first of the members. It has no part to play, but etcd's tools expect
+// all the members that reach the log to name the same one.
+func (db *DB) leader() uint64 {
+	if members := db.store.Members(); len(members) > 0 {
+		return members[0].ID
+	}
+	return db.memberID
+}
+
+// Status gives the replica's position in the log as the Raft index.
 func (s maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	live, status := s.db.liveBytes(), s.db.Status()
 	resp := &pb.StatusResponse{
@@ -31,7 +40,7 @@ func (s maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.Statu
 		DbSizeInUse:      live,
 		DbSizeQuota:      s.db.config.QuotaBytes,
 		StorageVersion:   storageVersion,
-		Leader:           s.db.memberID,
+		Leader:           s.db.leader(),
 		RaftTerm:         1,
 		RaftIndex:        status.Position,
 		RaftAppliedIndex: status.Position,
@@ -51,18 +60,32 @@ func (s maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.Statu
 // Alarm lists NOSPACE while the quota is reached, and CORRUPT while this replica's state
 // is disputed. A replica that has outvoted another raises none, since an alarm fails
 // etcdctl's health check.
+//
+// Both end by themselves. etcd's runbooks disarm them all the same, so that succeeds, and
+// an alarm whose cause is still there stays.
 func (s maintenanceServer) Alarm(ctx context.Context, req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
-	if req.Action != pb.AlarmRequest_GET {
-		return s.UnimplementedMaintenanceServer.Alarm(ctx, req)
-	}
 	resp := &pb.AlarmResponse{Header: s.db.header()}
+	switch req.Action {
+	case pb.AlarmRequest_ACTIVATE:
+		return s.UnimplementedMaintenanceServer.Alarm(ctx, req)
+	case pb.AlarmRequest_DEACTIVATE:
+		return resp, nil
+	}
 	if s.db.Status().Disputed {
 		resp.Alarms = []*pb.AlarmMember{{MemberID: s.db.memberID, Alarm: pb.AlarmType_CORRUPT}}
 	}
-	if s.db.full.Load() {
+	if s.db.quota.alarmed() {
 		resp.Alarms = append(resp.Alarms, &pb.AlarmMember{MemberID: s.db.memberID, Alarm: pb.AlarmType_NOSPACE})
 	}
 	return resp, nil
+}
+
+// Defragment gives the memory of compacted history back to the operating system now,
+// which would otherwise happen within minutes. Requests go on meanwhile.
+func (s maintenanceServer) Defragment(context.Context, *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	s.db.prune()
+	debug.FreeOSMemory()
+	return &pb.DefragmentResponse{Header: s.db.header()}, nil
 }
 
 // Hash gives the low half of the replica's rolling checksum.

@@ -37,7 +37,7 @@ func TestReplicasJoinAndLeaveTheListOfMembers(t *testing.T) {
 		return ids
 	}
 	ids := await("http://b:2379", "http://a:2379")
-	require.Equal(t, ids["http://a:2379"], must(c.Status(ctx, c.Endpoints()[0]))(t).Leader)
+	require.Equal(t, min(ids["http://a:2379"], ids["http://b:2379"]), must(c.Status(ctx, c.Endpoints()[0]))(t).Leader)
 	require.Len(t, must(c.MemberRemove(ctx, ids["http://a:2379"]))(t).Members, 1)
 	await("http://a:2379", "http://b:2379") // It is alive, so it comes back.
 	b.Close()
@@ -78,7 +78,7 @@ func TestTheLockAndElectionServices(t *testing.T) {
 func TestHTTP(t *testing.T) {
 	t.Parallel()
 	cluster, link := switchyardtest.Start(t), new(cable)
-	db, _ := serveDB(t, newLog(t, cluster.Client(link.option())), configdb.Config{LogTimeout: time.Second, ClientURL: "http://a:2379"})
+	db, _ := serveDB(t, newLog(t, cluster.Client(link.option())), configdb.Config{LogTimeout: 5 * time.Second, ClientURL: "http://a:2379"})
 	server := httptest.NewServer(must(db.NewHandler())(t))
 	defer server.Close()
 	open := func(path, body string) *http.Response {
@@ -106,8 +106,11 @@ func TestHTTP(t *testing.T) {
 	require.Contains(t, call("/v3/kv/put", `{"key": "aw==", "lease": 8}`), "requestedleasenotfound")
 	require.True(t, events.Scan())
 	require.Contains(t, events.Text(), "dg==")
+	metrics := call("/metrics", "")
+	require.Contains(t, metrics, "etcd_debugging_mvcc_keys_total1")
+	require.Contains(t, metrics, "etcd_debugging_mvcc_watcher_total1")
+	require.Contains(t, metrics, `grpc_server_handled_total{grpc_code="NotFound",grpc_method="Put",grpc_service="etcdserverpb.KV",grpc_type="unary"}1`)
 	watch.Body.Close()
-	require.Contains(t, call("/metrics", ""), "etcd_debugging_mvcc_keys_total1")
 	await("/health", `200 {"health":"true"`)
 	await("/readyz", "200")
 

@@ -37,9 +37,7 @@ func every(ctx context.Context, interval time.Duration, f func()) {
 }
 
 // prune frees compacted history, but lends slow watches half as much again.
-func (db *DB) prune(ctx context.Context) {
-	every(ctx, upkeepInterval, func() { db.store.Prune(db.config.HistoryBytes * 3 / 2) })
-}
+func (db *DB) prune() { db.store.Prune(db.config.HistoryBytes * 3 / 2) }
 
 // compact keeps history within its budget, but for what is younger than HistoryAge.
 // That is kept too, as long as history is no larger than the quota.

@@ -74,7 +74,7 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 			err = rpctypes.ErrGRPCWatchCanceled
 		case <-ss.trust.Done():
 			err = ss.doubt()
-		case <-contact.ended:
+		case <-contact.Done():
 			// etcd's clients resume a watch elsewhere after any other error than "no leader".
 			if contact = s.db.contact.Load(); !contact.inTouch {
 				err = cmp.Or(s.db.requireLeader(client.Context()), errCutOff)

@@ -32,7 +32,8 @@ var DatabaseRules = map[string]Need{
 	"/etcdserverpb.Maintenance/Hash":   DBRead,
 	"/etcdserverpb.Maintenance/HashKV": DBRead,
 
-	"/etcdserverpb.Maintenance/Snapshot": DBAdmin,
+	"/etcdserverpb.Maintenance/Snapshot":   DBAdmin,
+	"/etcdserverpb.Maintenance/Defragment": DBAdmin,
 
 	"/etcdserverpb.Cluster/MemberList":   DBRead,
 	"/etcdserverpb.Cluster/MemberRemove": DBAdmin,
