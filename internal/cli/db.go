@@ -23,6 +23,7 @@ import (
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/access"
 	"github.com/switchyard-log/switchyard/internal/certs"
+	"github.com/switchyard-log/switchyard/internal/heap"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -30,13 +31,13 @@ type dbFlags struct {
 	*clientFlags
 	log, dir, listen, snapshots, certs, advertise     string
 	clientGrants                                      []string
-	history, quota, snapshotEvery                     byteSize
+	history, quota, snapshotEvery, maxRequest         byteSize
 	insecure, single                                  bool
 	historyAge, checkEvery, recoveryDelay, logTimeout time.Duration
 }
 
 func newDBCommand() *cobra.Command {
-	f := dbFlags{history: configdb.DefaultHistoryBytes, quota: configdb.DefaultQuotaBytes}
+	f := dbFlags{history: configdb.DefaultHistoryBytes, quota: configdb.DefaultQuotaBytes, maxRequest: configdb.DefaultMaxRequestBytes}
 	cmd := &cobra.Command{
 		Use:   "db",
 		Short: "Run one replica of the config database, which speaks etcd's v3 API",
@@ -69,6 +70,7 @@ client certificate instead: see --client-grant.`,
 	cmd.Flags().Var(&f.history, "history", "the `size` of the past revisions to keep")
 	cmd.Flags().DurationVar(&f.historyAge, "history-age", 0, "how long to keep past revisions even beyond --history, as long as they fit --quota")
 	cmd.Flags().Var(&f.quota, "quota", "the `size` of the live data beyond which puts are refused")
+	cmd.Flags().Var(&f.maxRequest, "max-request", "the `size` of the largest write, up to 16MiB")
 	cmd.Flags().StringVar(&f.advertise, "advertise", "", "the `host:port` that the list of members gives for this replica (default: --listen, with this machine's name for a wildcard)")
 	cmd.Flags().StringSliceVar(&f.clientGrants, "client-grant", nil, "let in the client certificate with a common name, as `NAME=db-read`, db-write or db-admin")
 	cmd.Flags().BoolVar(&f.single, "single-replica", false, "this is the only replica: write snapshots and trim with no other to confirm its state")
@@ -127,6 +129,7 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 		}
 		gate.Certified = certified
 	}
+	heap.Keep(ctx, dbHeap)
 	db, err := configdb.Start(ctx, config)
 	if err != nil {
 		return f.advise(err)
@@ -234,7 +237,7 @@ func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *c
 func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {
 	host, _ := os.Hostname()
 	config.HistoryBytes, config.LogTimeout = int64(f.history), f.logTimeout
-	config.HistoryAge, config.QuotaBytes = f.historyAge, int64(f.quota)
+	config.HistoryAge, config.QuotaBytes, config.MaxRequestBytes = f.historyAge, int64(f.quota), int(f.maxRequest)
 	if config.ClientURL, err = f.clientURL(host); err != nil {
 		return config, err
 	}

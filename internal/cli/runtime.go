@@ -13,6 +13,10 @@ import (
 // whose queues are all full, with what lies outside its heap, within 512 MiB.
 var nodeHeap = heap.Bounds{Floor: 256 << 20, Ceiling: 320 << 20, Percent: 100}
 
+// A database's heap is mostly its data. Left to double between collections, 16 GB of
+// keys and values would take over 40 GB, so a large heap grows by only a quarter.
+var dbHeap = heap.Bounds{Floor: 256 << 20, Ceiling: 4 << 30, Percent: 100}
+
 // nodeMemoryLimit leaves room within 1 GiB for what the runtime does not manage: the program,
 // the buffers for large writes, and etcd's mapped files. Package overload keeps clients within it.
 const nodeMemoryLimit = 864 << 20
