@@ -2,7 +2,7 @@ TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD   := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 
-.PHONY: build release demo test python lint unit sim planted fuzz spec bench kestrel kubernetes-tests compare-etcd generate tidy clean
+.PHONY: build release demo test python lint unit sim planted fuzz spec bench kestrel kubernetes kubernetes-tests etcd-tests db-capacity compare-etcd generate tidy clean
 
 build: ## Build bin/switchyard.
 	$(BUILD) -o bin/switchyard ./cmd/switchyard
@@ -83,8 +83,17 @@ bench: build ## Measure every case, into out/ with plots and a table. Try ARGS='
 kestrel: build ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
 	go run ./internal/kestrel story $(ARGS)
 
+kubernetes: build ## Run a real API server through faults, on the config database and on etcd.
+	go run ./internal/kestrel kubernetes "$$(go -C tools/kube-apiserver tool -n kube-apiserver)" "$$(go -C tools/etcd tool -n server)" $(ARGS)
+
 kubernetes-tests: build ## Run Kubernetes' own tests of its storage against the config database. Try ARGS=-v.
 	tools/kubernetes/check.sh $(ARGS)
+
+etcd-tests: build ## Run etcd's own tests of its Go client against the config database. Try ARGS=-v.
+	tools/etcd/clienttests/check.sh $(ARGS)
+
+db-capacity: build ## Fill one replica of the config database with 16 GB, and measure it. Try ARGS='--scale 0.1'.
+	go run ./internal/kestrel capacity $(ARGS)
 
 compare-etcd: build ## Measure the config database beside a three-member etcd.
 	go run ./internal/kestrel compare "$$(go -C tools/etcd tool -n server)" $(ARGS)

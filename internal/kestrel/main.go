@@ -1,8 +1,10 @@
 // Command kestrel puts the config database under load.
 //
-//	kestrel story     a company's worst day, checked and plotted (make kestrel)
-//	kestrel compare   the database beside a three-member etcd (make compare-etcd)
-//	kestrel load      the story's clients alone, for replicas on other machines
+//	kestrel story       a company's worst day, checked and plotted (make kestrel)
+//	kestrel compare     the database beside a three-member etcd (make compare-etcd)
+//	kestrel kubernetes  an API server on each of the two, through faults (make kubernetes)
+//	kestrel capacity    one replica with 16 GB (make db-capacity)
+//	kestrel load        the story's clients alone, for replicas on other machines
 //
 // The load comes from copies of this program, since one process cannot hold enough
 // connections. They speak only etcd's API.
@@ -50,6 +52,9 @@ func main() {
 	compare := &cobra.Command{Use: "compare ETCD", Short: "Compare with the given etcd binary", Args: cobra.ExactArgs(1), RunE: func(_ *cobra.Command, args []string) error {
 		return runComparison(ctx, s, args[0])
 	}}
+	kubernetes := &cobra.Command{Use: "kubernetes APISERVER ETCD", Short: "Run the given kube-apiserver on the database and on etcd", Args: cobra.ExactArgs(2), RunE: func(_ *cobra.Command, args []string) error {
+		return runKubernetes(ctx, s, args[0], args[1])
+	}}
 	worker := &cobra.Command{Use: "worker", Hidden: true, RunE: func(*cobra.Command, []string) error { return serveWorker() }}
 	load := newLoadCommand(ctx, &s)
 	for _, cmd := range []*cobra.Command{story, load} {
@@ -57,7 +62,7 @@ func main() {
 		// With one to a request, the full size needs more than one machine.
 		cmd.Flags().IntVar(&s.batch, "batch", 10, "how many puts go in one request, up to 128")
 	}
-	root.AddCommand(story, compare, load, worker)
+	root.AddCommand(story, compare, kubernetes, newCapacityCommand(ctx, &s), load, worker)
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "kestrel:", err)
 		os.Exit(1)

@@ -40,7 +40,7 @@ func (s Sample) findings() string {
 func (s *story) report(failure error) error {
 	var (
 		whole, peak stretch
-		rows        = []string{"Chapter\tSeconds\tPuts/s\tPut wait\tVisible on all\tReads/s\tRead wait\tEvents/s\tCores: nodes, replicas, load"}
+		rows        = []string{"Chapter\tSeconds\tPuts/s\tPut wait\tVisible on all\tReads/s\tRead wait\tEvents/s\tEvent lag\tCores: nodes, replicas, load"}
 	)
 	for _, c := range s.timeline.chapters {
 		if whole.extend(c); c.title == "" {
@@ -50,8 +50,8 @@ func (s *story) report(failure error) error {
 			peak = c
 		}
 		seconds := c.to - c.from
-		rows = append(rows, fmt.Sprintf("%s\t%.1f\t%.0f\t%s\t%s\t%.0f\t%s\t%.0f\t%.1f, %.1f, %.1f",
-			c.title, seconds, c.perSecond(c.Puts.count()), c.Puts, c.Probes, c.perSecond(c.Reads.count()), c.Reads, c.perSecond(c.Events),
+		rows = append(rows, fmt.Sprintf("%s\t%.1f\t%.0f\t%s\t%s\t%.0f\t%s\t%.0f\t%s\t%.1f, %.1f, %.1f",
+			c.title, seconds, c.perSecond(c.Puts.count()), c.Puts, c.Probes, c.perSecond(c.Reads.count()), c.Reads, c.perSecond(c.Events), c.EventLags,
 			c.nodeTime/seconds, c.replicaTime/seconds, c.loadTime/seconds))
 	}
 	checksums := slices.Compact(slices.Sorted(slices.Values(s.checksums)))

@@ -13,7 +13,9 @@ type Sample struct {
 	// The waits of puts and of linearizable reads, from when each was due. A probe's
 	// wait is from its put until every replica has sent the event.
 	Puts, Reads, Probes Waits
-	Events              int64
+	// EventLags are from when a put was sent until a service's watch had it.
+	EventLags Waits
+	Events    int64
 	// Shed counts the puts and reads that were due, and dropped because too many were waiting.
 	Shed int64
 	// Moves counts the watches that went to another replica. Compacted counts those
@@ -28,6 +30,7 @@ func (s *Sample) add(other Sample) {
 	s.Puts.add(other.Puts)
 	s.Reads.add(other.Reads)
 	s.Probes.add(other.Probes)
+	s.EventLags.add(other.EventLags)
 	s.Events += other.Events
 	s.Shed += other.Shed
 	s.Moves += other.Moves
@@ -58,6 +61,10 @@ func (w *Waits) UnmarshalBinary(encoded []byte) (err error) {
 	return err
 }
 
+func (w *Waits) record(wait time.Duration, count int) {
+	w.histogram().RecordValues(min(wait, longestWait).Microseconds(), int64(count))
+}
+
 func (w *Waits) add(other Waits) {
 	if other.h != nil {
 		w.histogram().Merge(other.h)
@@ -83,10 +90,10 @@ type meter struct {
 
 // since records, in one of the sample's Waits, count requests that were due then.
 func (m *meter) since(waits *Waits, due time.Time, count int) {
-	wait := min(time.Since(due), longestWait)
+	wait := time.Since(due)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	waits.histogram().RecordValues(wait.Microseconds(), int64(count))
+	waits.record(wait, count)
 }
 
 func (m *meter) add(s Sample) {

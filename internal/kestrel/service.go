@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -90,6 +91,9 @@ func (s *service) follow(stream pb.Watch_WatchClient) {
 				s.missed("got version %d after %d", event.Kv.Version, last)
 			}
 			s.saw(s.key, event.Kv.ModRevision)
+			if value := event.Kv.Value; len(value) == valueBytes {
+				s.meter.since(&s.meter.sample.EventLags, time.UnixMicro(int64(binary.LittleEndian.Uint64(value))), 1)
+			}
 		}
 		s.revision = resp.Header.Revision
 		s.meter.add(Sample{Events: int64(len(resp.Events))})

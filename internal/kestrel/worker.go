@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,12 +93,20 @@ func dial(endpoint string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 	)...)
 }
 
+// keyOf scatters consecutive numbers over the keys.
+func keyOf(i int) []byte { return fmt.Appendf(nil, "/config/%08x", uint32(i)*2654435761) }
+
+func randomValue() []byte {
+	value := make([]byte, valueBytes)
+	rand.NewChaCha8([32]byte{}).Read(value)
+	return value
+}
+
 // Start returns once every service is watching.
 func (w *Worker) Start(job Job, _ *bool) error {
-	w.job, w.value, w.modified = job, make([]byte, valueBytes), make([]atomic.Int64, job.Keys)
-	rand.NewChaCha8([32]byte{}).Read(w.value)
+	w.job, w.value, w.modified = job, randomValue(), make([]atomic.Int64, job.Keys)
 	for i := range job.Keys {
-		w.keys = append(w.keys, fmt.Appendf(nil, "/config/%08x", uint32(i)*2654435761))
+		w.keys = append(w.keys, keyOf(i))
 	}
 	for _, endpoint := range job.Endpoints {
 		conn, err := dial(endpoint)
@@ -162,9 +172,11 @@ func (w *Worker) persist(request func(*grpc.ClientConn) error) {
 
 func (w *Worker) put(due time.Time) {
 	first := rand.N(len(w.keys) - w.job.Batch + 1)
+	value := slices.Clone(w.value) // It begins with the time, for the watches.
+	binary.LittleEndian.PutUint64(value, uint64(time.Now().UnixMicro()))
 	var ops []*pb.RequestOp
 	for _, key := range w.keys[first:][:w.job.Batch] {
-		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: w.value}}})
+		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}})
 	}
 	var resp interface{ GetHeader() *pb.ResponseHeader }
 	w.persist(func(conn *grpc.ClientConn) (err error) {
