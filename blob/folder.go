@@ -19,9 +19,9 @@ const (
 	// abandonedAfter is how long an unfinished file may lie untouched. Removing
 	// one too early only fails its Put.
 	abandonedAfter = time.Hour
-	// syncEvery bounds the dirty pages of a Put, so that no one sync holds the
-	// disk against a log that shares it.
-	syncEvery = 8 << 20
+	// pieceBytes bounds the dirty pages of a Put. An fsync of a log that shares the disk
+	// waits behind about that much.
+	pieceBytes = 1 << 20
 )
 
 // A Folder is a [Store] in the directory at that path.
@@ -57,12 +57,15 @@ func (f Folder) Put(ctx context.Context, name string, r io.Reader) error {
 }
 
 func fill(ctx context.Context, file *os.File, r io.Reader) error {
-	for ctx.Err() == nil {
-		n, err := io.Copy(file, io.LimitReader(r, syncEvery))
-		if err == nil {
-			err = file.Sync()
+	for offset := int64(0); ctx.Err() == nil; offset += pieceBytes {
+		n, err := io.Copy(file, io.LimitReader(r, pieceBytes))
+		if err != nil {
+			return err
 		}
-		if err != nil || n < syncEvery {
+		if n < pieceBytes {
+			return file.Sync()
+		}
+		if err := writeBack(file, offset, n); err != nil {
 			return err
 		}
 	}
