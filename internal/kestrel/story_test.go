@@ -33,3 +33,15 @@ func TestStoryInMiniature(t *testing.T) {
 		require.FileExists(t, filepath.Join(out, chart.file))
 	}
 }
+
+func TestCapacityInMiniature(t *testing.T) {
+	out := t.TempDir()
+	site, err := newSite(settings{binary: localtest.Binary(t), out: out, scale: 0.0002, phase: 200 * time.Millisecond}, "capacity")
+	require.NoError(t, err)
+	defer site.close()
+	require.NoError(t, (&capacity{site: site, rate: 100}).run(t.Context()))
+
+	report, err := os.ReadFile(filepath.Join(out, "capacity.md"))
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)during the snapshot.*restart.*3100 keys`, string(report))
+}
