@@ -107,6 +107,7 @@ var faults = []fault{
 	}},
 	{"rivals", rivals},
 	{"relay-links", relayLinks},
+	{"relay-repeats", relayRepeats},
 
 	{"disk-stall", func(w *world, m *machine) func() { return m.node.stalled.close(&w.clock) }},
 	{"disk-dead", func(_ *world, m *machine) func() { return m.killDisk() }},

@@ -12,6 +12,16 @@ func relayLinks(w *world, m *machine) (undo func()) {
 	return w.cut(func(x *message) bool { return relayed(x) && (all || x.from == m.name) })
 }
 
+// relayRepeats has batches arrive again while they are being synced, as they do when a relay is wrongly taken for silent.
+func relayRepeats(w *world, _ *machine) (undo func()) {
+	return w.net.addRule(func(x *message) bool {
+		if x.method == "quorum.append" {
+			w.net.deliverAfter(w.around(w.plan.Latency+w.plan.DiskLatency/2), x)
+		}
+		return false
+	})
+}
+
 // overtakes reports whether a message need not wait for those before it. A run in which replicas relay
 // stands for a heavy load, at which the mesh deals such frames over several connections.
 func (n *network) overtakes(m *message) bool { return n.w.plan.Relaying && m.frame.Lane == rpc.Spread }

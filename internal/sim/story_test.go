@@ -40,8 +40,8 @@ type setting struct {
 	upkeep          keeper.Options
 	// large is set for a story that is too slow to tell more than once.
 	large bool
-	// trees is as in a plan.
-	trees bool
+	// trees and relaying are as in a plan.
+	trees, relaying bool
 }
 
 // tell runs a script with several seeds, which vary its timing.
@@ -52,7 +52,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 	}
 	p := plan{
 		Nodes: max(3, in.nodes), Zones: in.zones, Lopsided: in.lopsided, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
-		Trees: in.trees, Upkeep: in.upkeep, Vouching: true, Scrutiny: 1,
+		Trees: in.trees, Relaying: in.relaying, Upkeep: in.upkeep, Vouching: true, Scrutiny: 1,
 	}
 	if in.trees {
 		p.Scrutiny = 0.02 // Each check reads the whole segment, and these stories have thousands of commits.

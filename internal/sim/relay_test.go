@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// In these the replicas relay every batch: n1 sends to n2, which passes it on to n3.
+
+func TestARelayThatFreezesCostsAFewMilliseconds(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		tell(t, setting{nodes: 5, replicas: replicas, relaying: true}, func(s *story) {
+			for range 20 {
+				s.write(s.n1)
+			}
+			s.pause(s.n2)
+			a := s.start(s.n1)
+			s.soon(12*time.Millisecond, "the append has its answer", a.answered)
+			s.expect(s.chain().Open().Number == 0, "that took a handover")
+		})
+	}
+}
+
+// The sequencer takes the relay for silent, and sends n3 a batch that n3 is syncing already.
+func TestABatchThatComesAgainDuringItsSyncIsNotAcknowledgedEarly(t *testing.T) {
+	tell(t, setting{relaying: true}, func(s *story) {
+		s.stallDisk(s.n2)
+		resume := s.stallDisk(s.n3)
+		before := s.result.Reached[RelayBypassed]
+		a := s.send(s.n1)
+		s.expect(s.result.Reached[RelayBypassed] > before, "the batch was not sent again")
+		s.expect(!a.answered(), "an append that only n1 had synced was acknowledged")
+		resume()
+		s.awaitAnswer(a)
+	})
+}
+
+// A batch overtakes another, and both are being synced when the seal comes.
+func TestABatchThatCameEarlyIsNotAcknowledgedAfterASeal(t *testing.T) {
+	tell(t, setting{relaying: true}, func(s *story) {
+		var first *byte
+		arrive := s.hold(func(m *message) bool {
+			if m.method != "quorum.append" {
+				return false
+			}
+			if first == nil {
+				first = &m.frame.Blobs[0][0]
+			}
+			return first == &m.frame.Blobs[0][0]
+		})
+		overtaken, early := s.send(s.n1), s.send(s.n1)
+		resumes := []func(){s.stallDisk(s.n2), s.stallDisk(s.n3)}
+		arrive()
+		s.wait(2 * time.Millisecond)
+
+		s.depose(s.n1)
+		s.drop(messages("quorum.append.reply", "n3", "n1"))
+		s.inBackground(func(t *loop.Task) error { _, err := s.trySeal(t, s.n3); return err })
+		s.wait(5 * time.Millisecond)
+		for _, resume := range resumes {
+			resume()
+		}
+		s.wait(time.Second)
+		s.expect(!overtaken.answered() && !early.answered(), "the deposed sequencer acknowledged an append")
+	})
+}
