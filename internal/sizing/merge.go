@@ -166,15 +166,22 @@ func (r *Result) addMachines(reports []*Report) {
 
 func (r *Result) addEvents(reports []*Report) {
 	worst := map[string][]float64{}
+	var times []float64
 	r.Handovers = map[string]int{}
 	for _, report := range reports {
 		for _, event := range report.Events {
+			times = append(times, event.At)
 			worst[event.Kind] = append(worst[event.Kind], worstLatency(reports, event.At-0.1, event.At+1))
 		}
 		for _, s := range report.Segments {
 			if s.SeenAt > r.Plan.Warmup.Seconds()+0.5 && s.Reason != "created" {
 				r.Handovers[s.Reason]++
 			}
+		}
+	}
+	for at := r.Plan.Warmup.Seconds(); len(times) > 0 && at+1.1 <= r.Plan.end().Seconds(); at += 1.1 {
+		if !slices.ContainsFunc(times, func(event float64) bool { return event > at-1.5 && event < at+1.2 }) {
+			worst[eventNone] = append(worst[eventNone], worstLatency(reports, at, at+1.1))
 		}
 	}
 	for kind, latencies := range worst {

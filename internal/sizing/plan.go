@@ -35,9 +35,11 @@ type Plan struct {
 	SwapEvery time.Duration
 	// DeployAt, if set, restarts the nodes one after another, from that long after the warm-up began.
 	DeployAt time.Duration
-	// Kill names a node that is killed for good at KillAt.
-	Kill   string
-	KillAt time.Duration
+	// Kill names a node that is killed at KillAt: for good, or with KillEvery again and again.
+	// With Freeze it is first stopped for a second, so that no closed connection tells of its loss.
+	Kill              string
+	KillAt, KillEvery time.Duration
+	Freeze            bool
 
 	// Shape and Connections are those of the bare relay.
 	Shape       Shape
@@ -132,7 +134,7 @@ func (p *Plan) Check() error {
 		return errors.New("a run needs at least three --servers and one of --writers")
 	case p.Duration < time.Second:
 		return errors.New("the duration must be at least a second")
-	case p.Rate < 0 || min(p.Warmup, p.SwapEvery, p.DeployAt, p.KillAt) < 0:
+	case p.Rate < 0 || min(p.Warmup, p.SwapEvery, p.DeployAt, p.KillAt, p.KillEvery) < 0:
 		return errors.New("rates and durations cannot be negative")
 	case p.Clients < len(p.Writers) || p.ReadersEach < 1 || p.Connections < 1:
 		return errors.New("every machine needs at least one client, reader or connection")

@@ -44,6 +44,8 @@ const (
 	eventFailedSwap = "failed swap"
 	eventRestart    = "restart"
 	eventKill       = "kill"
+	// eventNone stands for as long a time in which the plan did nothing, to compare the others with.
+	eventNone = "without an event"
 )
 
 // A Segment is one that the log had during the run.

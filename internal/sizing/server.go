@@ -16,8 +16,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/local"
 )
 
-// deployGap is the time between two nodes' restarts in a deploy.
-const deployGap = 5 * time.Second
+const (
+	// deployGap is the time between two nodes' restarts in a deploy.
+	deployGap = 5 * time.Second
+	// downFor is how long a node is frozen, or stays dead if it is to be killed again.
+	downFor = time.Second
+)
 
 // Node says how a server runs its node.
 type Node struct {
@@ -42,7 +46,7 @@ func (r *Run) Serve(ctx context.Context, node Node) (*Report, error) {
 		if err := p.start(fail); err != nil {
 			return err
 		}
-		defer p.stop(syscall.SIGKILL)
+		defer func() { p.stop(syscall.SIGKILL) }()
 
 		if _, err = r.meet(ctx, stepCreated); err == nil {
 			_, err = r.begin(ctx)
@@ -90,9 +94,19 @@ func (r *Run) disturb(ctx context.Context, p *process, fail func(error)) {
 			fail(err)
 		}
 	}
-	if doomed && r.until(ctx, r.Plan.KillAt) {
+	for at := r.Plan.KillAt; doomed && at < r.Plan.end() && r.until(ctx, at); at += r.Plan.KillEvery {
 		r.note(eventKill, r.Me.node())
+		if r.Plan.Freeze {
+			_ = p.running.Signal(syscall.SIGSTOP) // If it has ended, fail has been called.
+			r.until(ctx, at+downFor)
+		}
 		p.stop(syscall.SIGKILL)
+		if r.Plan.KillEvery == 0 || !r.until(ctx, at+downFor) {
+			return
+		}
+		if err := p.start(fail); err != nil {
+			fail(err)
+		}
 	}
 }
 
@@ -101,7 +115,8 @@ type process struct {
 	args   []string
 	output io.Writer
 
-	stop func(syscall.Signal) // returns once the node has ended
+	running *os.Process
+	stop    func(syscall.Signal) // returns once the node has ended
 }
 
 // start starts the node, and calls fail if that ends without having been stopped.
@@ -114,6 +129,7 @@ func (p *process) start(fail func(error)) error {
 	ended, end := context.WithCancelCause(context.Background())
 	go func() { end(errors.Join(errors.New("the node ended by itself"), cmd.Wait())) }()
 	expect := context.AfterFunc(ended, func() { fail(context.Cause(ended)) })
+	p.running = cmd.Process
 	p.stop = func(signal syscall.Signal) {
 		expect()
 		_ = cmd.Process.Signal(signal) // It may have ended already.

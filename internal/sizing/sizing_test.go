@@ -89,7 +89,7 @@ func TestReadersOnOtherMachinesFindWhatWasAcknowledged(t *testing.T) {
 
 func TestWritersReadTheLogBackAfterAServerIsKilled(t *testing.T) {
 	t.Parallel()
-	result := merge(t, run(t, "", 4, 2, 0, "--kill=n4", "--kill-at=1s", "--nodes=n4,n1,n2"))
+	result := merge(t, run(t, "", 4, 2, 0, "--kill=n4", "--kill-at=1s", "--freeze", "--nodes=n4,n1,n2"))
 	require.Empty(t, result.Problems)
 	require.InDelta(t, 4400, result.Checked, 2)
 	require.Equal(t, "kill", result.Events[0].Kind)
