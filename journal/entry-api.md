@@ -48,3 +48,6 @@ The gateway reuses its slice of spans, the server encodes them into a buffer tha
 The history keeps one time for each position, and holds each description against the append that the entry names. The simulator's clocks are up to 4 s apart, and a minority are days or years out. `verify` has its `wrong-clock` fault.
 Both read since times at and beside those of entries, and read the last entries.
 Eight bugs were planted, and 200 seeds caught each: two wrong clocks, two ways for time to fall, a search that misses its own time, a stale tail, and two wrong spans.
+
+A sweep of 3,000 seeds found a real one. While a restore waits for a node, one stand-in covers a stretch of segments, and the next round gives its number back to the last of them. A search that began
+in the stand-in and ended in the real segment started a reader too early. A search now starts again if the chain is rebuilt under it, and never looks inside a stand-in.

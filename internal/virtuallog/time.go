@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/quota"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -26,16 +27,19 @@ func (l *Log) SeekTime(t *loop.Task, since batch.Time, client quota.Client) (p b
 	}
 	defer pool.take(t, l.Chain.ID, lookupBytes, Reading{Client: client}).release()
 	for l.mark.Time >= since {
-		segments := l.Chain.Segments
-		s := segments.At(sort.Search(segments.Len()-1, func(i int) bool { return segments.At(i).End.Time >= since }))
-		before := s.Beginning()
-		if s.StartTime < since && l.end(s).Position > l.Chain.Trim {
-			_, before, err = l.search(t, s.Number, byTime, 2*uint64(since)-1, loglet.History)
+		c := l.Chain
+		s := c.Segments.At(sort.Search(c.Segments.Len()-1, func(i int) bool { return c.Segments.At(i).End.Time >= since }))
+		if s.StartTime >= since || l.end(s).Position <= c.Trim {
+			return max(s.Start, c.Trim), true, nil
 		}
-		if !errors.Is(err, l.Chain.Trimmed(0)) { // Otherwise the segment has been dropped meanwhile.
+		if s.Unplaced() {
+			return 0, false, api.Errorf(api.Error_UNKNOWN, "the restore has found no copy of the entries of that time in log %q", l.Name())
+		}
+		_, before, err := l.search(t, s.Number, byTime, 2*uint64(since)-1, loglet.History)
+		// Meanwhile a trim may have dropped the segment, or a rebuild or a loss may have given its number other bounds.
+		if !errors.Is(err, c.Trimmed(0)) && l.Chain.Rebuild == c.Rebuild && l.Chain.LostTo == c.LostTo {
 			return max(before.Position, l.Chain.Trim), true, err
 		}
-		err = nil
 	}
 	return max(l.mark.Position, l.Chain.Trim), false, nil
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // The log has bursts in which time stands still, long lulls, batches without entries, and empty segments.
@@ -38,4 +40,44 @@ func TestATimeIsFoundInAFewReadsHoweverLongTheLog(t *testing.T) {
 		got, reached, err = s.SeekTime(s.Task, batch.TimeOf(s.Now().Add(time.Hour)), "")
 		require.Equal(t, []any{batch.Position(len(times)), false, nil}, []any{got, reached, err})
 	})
+}
+
+// A restore that has not heard from every node has one stand-in for a stretch of
+// segments, with the number and the end of the last. A later round finds them all.
+func TestATimeIsNotLookedForInAChainThatHasBeenRebuiltSince(t *testing.T) {
+	for _, batches := range []int{1, 8} {
+		story(t, func(s *stage) {
+			var times []batch.Time
+			for range 3 {
+				for range batches {
+					s.Sleep(time.Second)
+					s.commit(1)
+					times = append(times, s.mark.Time)
+				}
+				s.roll()
+			}
+			whole := slices.Collect(s.Chain.Segments.All())
+			rebuild := func(segments ...*chain.Segment) {
+				head := s.Chain.Head
+				head.First = segments[0].Number
+				next, err := (*chain.Chain)(nil).Apply("log", 0, &chain.Change{Head: head, Segments: segments})
+				require.NoError(t, err)
+				require.NoError(t, s.store.Replace(s.Task, s.Chain, next, nil))
+			}
+			standIn := &chain.Segment{Number: whole[2].Number, ID: whole[2].ID, End: whole[2].End}
+			rebuild(standIn, whole[3])
+
+			seeking := loop.Spawn(s.Task, func(task *loop.Task) (batch.Position, error) {
+				for ; ; task.Sleep(time.Second) {
+					if p, _, err := s.SeekTime(task, times[batches]); err == nil {
+						return p, nil
+					}
+				}
+			})
+			s.Sleep(100 * time.Millisecond)
+			rebuild(whole...)
+			got, _ := seeking.Wait(s.Task)
+			require.Equal(t, batch.Position(batches), got)
+		})
+	}
 }
