@@ -797,7 +797,9 @@ type GetChainResponse struct {
 	// Where the trim point goes as the cursors move, if they hold back a trim or the policy.
 	PendingTrim uint64 `protobuf:"varint,20,opt,name=pending_trim,json=pendingTrim,proto3" json:"pending_trim,omitempty"`
 	// The nodes that the log is pinned to, if any.
-	Pinned        []string `protobuf:"bytes,21,rep,name=pinned,proto3" json:"pinned,omitempty"`
+	Pinned []string `protobuf:"bytes,21,rep,name=pinned,proto3" json:"pinned,omitempty"`
+	// What kind of segment the log opens. It names no nodes.
+	Layout        *Layout `protobuf:"bytes,30,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +904,13 @@ func (x *GetChainResponse) GetPinned() []string {
 	return nil
 }
 
+func (x *GetChainResponse) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
 type Segment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -911,7 +920,8 @@ type Segment struct {
 	Protocol  string   `protobuf:"bytes,4,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	Sequencer string   `protobuf:"bytes,5,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
 	Nodes     []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Bytes     uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The size of one copy. That of the open segment is as far as this node has heard, which a tail check brings up to date.
+	Bytes uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// When the segment was opened, why, and who asked for it.
 	Opened *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=opened,proto3" json:"opened,omitempty"`
 	Reason string                 `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -2518,7 +2528,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"H\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12#\n" +
-	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xe7\x03\n" +
+	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\x96\x04\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2532,7 +2542,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x124\n" +
 	"\tsuccessor\x18\v \x01(\v2\x16.switchyard.v1.SegmentR\tsuccessor\x12!\n" +
 	"\fpending_trim\x18\x14 \x01(\x04R\vpendingTrim\x12\x16\n" +
-	"\x06pinned\x18\x15 \x03(\tR\x06pinned\x1a:\n" +
+	"\x06pinned\x18\x15 \x03(\tR\x06pinned\x12-\n" +
+	"\x06layout\x18\x1e \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x03\n" +
@@ -2746,53 +2757,54 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	37, // 8: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
 	28, // 9: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
 	13, // 10: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
-	39, // 11: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	38, // 12: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	16, // 13: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
-	7,  // 14: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	38, // 15: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	38, // 16: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	38, // 17: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	38, // 18: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	38, // 19: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	28, // 20: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	1,  // 21: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 22: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 23: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 24: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 25: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	14, // 26: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	17, // 27: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	19, // 28: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	21, // 29: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	23, // 30: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	25, // 31: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	27, // 32: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	29, // 33: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	35, // 34: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	31, // 35: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	33, // 36: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	2,  // 37: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 38: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 39: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 40: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 41: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	15, // 42: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	18, // 43: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	20, // 44: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	22, // 45: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	24, // 46: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	26, // 47: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	26, // 48: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	30, // 49: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	36, // 50: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	32, // 51: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	34, // 52: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	37, // [37:53] is the sub-list for method output_type
-	21, // [21:37] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	0,  // 11: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
+	39, // 12: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	38, // 13: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	16, // 14: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	7,  // 15: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
+	38, // 16: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	38, // 17: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	38, // 18: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	38, // 19: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	38, // 20: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	28, // 21: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	1,  // 22: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 23: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 24: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 25: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 26: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	14, // 27: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	17, // 28: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	19, // 29: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	21, // 30: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	23, // 31: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	25, // 32: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	27, // 33: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	29, // 34: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	35, // 35: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	31, // 36: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	33, // 37: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	2,  // 38: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 39: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 40: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 41: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 42: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	15, // 43: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	18, // 44: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	20, // 45: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	22, // 46: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	24, // 47: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	26, // 48: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	26, // 49: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	30, // 50: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	36, // 51: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	32, // 52: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	34, // 53: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	38, // [38:54] is the sub-list for method output_type
+	22, // [22:38] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }

@@ -39,6 +39,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Retention by size](footprint.md) | A limit counts the blocks that a disk writes, and an idle disk keeps one spare file |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [An entry's time, fence and batch](entry-api.md) | The time goes by a majority of the clocks and is in every edge; responses describe entries in spans |
+| [The OpenAPI description](openapi.md) | A node makes it from the API's messages, and a test calls all of it |
 | [Full disks](full-disks.md) | Appends are refused before writes fail, so reads and tail checks go on |
 | [The archive](archive.md) | Objects that are a function of the batches alone |
 | [Scrubbing an archive](archive-scrub.md) | A fill checks what is there, and a mirror is the same objects at a second URL |

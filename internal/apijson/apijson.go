@@ -36,17 +36,20 @@ func Message(message proto.Message) any {
 	fields := m.Descriptor().Fields()
 	for i := range fields.Len() {
 		field := fields.Get(i)
-		name := string(field.Name())
-		if field.Message() != nil && field.Message().FullName() == "google.protobuf.Duration" {
-			name += "_ms"
-		}
-		if field.HasPresence() && !m.Has(field) {
+		if name := fieldName(field); field.HasPresence() && !m.Has(field) {
 			object[name] = nil
 		} else {
 			object[name] = jsonValue(m.Get(field))
 		}
 	}
 	return object
+}
+
+func fieldName(field protoreflect.FieldDescriptor) string {
+	if field.Message() != nil && field.Message().FullName() == "google.protobuf.Duration" {
+		return string(field.Name()) + "_ms"
+	}
+	return string(field.Name())
 }
 
 func jsonValue(value protoreflect.Value) any {

@@ -1,18 +1,89 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
 func newCursorCommand() *cobra.Command {
-	return newGroup("cursor", "Hold trimming back for a reader", newCursorSetCommand(), newCursorDeleteCommand())
+	return newGroup("cursor", "Hold trimming back for a reader", newCursorListCommand(), newCursorSetCommand(), newCursorDeleteCommand())
+}
+
+func newCursorListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list LOG",
+		Short: "List a log's cursors, the slowest first",
+		Long: `List a log's cursors, the slowest first, with how many entries each is behind the
+tail. Of more than 16,384 it lists the slowest; --prefix finds the others.`,
+		Example: `  switchyard cursor list orders
+  switchyard cursor list orders --prefix billing- --json`,
+		Args: takes("LOG"),
+	}
+	prefix := cmd.Flags().String("prefix", "", "list only the cursors whose names begin with this `text`")
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			// The cursors are in the metadata store, so they are listed even while the log has no tail to give.
+			brief, cancel := context.WithTimeout(ctx, flags.timeout/3)
+			defer cancel()
+			tail, noTail := c.Log(args[0]).Tail(brief)
+			var chain *api.GetChainResponse
+			err := c.Do(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+				chain, err = api.NewAdminClient(conn).GetChain(ctx, &api.GetChainRequest{Log: args[0], CursorPrefix: *prefix})
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			cursors := []listedCursor{}
+			for _, name := range slowestFirst(chain.Cursors) {
+				cursor := listedCursor{Name: name, Position: chain.Cursors[name]}
+				if noTail == nil {
+					cursor.Behind = new(entriesBetween(chain, cursor.Position, tail))
+				}
+				cursors = append(cursors, cursor)
+			}
+			return flags.print(cmd, map[string]any{"cursors": cursors, "cursor_count": chain.CursorCount}, func(w io.Writer) {
+				printCursors(w, cursors, chain.CursorCount)
+			})
+		})
+	}
+	return cmd
+}
+
+type listedCursor struct {
+	Name     string  `json:"name"`
+	Position uint64  `json:"position"`
+	Behind   *uint64 `json:"behind"`
+}
+
+func slowestFirst(cursors map[string]uint64) []string {
+	return slices.SortedFunc(maps.Keys(cursors), func(a, b string) int { return cmp.Or(cmp.Compare(cursors[a], cursors[b]), cmp.Compare(a, b)) })
+}
+
+func printCursors(w io.Writer, cursors []listedCursor, count uint64) {
+	row(w, "CURSOR", "POSITION", "BEHIND")
+	for _, c := range cursors {
+		var behind any = ""
+		if c.Behind != nil {
+			behind = *c.Behind
+		}
+		row(w, c.Name, c.Position, behind)
+	}
+	if more := count - uint64(len(cursors)); more > 0 {
+		fmt.Fprintf(w, "%d more cursors are further ahead.\n", more)
+	}
 }
 
 func newCursorSetCommand() *cobra.Command {
@@ -20,7 +91,7 @@ func newCursorSetCommand() *cobra.Command {
 		Use:   "set LOG NAME POSITION",
 		Short: "Create or move a cursor",
 		Long: `Create or move a cursor. The log is not trimmed beyond POSITION, the first one
-that the cursor's owner still needs. 'switchyard chain' lists a log's cursors.`,
+that the cursor's owner still needs.`,
 		Example: `  switchyard cursor set orders backup 52000`,
 		Args:    takes("LOG", "NAME", "POSITION"),
 	}

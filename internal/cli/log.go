@@ -14,9 +14,9 @@ import (
 )
 
 func newLogCommand() *cobra.Command {
-	return newGroup("log", "Create, list, configure and delete logs",
-		newLogCreateCommand(), newLogListCommand(), newLogPolicyCommand(), newLogResetFenceCommand(), newLogDeleteCommand(), newAcceptLossCommand(),
-		newConfirmLogCommand())
+	return newGroup("log", "Create, list, describe, configure and delete logs",
+		newLogCreateCommand(), newLogListCommand(), newLogDescribeCommand(), newLogPolicyCommand(), newLogResetFenceCommand(),
+		newLogDeleteCommand(), newAcceptLossCommand(), newConfirmLogCommand())
 }
 
 func newLogCreateCommand() *cobra.Command {

@@ -84,6 +84,6 @@ by another node. Every founder must be up for the first start.`,
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	takeSettings(cmd)
-	cmd.AddCommand(newRetireCommand(), newVouchCommand())
+	cmd.AddCommand(newNodeListCommand(), newRetireCommand(), newVouchCommand())
 	return cmd
 }

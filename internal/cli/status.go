@@ -91,6 +91,14 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 	}
 
 	fmt.Fprintln(w)
+	printNodes(w, status)
+	if len(status.Logs) > 0 {
+		fmt.Fprintln(w)
+		printLogStatuses(w, status.Logs)
+	}
+}
+
+func printNodes(w io.Writer, status *api.StatusResponse) {
 	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "ETCD", "USED", "FREE", "FSYNC", "VERSION")
 	for _, node := range status.Nodes {
 		var role string
@@ -109,10 +117,6 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 			used, free = humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes)
 		}
 		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, etcd, used, free, latency(node.Fsync), node.Version)
-	}
-	if len(status.Logs) > 0 {
-		fmt.Fprintln(w)
-		printLogStatuses(w, status.Logs)
 	}
 }
 

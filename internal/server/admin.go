@@ -77,14 +77,18 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		response := &api.GetChainResponse{
 			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), PendingTrim: pendingTrim(c),
 			Pinned: c.Layout.Pin.Nodes(),
-			Policy: describePolicy(c.Policy),
+			Policy: describePolicy(c.Policy), Layout: &api.Layout{
+				Protocol: c.Layout.Protocol, Replicas: uint32(c.Layout.Replicas), Stripes: uint32(c.Layout.Stripes), SegmentBytes: c.Layout.SegmentBytes,
+			},
 		}
+		openBytes := log.Mark().Bytes
 		s.Engine.Store.Aside(t, func() { s.listCursors(c.ID, req.CursorPrefix, response) })
 		for segment := range c.Segments.All() {
 			t.Breathe(len(response.Segments))
 			response.Segments = append(response.Segments, s.describe(segment))
 		}
-		if response.Segments[len(response.Segments)-1].Unconfirmed = !confirmed; c.Successor != nil {
+		open := response.Segments[len(response.Segments)-1]
+		if open.Bytes, open.Unconfirmed = openBytes, !confirmed; c.Successor != nil {
 			response.Successor = &api.Segment{
 				Number: c.Successor.Number, Protocol: c.Successor.Placement.Protocol, Sequencer: c.Successor.Sequencer, Nodes: c.Successor.Placement.Nodes(),
 			}

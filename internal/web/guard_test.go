@@ -19,7 +19,7 @@ import (
 // that get through. A route that is not here must admit no other.
 var admitted = map[string]string{
 	"GET /livez": anyone, "GET /readyz": anyone, "GET /healthz": anyone,
-	"GET /{$}": anyone, "GET /dashboard/{file}": anyone, "/v1/": anyone,
+	"GET /{$}": anyone, "GET /dashboard/{file}": anyone, "/v1/": anyone, "GET /v1/openapi.json": anyone,
 
 	"GET /metrics":   "metrics",
 	"GET /v1/status": anyGrant, "GET /v1/logs": anyGrant,

@@ -128,6 +128,7 @@ func (s *Site) routes() []route {
 		{"GET /{$}", public, http.FileServerFS(files).ServeHTTP},
 		{"GET /dashboard/{file}", public, http.FileServerFS(dashboard).ServeHTTP},
 
+		{"GET /v1/openapi.json", public, serveOpenAPI},
 		{"GET /v1/status", access.Known, s.call(status)},
 		{"GET /v1/logs", access.Known, s.call(listLogs)},
 		{"PUT /v1/logs/{log}", access.Admin, s.call(createLog)},

@@ -414,6 +414,7 @@ class GetChainResponse(_message.Message):
     SUCCESSOR_FIELD_NUMBER: _builtins.int
     PENDING_TRIM_FIELD_NUMBER: _builtins.int
     PINNED_FIELD_NUMBER: _builtins.int
+    LAYOUT_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
@@ -436,6 +437,10 @@ class GetChainResponse(_message.Message):
     def pinned(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The nodes that the log is pinned to, if any."""
 
+    @_builtins.property
+    def layout(self) -> Global___Layout:
+        """What kind of segment the log opens. It names no nodes."""
+
     def __init__(
         self,
         *,
@@ -449,10 +454,11 @@ class GetChainResponse(_message.Message):
         successor: Global___Segment | None = ...,
         pending_trim: _builtins.int = ...,
         pinned: _abc.Iterable[_builtins.str] | None = ...,
+        layout: Global___Layout | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["policy", b"policy", "successor", b"successor"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout", "policy", b"policy", "successor", b"successor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "layout", b"layout", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -485,6 +491,7 @@ class Segment(_message.Message):
     protocol: _builtins.str
     sequencer: _builtins.str
     bytes: _builtins.int
+    """The size of one copy. That of the open segment is as far as this node has heard, which a tail check brings up to date."""
     reason: _builtins.str
     by: _builtins.str
     under_replicated: _builtins.bool
