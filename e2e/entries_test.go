@@ -84,7 +84,13 @@ func TestAnEntryKeepsItsTimeFenceAndBatchThroughSwapsWrongClocksAndTheArchive(t 
 	check()
 
 	must(log.Trim(bounded(t), 10))(t)
-	await(t, "the trim shows", func() bool { return must(log.Bounds(bounded(t)))(t).TrimPoint == 10 })
+	for _, node := range c.Nodes() {
+		alone := api.NewLogClient(dialBare(t, node))
+		await(t, "each node has heard of the trim", func() bool {
+			bounds, _ := alone.Tail(bounded(t), &api.TailRequest{Log: "orders"})
+			return bounds.GetTrimPoint() == 10
+		})
+	}
 	require.Equal(t, want[10:12], readEntries(t, log, client.Since(time.Time{}), client.Limit(2)))
 	require.Equal(t, want[10:12], readEntries(t, log, client.Last(1<<63), client.Limit(2)))
 }

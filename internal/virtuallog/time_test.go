@@ -69,7 +69,7 @@ func TestATimeIsNotLookedForInAChainThatHasBeenRebuiltSince(t *testing.T) {
 
 			seeking := loop.Spawn(s.Task, func(task *loop.Task) (batch.Position, error) {
 				for ; ; task.Sleep(time.Second) {
-					if p, _, err := s.SeekTime(task, times[batches]); err == nil {
+					if p, _, err := s.SeekTime(task, times[batches], ""); err == nil {
 						return p, nil
 					}
 				}

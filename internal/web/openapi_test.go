@@ -82,7 +82,7 @@ func TestTheOpenAPIDescriptionFitsARunningNode(t *testing.T) {
 		}), request)
 		return answer
 	}
-	const layout = `{"protocol": "striped", "replicas": 3, "stripes": 2, "nodes": ["n1"], "segment_bytes": 8000000}`
+	const layout = `{"protocol": "striped", "replicas": 3, "stripes": 2, "nodes": ["n1"], "segment_bytes": 8000000, "pin": false}`
 	call(200, "PUT /v1/logs/a?confirmed=true", layout)
 	var tail struct {
 		LogID json.Number `json:"log_id"`
