@@ -8,19 +8,15 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/line"
+	"github.com/switchyard-log/switchyard/internal/window"
 )
 
 const (
 	// A request is full at this or at [api.StepBytes], and so is a batch that joins Sends.
 	fullBatches = 512
 
-	// A request that is not full waits until fewer than this many are unanswered.
-	// What piles up meanwhile shares one request, so batching needs no timer.
-	fewRequests = 2
-	// Answers come in bunches, so a count alone would send in bunches too. Up to
-	// manyRequests, another may go once requestGap has passed.
-	manyRequests = 16
-	requestGap   = 400 * time.Microsecond
+	// Sends that come within requestSpacing of the last request share the next.
+	requestSpacing = 400 * time.Microsecond
 	// maxSentBytes is enough for a gigabyte a second at a wait of 30 ms.
 	maxSentBytes = 32 << 20
 
@@ -101,8 +97,8 @@ type queue struct {
 	withheld int
 
 	// What the current stream has been sent: always a prefix.
-	sent, sentBytes, requests int
-	lastTaken                 time.Time
+	sent, sentBytes int
+	window          window.Window // of the requests
 	// The size of the newest batch, which may have been answered since.
 	lastBytes, lastSends int
 }
@@ -166,16 +162,20 @@ func (q *queue) joinable(in Batch, size int) *batch {
 }
 
 // ready reports whether a request should go now.
-func (q *queue) ready() bool {
-	waiting := len(q.batches) - q.sent
-	if waiting == 0 || q.sent >= q.mostUnanswered() || q.sentBytes >= maxSentBytes {
-		return false
+func (q *queue) ready() bool { return q.delay() == 0 }
+
+// delay is how long the next request must wait.
+func (q *queue) delay() time.Duration {
+	waiting, bytes := len(q.batches)-q.sent, q.bytes-q.sentBytes
+	switch {
+	case waiting == 0 || q.sent >= q.mostUnanswered():
+		return window.UntilAnswered
+	case q.quiet && q.join && q.window.Len() > 0 && bytes < api.StepBytes:
+		return window.UntilAnswered // Many such writers then ask for less when the cluster is slow, not for more.
+	case waiting >= fullBatches:
+		bytes = api.StepBytes
 	}
-	if q.quiet && q.join && q.requests > 0 && q.bytes-q.sentBytes < api.StepBytes {
-		return false // A crowd of these then asks for less when the cluster is slow, not for more.
-	}
-	return q.requests < fewRequests || q.requests < manyRequests && time.Since(q.lastTaken) >= requestGap ||
-		waiting >= fullBatches || q.bytes-q.sentBytes >= api.StepBytes
+	return q.window.Delay(time.Now(), bytes)
 }
 
 func (q *queue) mostUnanswered() int {
@@ -188,14 +188,13 @@ func (q *queue) mostUnanswered() int {
 
 // take returns the batches of the next request, and the first one's number.
 func (q *queue) take() ([]*batch, uint64) {
-	from, size := q.sent, 0
-	q.lastTaken = time.Now()
+	from, size, now := q.sent, 0, time.Now()
 	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, q.mostUnanswered())] {
 		if q.sent > from && size+b.bytes > api.StepBytes {
 			break
 		}
 		if b.attempts++; b.attempts == 1 {
-			b.firstSent = q.lastTaken
+			b.firstSent = now
 		}
 		b.endsRequest = false
 		size += b.bytes
@@ -203,7 +202,7 @@ func (q *queue) take() ([]*batch, uint64) {
 	}
 	q.batches[q.sent-1].endsRequest = true
 	q.sentBytes += size
-	q.requests++
+	q.window.Sent(now, size)
 	return q.batches[from:q.sent], q.sequence + uint64(from)
 }
 
@@ -219,7 +218,7 @@ func (q *queue) pop() *batch {
 		q.sent--
 		q.sentBytes -= b.bytes
 		if b.endsRequest {
-			q.requests--
+			q.window.Answered(time.Now())
 		}
 	}
 	return b
@@ -254,4 +253,7 @@ func (q *queue) abandon(err error) (failed []*batch) {
 }
 
 // rewind makes everything due again, for a new stream.
-func (q *queue) rewind() { q.sent, q.sentBytes, q.requests = 0, 0, 0 }
+func (q *queue) rewind() {
+	q.sent, q.sentBytes = 0, 0
+	q.window.Reset()
+}

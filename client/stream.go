@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/window"
 )
 
 // The reasons for ending a stream that are no fault of the node.
@@ -149,6 +150,9 @@ func (s *appendStream) send() {
 		w.mu.Lock()
 		if s.ctx.Err() != nil || !w.queue.ready() || s.spent && w.queue.batches[w.queue.sent].attempts == 0 {
 			s.sending = false
+			if delay := w.queue.delay(); delay > 0 && delay != window.UntilAnswered {
+				w.wakeAfter(delay)
+			}
 			w.mu.Unlock()
 			return
 		}

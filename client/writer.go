@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/window"
 )
 
 // A Batch is entries that get consecutive positions, all of them or none.
@@ -62,6 +63,7 @@ type Writer struct {
 	activity           activity
 	// Closed when either of queue.memory and finished moves; nil if nobody waits.
 	progress chan struct{}
+	alarmSet bool // see wakeAfter
 	// The log remembers the writer for at least window after lastUse.
 	lastUse time.Time
 	window  time.Duration
@@ -122,7 +124,7 @@ func BufferBytes(n int) WriterOption {
 // NewWriter returns a new writer, which must be closed. It does not block.
 func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 	w := &Writer{
-		log: l, limit: 64 << 20, queue: queue{join: true},
+		log: l, limit: 64 << 20, queue: queue{join: true, window: window.Window{Spacing: requestSpacing, MaxBytes: maxSentBytes}},
 		wake: make(chan struct{}, 1), exited: make(chan struct{}),
 	}
 	for _, opt := range opts {
@@ -205,7 +207,7 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 	}
 	w.queue.push(b, done)
 	w.accepted++
-	if w.queue.quiet || w.queue.requests == 0 {
+	if w.queue.quiet || w.queue.window.Len() == 0 {
 		w.queue.quiet = w.activity.quiet(w.accepted)
 	}
 	w.wakeIfReady()
@@ -286,8 +288,10 @@ func (w *Writer) nextProgress() <-chan struct{} {
 }
 
 func (w *Writer) wakeIfReady() {
-	switch s := w.stream; {
-	case !w.queue.ready():
+	switch s, delay := w.stream, w.queue.delay(); {
+	case delay == window.UntilAnswered:
+	case delay > 0:
+		w.wakeAfter(delay)
 	case s == nil:
 		select {
 		case w.wake <- struct{}{}:
@@ -297,6 +301,20 @@ func (w *Writer) wakeIfReady() {
 		s.sending = true
 		s.helpers.Go(s.send)
 	}
+}
+
+// wakeAfter sees to it that a request which the window holds back goes even if nothing more is sent or answered.
+func (w *Writer) wakeAfter(delay time.Duration) {
+	if w.alarmSet {
+		return
+	}
+	w.alarmSet = true
+	time.AfterFunc(delay, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.alarmSet = false
+		w.wakeIfReady()
+	})
 }
 
 // finish records that the Sends of these batches have had their done called. The lock is held.

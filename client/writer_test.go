@@ -79,10 +79,10 @@ func TestSendsThatPileUpShareAToken(t *testing.T) {
 	began := time.Now()
 	l.send(5000)
 	f.nodes[0].holding.open()
-	gaps := uint64(time.Since(began) / requestGap)
+	gaps := uint64(time.Since(began) / requestSpacing)
 	l.wantAllLanded(f)
 	tokens := uint64(f.nodes[0].landed.Load())
-	if tokens > min(fewRequests+gaps, manyRequests)+1 {
+	if tokens > 2+gaps+1 {
 		t.Errorf("used %d tokens in the time of %d gaps", tokens, gaps)
 	}
 

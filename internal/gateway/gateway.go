@@ -69,7 +69,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, feeds *feed
 func (g *Gateway) door(log *virtuallog.Log) *door {
 	if g.doors[log] == nil {
 		g.doors[log] = &door{
-			outbox: outbox{Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()}},
+			outbox: newOutbox(g, log),
 			tails:  tails{Gateway: g, log: log},
 			looks:  []look{{at: g.endpoint.Now()}},
 		}

@@ -64,7 +64,7 @@ type look struct {
 func (d *door) look(now time.Time) look {
 	o := &d.outbox
 	l := look{at: now, traffic: d.traffic}
-	l.long = len(o.queue) > 0 && (now.Sub(o.queue[0].arrived) > standingAge || o.unsentBytes+o.flightBytes > standingBytes)
+	l.long = len(o.queue) > 0 && (now.Sub(o.queue[0].arrived) > standingAge || o.unsentBytes+o.window.Bytes() > standingBytes)
 	return l
 }
 

@@ -33,7 +33,7 @@ func TestALogIsSaturatedWhileItsQueueIsLongAtEveryLook(t *testing.T) {
 			outbox := &g.door(log).outbox
 			for _, q := range test.looks {
 				task.Sleep(time.Second)
-				outbox.queue, outbox.flightBytes = []*request{{arrived: task.Now().Add(-q.age)}}, q.bytes
+				outbox.queue, outbox.unsentBytes = []*request{{arrived: task.Now().Add(-q.age)}}, q.bytes
 				g.sampleLoads()
 			}
 			require.Equal(t, test.saturated, g.LoadOf(log).Saturated, name)

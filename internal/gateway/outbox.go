@@ -14,13 +14,10 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// As in the sequencer, few small submissions are out at once, so that they grow with the load.
 const (
-	fewFlights      = 3
-	manyFlights     = 16
-	flightGap       = 300 * time.Microsecond
-	largeSubmission = api.StepBytes / 2
-	windowBytes     = 16 << 20
+	// These are the settings of the stream's flow window.
+	submissionSpacing = 300 * time.Microsecond
+	windowBytes       = 16 << 20
 
 	// A stream that has had no answer for resendAfter is started anew.
 	resendAfter = 1500 * time.Millisecond
@@ -39,13 +36,11 @@ type outbox struct {
 	sent        int
 	unsentBytes int
 	flights     []*flight
-	flightBytes int
 	window      window.Window
 
 	target   *chain.Segment // where the stream goes
 	step     sequencer.Step // the next
-	lastSent time.Time
-	sending  bool
+	nextSend loop.Alarm
 	endPause func() // set while waiting to retry
 
 	// progress is when the last answer came, or work arrived while idle.
@@ -63,9 +58,15 @@ type request struct {
 }
 
 type flight struct {
-	requests, bytes int
-	sent            time.Time
-	answers         []writers.Answer
+	requests int
+	answers  []writers.Answer
+}
+
+func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
+	return outbox{
+		Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()},
+		window: window.Window{Spacing: submissionSpacing, MaxBytes: windowBytes},
+	}
 }
 
 func (o *outbox) add(records []batch.Record, done func([]writers.Answer, error)) {
@@ -103,44 +104,51 @@ func (o *outbox) restart() {
 		o.endPause = nil
 	}
 	o.step.Stream, o.step.Index, o.streamBegan = o.step.Stream+1, 0, o.endpoint.Now()
-	o.unsentBytes += o.flightBytes
-	o.sent, o.flights, o.flightBytes, o.window = 0, nil, 0, window.Window{}
+	o.unsentBytes += o.window.Bytes()
+	o.sent, o.flights = 0, nil
+	o.window.Reset()
 }
 
-func (o *outbox) maySend() bool {
-	if o.sent == len(o.queue) || o.endPause != nil || o.window.Full(o.flightBytes, windowBytes) {
-		return false
+func (o *outbox) sendDelay() time.Duration {
+	if o.sent == len(o.queue) || o.endPause != nil {
+		return window.UntilAnswered
 	}
-	out := len(o.flights)
-	return out < fewFlights || o.unsentBytes >= largeSubmission || out < manyFlights && o.endpoint.Since(o.lastSent) >= flightGap
+	delay := o.window.Delay(o.endpoint.Now(), o.unsentBytes)
+	if delay != window.UntilAnswered && o.target.Sequencer == o.endpoint.Name {
+		return 0 // A call within the node costs next to nothing, and the sequencer does the batching.
+	}
+	return delay
 }
 
 func (o *outbox) sendSoon() {
-	if o.sending || !o.maySend() {
-		return
+	if delay := o.sendDelay(); delay != window.UntilAnswered {
+		o.nextSend.Set(o.endpoint.Loop, delay, o.sendAll)
 	}
-	o.sending = true
-	o.endpoint.Soon(func() {
-		o.sending = false
-		for o.maySend() {
-			o.send()
-		}
-	})
+}
+
+func (o *outbox) sendAll() {
+	for o.sendDelay() == 0 {
+		o.send()
+	}
+	o.sendSoon()
 }
 
 func (o *outbox) send() {
-	f := &flight{sent: o.endpoint.Now()}
-	var records []batch.Record
-	for ; o.sent < len(o.queue) && (f.bytes == 0 || f.bytes+o.queue[o.sent].bytes <= api.StepBytes); o.sent++ {
+	var (
+		f       = new(flight)
+		records []batch.Record
+		bytes   int
+	)
+	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.StepBytes); o.sent++ {
 		r := o.queue[o.sent]
 		r.attempts++
 		records = append(records, r.records...)
 		f.requests++
-		f.bytes += r.bytes
+		bytes += r.bytes
 	}
 	o.flights = append(o.flights, f)
-	o.flightBytes += f.bytes
-	o.unsentBytes -= f.bytes
+	o.window.Sent(o.endpoint.Now(), bytes)
+	o.unsentBytes -= bytes
 
 	stream, to := o.step.Stream, o.target
 	sequencer.Watch(o.peers, to)
@@ -158,7 +166,6 @@ func (o *outbox) send() {
 		}
 	})
 	o.step.Index++
-	o.lastSent = o.endpoint.Now()
 }
 
 func (o *outbox) retry(err error) {
@@ -177,10 +184,10 @@ func (o *outbox) deliver() {
 	for len(o.flights) > 0 && o.flights[0].answers != nil {
 		f := o.flights[0]
 		answered := o.queue[:f.requests]
-		o.flights, o.flightBytes = slices.Delete(o.flights, 0, 1), o.flightBytes-f.bytes
+		o.flights = slices.Delete(o.flights, 0, 1)
 		o.queue, o.sent = o.queue[f.requests:], o.sent-f.requests
 		o.progress = o.endpoint.Now()
-		o.window.Answered(f.bytes, o.progress.Sub(f.sent))
+		o.window.Answered(o.progress)
 		o.log.Progress()
 		for _, r := range answered {
 			answers := f.answers[:len(r.records)]

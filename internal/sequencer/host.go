@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/window"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -143,7 +144,10 @@ func (h *Host) arrange(log *virtuallog.Log) {
 }
 
 func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
-	return &Sequencer{Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]Step{}}, mark: s.Beginning(), next: s.Beginning()}
+	return &Sequencer{
+		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]Step{}},
+		mark: s.Beginning(), next: s.Beginning(), window: window.Window{Spacing: batchSpacing, MaxBytes: windowBytes},
+	}
 }
 
 // retire stops a sequencer, if there is one, whose segment the chain no longer offers to appends.

@@ -22,15 +22,11 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A batch is whatever has arrived while earlier ones were out. Only a few small
-// ones may be out at once, so that they grow with the load, and one more for
-// each slowGap that a slow network or disk holds them. Those of [api.StepBytes] are
-// limited only by the window, which is also the most that a seal must repair.
+// Group commit: appends that arrive within batchSpacing of the last batch collect in the next, so
+// batches grow with the load. windowBytes bounds those in flight, and so what a seal must repair.
 const (
-	fewFlights  = 2
-	slowFlights = 8
-	slowGap     = time.Millisecond
-	windowBytes = 12 << 20
+	batchSpacing = 300 * time.Microsecond
+	windowBytes  = 12 << 20
 )
 
 // ErrClosed means that the sequencer was asked to stop at its mark. See [Host.Close].
@@ -63,8 +59,7 @@ type Sequencer struct {
 	onStop                 []func()
 
 	inbox
-	cutting  bool
-	lastCut  time.Time
+	nextCut  loop.Alarm
 	lastTick time.Time
 	// longestCommit is the longest that a batch has been in flight since the last tick.
 	longestCommit time.Duration
@@ -73,7 +68,6 @@ type Sequencer struct {
 	// The batches from mark to next are out with the loglet.
 	mark, next batch.Edge
 	flights    []flight
-	out        int // their bytes
 	window     window.Window
 	// progress is when something last committed, or work last arrived while idle.
 	progress time.Time
@@ -118,7 +112,6 @@ type inbox struct {
 
 // A flight is a batch that is out with the loglet.
 type flight struct {
-	sent time.Time
 	// completes are the submissions whose last records it has, and state is the state after it.
 	completes []*submission
 	state     writers.State
@@ -187,45 +180,37 @@ func size(records []batch.Record) (n int) {
 	return n
 }
 
-// cutSoon lets whatever else has already arrived join the batch.
+// cutSoon has the next batch cut when the window allows, and after whatever else has already arrived.
 func (s *Sequencer) cutSoon() {
-	if s.cutting || !s.mayCut() {
-		return
+	if delay := s.cutDelay(); delay != window.UntilAnswered {
+		s.nextCut.Set(s.host.Loop, delay, s.cutAll)
 	}
-	s.cutting = true
-	s.host.Soon(func() {
-		s.cutting = false
-		for s.mayCut() {
-			s.cut()
-		}
-	})
 }
 
-func (s *Sequencer) mayCut() bool {
-	if s.Err != nil || s.drainingFor != 0 || s.appender == nil || len(s.queue) == 0 || s.window.Full(s.out, windowBytes) {
-		return false
+func (s *Sequencer) cutAll() {
+	for s.cutDelay() == 0 {
+		s.cut()
 	}
+	s.cutSoon()
+}
+
+func (s *Sequencer) cutDelay() time.Duration {
 	// If the last attempt committed nothing, its batches may still be queued on a saturated
 	// link. Another window of them would make this one stall too, and so on for ever.
-	if s.Started.IsZero() && s.Segment.Origin.Retry {
-		return false
+	unproven := s.Started.IsZero() && s.Segment.Origin.Retry
+	if s.Err != nil || s.drainingFor != 0 || s.appender == nil || len(s.queue) == 0 || unproven {
+		return window.UntilAnswered
 	}
-	out := len(s.flights)
-	if s.partOut {
-		out--
-	}
-	return out < fewFlights || s.queuedBytes >= api.StepBytes || out < slowFlights && s.host.Since(s.lastCut) >= slowGap
+	return s.window.Delay(s.host.Now(), s.queuedBytes)
 }
 
 // cut decides appends until the batch is full, and sends it. It is sent even if
 // it is empty: its commit is what proves the answers, such as "that is a
 // duplicate", to be those of a sequencer that has not been deposed.
 func (s *Sequencer) cut() {
-	s.lastCut = s.host.Now()
-	if elapsed := s.lastCut.Sub(s.lastTick).Truncate(writers.TickEvery); elapsed != 0 {
-		if len(s.flights) > 0 {
-			s.longestCommit = max(s.longestCommit, s.lastCut.Sub(s.flights[0].sent))
-		}
+	now := s.host.Now()
+	if elapsed := now.Sub(s.lastTick).Truncate(writers.TickEvery); elapsed != 0 {
+		s.longestCommit = max(s.longestCommit, s.window.Age(now))
 		s.records = append(s.records, writers.Tick(max(elapsed, 0), s.longestCommit, s.limits()))
 		s.lastTick, s.longestCommit = s.lastTick.Add(elapsed), 0
 	}
@@ -264,8 +249,8 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	if len(s.flights) == 0 {
 		s.progress = s.host.Now()
 	}
-	s.next, s.flights = b.End(), append(s.flights, flight{s.host.Now(), completes, s.draft.State()})
-	s.out += len(b)
+	s.next, s.flights = b.End(), append(s.flights, flight{completes, s.draft.State()})
+	s.window.Sent(s.host.Now(), len(b))
 	heads := b.Heads() // now, while the batch is in the cache
 	s.appender.Append(b, func(err error) {
 		if errors.Is(err, loglet.ErrSealed) || err != nil && s.Started.IsZero() {
@@ -281,9 +266,9 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	f := s.flights[0]
 	s.flights = slices.Delete(s.flights, 0, 1)
-	s.progress, s.out = s.host.Now(), s.out-len(b)
-	s.window.Answered(len(b), s.progress.Sub(f.sent))
-	s.mark, s.state, s.longestCommit = b.End(), f.state, max(s.longestCommit, s.progress.Sub(f.sent))
+	s.progress = s.host.Now()
+	s.longestCommit = max(s.longestCommit, s.window.Answered(s.progress))
+	s.mark, s.state = b.End(), f.state
 	s.ledger.advance(update{heads, virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}, s.progress})
 	if s.Started.IsZero() {
 		if s.Started = s.progress; s.handover != nil {

@@ -1,28 +1,99 @@
-// Package window bounds how much a stream of appends has out unanswered.
+// Package window is the flow control of a stream of appends. A client's writer, a
+// gateway and a sequencer each have one, and ask it the same question: may I send now?
 //
-// What a dead stream had out is still queued on the link, ahead of the stream that
-// replaces it. If each began with a full window, a slow link would never reach the
-// newest one, and every timeout would add to the queue. So a window starts small,
-// and opens by as much as is answered.
+// It does two things. It batches: a message costs about as much as 30 KB of entries, so
+// small ones are spaced out, and whatever arrives meanwhile joins the next. The spacing is
+// a time and not a count of messages in flight. With a count, a slow fsync or a long round
+// trip would use it up, and the stream would then stand still until the first answer.
+//
+// And it bounds the bytes in flight. What a dead stream had in flight is still queued on the
+// link, ahead of the stream that replaces it. If each began with a full window, a slow link
+// would never reach the newest one, and every timeout would add to the queue. So a window
+// starts small, and opens by as much as is answered.
 package window
 
-import "time"
+import (
+	"math"
+	"time"
 
-const (
-	first = 2 << 20
-	// A window stops opening once an answer takes half as long as a call may.
-	slow = 2500 * time.Millisecond
+	"github.com/switchyard-log/switchyard/api"
 )
 
-// A Window is zero at the start of a stream.
-type Window struct{ opened int }
+// UntilAnswered is the delay of a stream whose window is full.
+const UntilAnswered = time.Duration(math.MaxInt64)
 
-// Full reports whether a stream that has so many bytes out must wait, given the most that it may ever have.
-func (w *Window) Full(out, most int) bool { return out >= min(first+w.opened, most) }
+const (
+	// unspaced messages may be in flight at once before any is held back, so a light load never waits.
+	unspaced = 2
+	// The spacing grows by this fraction of the age of the oldest message in flight. A stream
+	// that is stalled for a second then has about 150 messages in flight, and not thousands.
+	ageFraction = 32
 
-// Answered takes note of some bytes that are no longer out.
-func (w *Window) Answered(bytes int, took time.Duration) {
-	if took < slow {
-		w.opened += bytes
-	}
+	initialBytes = 2 << 20
+	// A window stops opening once an answer takes half as long as a call may.
+	slowAnswer = 2500 * time.Millisecond
+)
+
+// A Window follows one stream's messages, which are answered in order.
+type Window struct {
+	// Spacing is the least time between two small messages, and MaxBytes the most that the window opens to.
+	Spacing  time.Duration
+	MaxBytes int
+
+	flights []flight // oldest first
+	bytes   int      // of the flights
+	opened  int
 }
+
+type flight struct {
+	sent  time.Time
+	bytes int
+}
+
+// Delay is how long a queue of so many bytes must wait before its next message is sent. It is zero if that may go now.
+func (w *Window) Delay(now time.Time, queued int) time.Duration {
+	switch {
+	case w.bytes >= min(initialBytes+w.opened, w.MaxBytes):
+		return UntilAnswered
+	case len(w.flights) < unspaced || queued >= api.StepBytes:
+		return 0
+	}
+	oldest, newest := w.flights[0], w.flights[len(w.flights)-1]
+	spacing := w.Spacing + newest.sent.Sub(oldest.sent)/ageFraction
+	if waited := now.Sub(newest.sent); waited >= 0 && waited < spacing { // A clock that has been set back delays nothing.
+		// Under load the next append or answer comes sooner than a timer could, and asks again.
+		return max(spacing-waited, time.Millisecond)
+	}
+	return 0
+}
+
+// Sent takes note of a message.
+func (w *Window) Sent(now time.Time, bytes int) {
+	w.flights, w.bytes = append(w.flights, flight{now, bytes}), w.bytes+bytes
+}
+
+// Answered takes note of the answer to the oldest message, and returns its latency.
+func (w *Window) Answered(now time.Time) time.Duration {
+	f := w.flights[0]
+	w.flights, w.bytes = w.flights[:copy(w.flights, w.flights[1:])], w.bytes-f.bytes
+	latency := now.Sub(f.sent)
+	if latency < slowAnswer {
+		w.opened += f.bytes
+	}
+	return latency
+}
+
+// Len is how many messages are in flight, and Bytes their size.
+func (w *Window) Len() int   { return len(w.flights) }
+func (w *Window) Bytes() int { return w.bytes }
+
+// Age is how long the oldest message has been in flight, or zero if none is.
+func (w *Window) Age(now time.Time) time.Duration {
+	if len(w.flights) == 0 {
+		return 0
+	}
+	return now.Sub(w.flights[0].sent)
+}
+
+// Reset begins a new stream, with nothing in flight.
+func (w *Window) Reset() { w.flights, w.bytes, w.opened = w.flights[:0], 0, 0 }
