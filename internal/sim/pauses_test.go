@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// These tests count what a handover adds to the worst latency of a steady stream of appends. They make
+// either the fsyncs or the round trips so slow that nothing else counts, and measure in those units.
+const slowFsync = 40 * time.Millisecond
+
+func (s *story) slowFsyncs() {
+	for _, m := range s.machines {
+		m.node.diskDelay = slowFsync
+	}
+	s.wait(time.Second)
+}
+
+// added is how much worse the worst append through a gateway is around an event than before it, in some unit.
+func (s *story) added(gateway *machine, unit time.Duration, event func(*loop.Task) error) float64 {
+	var worst, calm time.Duration
+	load := s.task.Go(func(t *loop.Task) {
+		for ; ; t.Sleep(unit / 10) {
+			s.task.Go(func(t *loop.Task) {
+				began, a := s.now, s.start(gateway)
+				for !a.answered() {
+					t.Sleep(unit / 40)
+				}
+				worst = max(worst, s.now-began)
+			})
+		}
+	})
+	s.wait(10 * unit)
+	worst = 0
+	s.wait(10 * unit)
+	calm = worst
+	open := s.chain().Open().Number
+	s.succeed(event(s.task))
+	s.awaitSegment(open + 1)
+	load.Cancel()
+	s.wait(20 * unit)
+	return float64(worst-calm) / float64(unit)
+}
+
+func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
+	swapTo := func(nodes ...string) func(*story, *loop.Task) error {
+		return func(s *story, t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: nodes}, forever) }
+	}
+	kill := func(s *story, _ *loop.Task) error { s.n1.cutPower(); return nil }
+	for _, test := range []struct {
+		name               string
+		event              func(*story, *loop.Task) error
+		fsyncs, roundTrips float64
+	}{
+		{"a roll", swapTo("n1", "n2", "n3"), 0, 0},
+		{"a swap", swapTo("n3", "n4", "n2"), 0, 0},
+		{"a failover", kill, 0, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			tell(t, setting{nodes: 6, trees: true}, func(s *story) {
+				s.slowFsyncs()
+				added := s.added(s.machine("n6"), slowFsync, func(t *loop.Task) error { return test.event(s, t) })
+				t.Logf("it adds %.2f fsyncs", added)
+			})
+			tell(t, setting{nodes: 6, trees: true}, func(s *story) {
+				s.stretchLinks()
+				added := s.added(s.machine("n6"), longRoundTrip, func(t *loop.Task) error { return test.event(s, t) })
+				t.Logf("it adds %.2f round trips", added)
+			})
+		})
+	}
+}
