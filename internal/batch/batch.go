@@ -96,12 +96,17 @@ func begin(description []byte, bodySize int) Batch {
 
 // Encode makes the batch of records that follows an edge.
 func Encode(segment uint64, at Edge, now time.Time, records []Record) Batch {
-	size, entries := headerSize, 0
+	return EncodeFirst(segment, at, now, nil, records)
+}
+
+// EncodeFirst is [Encode] with a segment's description.
+func EncodeFirst(segment uint64, at Edge, now time.Time, description []byte, records []Record) Batch {
+	size, entries := 0, 0
 	for i := range records {
 		size += records[i].MaxSize()
 		entries += records[i].Count
 	}
-	b := make(Batch, headerSize, size)
+	b := begin(description, size)
 	for i := range records {
 		b = append(records[i].AppendHead(b), records[i].Entries...)
 	}
@@ -176,6 +181,6 @@ func (b Batch) Start() Edge {
 // End is the edge after the batch.
 func (b Batch) End() Edge {
 	at := b.Start()
-	partial := b.Kind() == CheckpointPart || b.Kind() == Records && at.Partial
+	partial := b.Kind() == CheckpointPart || b.Kind() == Records && !at.Checkpointed()
 	return Edge{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), b.Time(), partial}
 }

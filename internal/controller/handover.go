@@ -65,7 +65,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 
 	// 1. Record a successor. A broken log is ended first, since a successor is of no use unless it can be.
 	var end *batch.Edge
-	endOpen := func(t *loop.Task, heir uint64) error {
+	endOpen := func(t *loop.Task, heir *chain.Successor) error {
 		if cause.Since.IsZero() {
 			cause.Since = t.Now()
 		}
@@ -80,7 +80,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 		}
 		err = s.recordSuccessor(t, next, func(t *loop.Task) error {
 			if s.broken() {
-				return endOpen(t, 0)
+				return endOpen(t, nil)
 			}
 			return nil
 		})
@@ -97,9 +97,9 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 
 	// 2. End the open segment. One that works is given the time to commit its batches in flight.
 	if end == nil {
-		heir := next.ID
+		heir := s.log.Chain.Successor
 		if s.broken() {
-			heir = 0
+			heir = nil
 		}
 		if err := endOpen(t, heir); err != nil {
 			return err
@@ -207,7 +207,7 @@ func (c *Controller) endSuccessor(t *loop.Task, log *virtuallog.Log) error {
 			return errRival
 		}
 	}
-	end, err := c.end(t, log, &s.Segment, 0)
+	end, err := c.end(t, log, &s.Segment, nil)
 	if err != nil {
 		return fmt.Errorf("%w on %s: %w", errUnended, s.Sequencer, err)
 	} else if end.Offset == 0 {
@@ -228,7 +228,7 @@ func (c *Controller) endSuccessor(t *loop.Task, log *virtuallog.Log) error {
 }
 
 // endOpen returns an end for the open segment. An operator's forfeit counts only when there is no other.
-func (c *Controller) endOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segment, heir uint64) (batch.Edge, error) {
+func (c *Controller) endOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segment, heir *chain.Successor) (batch.Edge, error) {
 	switch {
 	case old.Forfeit != nil && (old.Restored != nil || old.Contested):
 		return *old.Forfeit, nil
@@ -246,9 +246,9 @@ func (c *Controller) endOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segme
 
 // end stops a segment for good and returns an end for it: the first of its sequencer's commit point and
 // its loglet's tail. Given an heir, the sequencer lets its batches in flight commit, which a seal would prevent.
-func (c *Controller) end(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir uint64) (batch.Edge, error) {
+func (c *Controller) end(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir *chain.Successor) (batch.Edge, error) {
 	closing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return c.sequencers.Close(t, log, s, heir) })
-	if heir != 0 && closing.DoneWithin(t, 2*sequencer.DrainTimeout) {
+	if heir != nil && closing.DoneWithin(t, 2*sequencer.DrainTimeout) {
 		if end, err := closing.Wait(t); err == nil {
 			return end, nil
 		}

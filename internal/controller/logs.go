@@ -227,7 +227,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 			log.Changed.WaitFor(t, pollEvery)
 			continue
 		} else if err == nil || successor.Forfeit != nil {
-			_, err = c.endOpen(t, log, open, 0)
+			_, err = c.endOpen(t, log, open, nil)
 		}
 		if err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)

@@ -27,15 +27,17 @@ const (
 // An outbox holds a log's unanswered appends, and sends them to its sequencer as
 // one ordered stream. Whenever anything goes wrong it starts a new stream from
 // the oldest of them; their tokens make that harmless.
+//
+// In a planned handover, the old sequencer still commits what it has in flight while the new
+// stream begins. So an append is also answered by its acknowledgement on an earlier stream.
 type outbox struct {
 	*Gateway
 	log *virtuallog.Log
 
-	// queue[:sent] is out, in flights. The rest is unsentBytes long.
+	// queue[:sent] has been sent on the current stream. The rest is unsentBytes long.
 	queue       []*request
 	sent        int
 	unsentBytes int
-	flights     []*flight
 	window      window.Window
 
 	target   *chain.Segment // where the stream goes
@@ -55,11 +57,8 @@ type request struct {
 	attempts int
 	arrived  time.Time
 	done     func([]writers.Answer, error)
-}
-
-type flight struct {
-	requests int
-	answers  []writers.Answer
+	// answers wait here until the requests before this one have theirs.
+	answers []writers.Answer
 }
 
 func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
@@ -90,22 +89,24 @@ func (o *outbox) chainChanged() {
 		o.failAll(o.log.Gone())
 	} else if was, to := o.target, o.log.Target(); was == nil || was.ID != to.ID {
 		// A sequencer that hands over to its own node passes its streams on, so what is out need not go again.
-		if o.target = to; was == nil || was.Run != to.Run || len(o.flights) == 0 {
+		if o.target = to; was == nil || was.Run != to.Run || o.sent == 0 {
 			o.restart()
 		}
 		o.sendSoon()
 	}
 }
 
-// restart forgets what is out, and ignores any answer to it.
+// restart makes every request due again, on a new stream.
 func (o *outbox) restart() {
 	if o.endPause != nil {
 		o.endPause()
 		o.endPause = nil
 	}
 	o.step.Stream, o.step.Index, o.streamBegan = o.step.Stream+1, 0, o.endpoint.Now()
-	o.unsentBytes += o.window.Bytes()
-	o.sent, o.flights = 0, nil
+	for _, r := range o.queue[:o.sent] {
+		r.answers, o.unsentBytes = nil, o.unsentBytes+r.bytes
+	}
+	o.sent = 0
 	o.window.Reset()
 }
 
@@ -134,35 +135,31 @@ func (o *outbox) sendAll() {
 }
 
 func (o *outbox) send() {
-	var (
-		f       = new(flight)
-		records []batch.Record
-		bytes   int
-	)
+	var records []batch.Record
+	from, bytes := o.sent, 0
 	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.StepBytes); o.sent++ {
 		r := o.queue[o.sent]
 		r.attempts++
-		records = append(records, r.records...)
-		f.requests++
-		bytes += r.bytes
+		records, bytes = append(records, r.records...), bytes+r.bytes
 	}
-	o.flights = append(o.flights, f)
 	o.window.Sent(o.endpoint.Now(), bytes)
 	o.unsentBytes -= bytes
 
-	stream, to := o.step.Stream, o.target
+	stream, to, requests := o.step.Stream, o.target, slices.Clone(o.queue[from:o.sent])
 	sequencer.Watch(o.peers, to)
 	sequencer.Submit(o.endpoint, o.log, to, o.step, records, func(answers []writers.Answer, err error) {
-		switch {
-		case stream != o.step.Stream:
-		case err != nil && to.ID != o.target.ID: // The stream was not passed on after all.
+		switch current := stream == o.step.Stream; {
+		case err == nil && current:
+			o.window.Answered(o.endpoint.Now())
+			o.deliver(requests, answers)
+		case err == nil && !slices.ContainsFunc(answers, writers.Answer.Failed):
+			o.deliver(requests, answers) // A refusal would say nothing of the attempt on the current stream.
+		case !current:
+		case to.ID != o.target.ID: // The stream was not passed on after all.
 			o.restart()
 			o.sendSoon()
-		case err != nil:
-			o.retry(err)
 		default:
-			f.answers = answers
-			o.deliver()
+			o.retry(err)
 		}
 	})
 	o.step.Index++
@@ -179,28 +176,30 @@ func (o *outbox) retry(err error) {
 	})
 }
 
-// deliver hands out the answers that have no unanswered append before them.
-func (o *outbox) deliver() {
-	for len(o.flights) > 0 && o.flights[0].answers != nil {
-		f := o.flights[0]
-		answered := o.queue[:f.requests]
-		o.flights = slices.Delete(o.flights, 0, 1)
-		o.queue, o.sent = o.queue[f.requests:], o.sent-f.requests
-		o.progress = o.endpoint.Now()
-		o.window.Answered(o.progress)
-		o.log.Progress()
-		for _, r := range answered {
-			answers := f.answers[:len(r.records)]
-			f.answers = f.answers[len(r.records):]
-			for i := range answers {
-				if answers[i].Code == api.Error_EXPIRED && r.attempts == 1 {
-					answers[i].Value = 1 // No earlier attempt from here can have landed.
-				}
-			}
-			o.countAppends(r, answers, o.progress)
-			r.done(answers, nil)
+// deliver takes the answers to a submission, and hands out those that have no unanswered append before them.
+func (o *outbox) deliver(requests []*request, answers []writers.Answer) {
+	for _, r := range requests {
+		if r.answers == nil {
+			r.answers = answers[:len(r.records)]
 		}
-		clear(answered)
+		answers = answers[len(r.records):]
+	}
+	for len(o.queue) > 0 && o.queue[0].answers != nil {
+		r := o.queue[0]
+		if o.queue[0], o.queue = nil, o.queue[1:]; o.sent > 0 {
+			o.sent--
+		} else {
+			o.unsentBytes -= r.bytes
+		}
+		for i := range r.answers {
+			if r.answers[i].Code == api.Error_EXPIRED && r.attempts == 1 {
+				r.answers[i].Value = 1 // No earlier attempt from here can have landed.
+			}
+		}
+		o.progress = o.endpoint.Now()
+		o.log.Progress()
+		o.countAppends(r, r.answers, o.progress)
+		r.done(r.answers, nil)
 	}
 	o.sendSoon()
 }

@@ -19,6 +19,10 @@ func (s *Sequencer) sendBegin(description []byte) {
 		s.unwritten, s.checkpointBytes = checkpoint, uint64(len(checkpoint))
 		s.sendPart()
 	})
+	if s.cutDelay() == 0 {
+		s.cut(description) // Appends that are waiting already share the begin's fsync.
+		return
+	}
 	whole := len(s.unwritten) <= partBytes && s.unwritten != nil
 	var body []byte
 	if whole {

@@ -29,8 +29,8 @@ var (
 
 type closeRequest struct {
 	To address
-	// Heir is the ID of the successor, if the sequencer should let its batches in flight commit first.
-	Heir uint64
+	// Heir is the successor, if the sequencer should let its batches in flight commit first.
+	Heir *chain.Successor
 	// After is where the caller's ledger is.
 	After virtuallog.Bookmark
 }
@@ -47,7 +47,7 @@ type announcement struct {
 // point. Nothing beyond that was or will be published, so it is a valid end whatever became of the loglet.
 //
 // Given the ID of the successor, the sequencer first lets its batches in flight commit, so that none is written twice.
-func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir uint64) (batch.Edge, error) {
+func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir *chain.Successor) (batch.Edge, error) {
 	request := &closeRequest{To: address{log.Name(), s.ID}, Heir: heir}
 	if r := h.roles[log]; r != nil && r.following.Running() {
 		request.After = r.ledger.at
@@ -67,16 +67,18 @@ func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir u
 
 // close stops the sequencer, and then calls done. With an heir it cuts no more batches, and stops when those in
 // flight have committed. An heir on this node takes over its queue, so the gateways need not send anything again.
-func (s *Sequencer) close(heir uint64, done func()) {
+func (s *Sequencer) close(heir *chain.Successor, done func()) {
 	if s.deposed != nil {
 		done()
 		return
 	}
-	if s.onStop = append(s.onStop, done); heir == 0 || s.Err != nil {
+	if s.onStop = append(s.onStop, done); heir == nil || s.Err != nil {
 		s.stop(ErrClosed)
 		return
 	}
-	s.drainingFor = heir
+	if s.drainingFor = heir.ID; heir.Run != s.host.run {
+		s.host.announce(s.log, &chain.Handover{From: s.Segment.ID, Next: *heir}, false)
+	}
 	s.host.After(DrainTimeout, func() { s.stop(ErrClosed) })
 	s.closeIfDrained()
 }

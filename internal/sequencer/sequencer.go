@@ -189,7 +189,7 @@ func (s *Sequencer) cutSoon() {
 
 func (s *Sequencer) cutAll() {
 	for s.cutDelay() == 0 {
-		s.cut()
+		s.cut(nil)
 	}
 	s.cutSoon()
 }
@@ -207,14 +207,14 @@ func (s *Sequencer) cutDelay() time.Duration {
 // cut decides appends until the batch is full, and sends it. It is sent even if
 // it is empty: its commit is what proves the answers, such as "that is a
 // duplicate", to be those of a sequencer that has not been deposed.
-func (s *Sequencer) cut() {
+func (s *Sequencer) cut(description []byte) {
 	now := s.host.Now()
 	if elapsed := now.Sub(s.lastTick).Truncate(writers.TickEvery); elapsed != 0 {
 		s.longestCommit = max(s.longestCommit, s.window.Age(now))
 		s.records = append(s.records, writers.Tick(max(elapsed, 0), s.longestCommit, s.limits()))
 		s.lastTick, s.longestCommit = s.lastTick.Add(elapsed), 0
 	}
-	used, whole := 0, 0
+	used, whole := len(description), 0
 	for _, sub := range s.queue {
 		s.draft.Prefetch(sub.records)
 		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= api.StepBytes); sub.records = sub.records[1:] {
@@ -232,7 +232,7 @@ func (s *Sequencer) cut() {
 		}
 		whole++
 	}
-	s.send(batch.Encode(s.Segment.ID, s.next, s.host.peers.Time(), s.records), slices.Clone(s.queue[:whole]))
+	s.send(batch.EncodeFirst(s.Segment.ID, s.next, s.host.peers.Time(), description, s.records), slices.Clone(s.queue[:whole]))
 	clear(s.records)
 	s.records, s.queue = s.records[:0], slices.Delete(s.queue, 0, whole)
 }
@@ -283,8 +283,8 @@ func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	s.cutSoon()
 	if b.Kind() != batch.Records {
 		s.partOut = false
-		s.sendPart()
 	}
+	s.sendPart()
 	if b.Start().Offset == 0 || b.Kind() == batch.CheckpointEnd || s.Full() && !s.fills(b.Start()) {
 		s.host.notify(s.log)
 	}

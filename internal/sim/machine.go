@@ -109,7 +109,9 @@ func (m *machine) start() {
 	n := &node{process: w.newProcess(m.name)}
 	n.skew += m.clockError
 	m.node, m.powered = n, true
-	store, err := disk.Open(n.loop, m.fs, memfs.SmallOptions())
+	options := memfs.SmallOptions()
+	options.OpenFiles += w.plan.ExtraOpenFiles
+	store, err := disk.Open(n.loop, m.fs, options)
 	if err != nil {
 		panic(err)
 	}

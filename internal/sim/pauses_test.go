@@ -61,12 +61,12 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 6, trees: true}, func(s *story) {
+			tell(t, setting{nodes: 6, trees: true, timed: true}, func(s *story) {
 				s.slowFsyncs()
 				added := s.added(s.machine("n6"), slowFsync, func(t *loop.Task) error { return test.event(s, t) })
 				t.Logf("it adds %.2f fsyncs", added)
 			})
-			tell(t, setting{nodes: 6, trees: true}, func(s *story) {
+			tell(t, setting{nodes: 6, trees: true, timed: true}, func(s *story) {
 				s.stretchLinks()
 				added := s.added(s.machine("n6"), longRoundTrip, func(t *loop.Task) error { return test.event(s, t) })
 				t.Logf("it adds %.2f round trips", added)

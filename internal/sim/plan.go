@@ -26,6 +26,8 @@ type plan struct {
 
 	// The mean times of a message and of a disk's operation.
 	Latency, DiskLatency time.Duration
+	// ExtraOpenFiles spares a disk the reopening of files, which a real one rarely needs.
+	ExtraOpenFiles int
 	// Busy is the chance that a process falls a little behind after a step.
 	Busy float64
 

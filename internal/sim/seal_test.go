@@ -304,6 +304,7 @@ func TestASwapThatWinsAfterItsTimeoutIsTheOneThatCounts(t *testing.T) {
 
 		win()
 		s.awaitAnswer(a)
+		s.awaitSegment(1) // The answer does not wait for the store.
 		s.expect(s.result.Reached[SwapWonLate] > 0 && s.chain().Segment(0).End.Position == 1, "the late swap did not decide the tail")
 	})
 }

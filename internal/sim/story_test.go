@@ -42,6 +42,10 @@ type setting struct {
 	large bool
 	// trees and relaying are as in a plan.
 	trees, relaying bool
+	// trees is as in a plan.
+	trees bool
+	// timed is set for a story that counts fsyncs.
+	timed bool
 }
 
 // tell runs a script with several seeds, which vary its timing.
@@ -56,6 +60,9 @@ func tell(t *testing.T, in setting, script func(*story)) {
 	}
 	if in.trees {
 		p.Scrutiny = 0.02 // Each check reads the whole segment, and these stories have thousands of commits.
+	}
+	if in.timed {
+		p.ExtraOpenFiles = 100
 	}
 	for seed := range uint64(3) {
 		var trace bytes.Buffer

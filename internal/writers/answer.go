@@ -47,3 +47,6 @@ func (a Answer) Err() *api.Error {
 	}
 	return fail("the writer's birth is beyond the latest that this log has given, %d", a.Value)
 }
+
+// Failed reports whether the answer is anything but a position.
+func (a Answer) Failed() bool { return a.Code != api.Error_CODE_UNSPECIFIED }
