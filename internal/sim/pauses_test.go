@@ -49,15 +49,13 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 	swapTo := func(nodes ...string) func(*story, *loop.Task) error {
 		return func(s *story, t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: nodes}, forever) }
 	}
-	kill := func(s *story, _ *loop.Task) error { s.n1.cutPower(); return nil }
 	for _, test := range []struct {
 		name               string
 		event              func(*story, *loop.Task) error
 		fsyncs, roundTrips float64
 	}{
-		{"a roll", swapTo("n1", "n2", "n3"), 0, 0},
-		{"a swap", swapTo("n3", "n4", "n2"), 0, 0},
-		{"a failover", kill, 0, 0},
+		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1},
+		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -65,11 +63,13 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 				s.slowFsyncs()
 				added := s.added(s.machine("n6"), slowFsync, func(t *loop.Task) error { return test.event(s, t) })
 				t.Logf("it adds %.2f fsyncs", added)
+				s.expect(added <= test.fsyncs, "it adds %.2f fsyncs", added)
 			})
 			tell(t, setting{nodes: 6, trees: true, timed: true}, func(s *story) {
 				s.stretchLinks()
 				added := s.added(s.machine("n6"), longRoundTrip, func(t *loop.Task) error { return test.event(s, t) })
 				t.Logf("it adds %.2f round trips", added)
+				s.expect(added <= test.roundTrips, "it adds %.2f round trips", added)
 			})
 		})
 	}

@@ -1,0 +1,64 @@
+package window
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+const spacing = 300 * time.Microsecond
+
+var start = time.Unix(1000, 0)
+
+// stall offers a small message every 10 µs while nothing is answered, and returns the longest gap between two that were sent.
+func stall(w *Window, d time.Duration) (longest time.Duration) {
+	last := start
+	for now := start; now.Sub(start) < d; now = now.Add(10 * time.Microsecond) {
+		if w.Delay(now, 1) == 0 {
+			w.Sent(now, 1)
+			longest, last = max(longest, now.Sub(last)), now
+		}
+	}
+	return longest
+}
+
+func TestSmallMessagesAreSpacedAndLargeOnesAreNot(t *testing.T) {
+	w := &Window{Spacing: spacing, MaxBytes: 8 << 20}
+	for range 2 {
+		require.Zero(t, w.Delay(start, 1), "a light load waits")
+		w.Sent(start, 1)
+	}
+	require.Positive(t, w.Delay(start.Add(spacing-1), 1))
+	require.Zero(t, w.Delay(start.Add(spacing), 1))
+	require.Zero(t, w.Delay(start, api.StepBytes))
+	require.Zero(t, w.Delay(start.Add(-time.Hour), 1), "a clock that was set back holds the stream")
+}
+
+func TestASlowFsyncDoesNotStopTheStream(t *testing.T) {
+	require.Less(t, stall(&Window{Spacing: spacing, MaxBytes: 8 << 20}, 20*time.Millisecond), time.Millisecond)
+}
+
+func TestAStalledStreamHasFewMessagesInFlight(t *testing.T) {
+	w := &Window{Spacing: spacing, MaxBytes: 8 << 20}
+	stall(w, time.Second)
+	require.Less(t, w.Len(), 200)
+}
+
+func TestTheWindowOpensByWhatIsAnsweredPromptly(t *testing.T) {
+	w := &Window{Spacing: spacing, MaxBytes: 12 << 20}
+	fill := func(latency time.Duration) (mebibytes int) {
+		for ; w.Delay(start, 1<<20) != UntilAnswered; mebibytes++ {
+			w.Sent(start, 1<<20)
+		}
+		for w.Len() > 0 {
+			w.Answered(start.Add(latency))
+		}
+		return mebibytes
+	}
+	require.Equal(t, []int{2, 2, 4, 8, 12, 12}, []int{fill(slowAnswer), fill(0), fill(0), fill(0), fill(0), fill(0)})
+	w.Reset()
+	require.Equal(t, 2, fill(0))
+}
