@@ -36,7 +36,7 @@ var bugs = []bug{
 
 	// What a reader is told of an entry.
 	{"entries-go-by-own-clock", "", []edit{
-		{sequencer, "s.next, s.host.peers.Time(), s.records", "s.next, s.host.Now(), s.records"},
+		{sequencer, "s.host.peers.Time(), description, s.records", "s.host.Now(), description, s.records"},
 	}},
 	{"time-by-the-fastest-clock", "", []edit{
 		{"internal/peers/time.go", "lows[len(lows)-majority]", "lows[len(lows)-1]"},
@@ -281,8 +281,8 @@ var bugs = []bug{
 	}},
 	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
 		{
-			sequencer, "	s.send(batch.Encode(",
-			"if len(s.records) == 0 { for _, sub := range s.queue[:whole] { sub.reply(sub.answers, nil) }; s.queue = slices.Delete(s.queue, 0, whole); return }\ns.send(batch.Encode(",
+			sequencer, "	s.send(batch.EncodeFirst(",
+			"if len(s.records) == 0 { for _, sub := range s.queue[:whole] { sub.reply(sub.answers, nil) }; s.queue = slices.Delete(s.queue, 0, whole); return }\ns.send(batch.EncodeFirst(",
 		},
 	}},
 	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
