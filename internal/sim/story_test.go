@@ -42,8 +42,6 @@ type setting struct {
 	large bool
 	// trees and relaying are as in a plan.
 	trees, relaying bool
-	// trees is as in a plan.
-	trees bool
 	// timed is set for a story that counts fsyncs.
 	timed bool
 }
