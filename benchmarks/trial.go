@@ -129,6 +129,7 @@ func (t *trial) cause(what string, rest time.Duration, d disturbance) (err error
 func (t *trial) summarize(began time.Time) {
 	var (
 		handovers       []time.Time
+		pauses          []float64 // of the failovers, as the chain tells of them
 		wrong, unneeded float64
 		excused         = map[int]bool{} // the episodes that have had their failover
 	)
@@ -145,7 +146,7 @@ func (t *trial) summarize(began time.Time) {
 				t.episodes = append(t.episodes, episode{what: "roll", began: at.Add(-handoverMargin), done: at})
 			}
 		case takeover && fault >= 0 && t.episodes[fault].failsOver && !excused[fault]:
-			excused[fault] = true
+			excused[fault], pauses = true, append(pauses, s.Pause.AsDuration().Seconds()*1000)
 		case takeover:
 			wrong++
 		case fault < 0:
@@ -167,6 +168,9 @@ func (t *trial) summarize(began time.Time) {
 	t.report.Timeline = t.fleet.results[0].Timeline
 	for _, kind := range kinds {
 		t.summarizeKind(kind, handovers)
+	}
+	if len(pauses) > 0 {
+		t.addPair("chain", "pause", pauses)
 	}
 	t.addSummary("false_failovers", wrong)
 	t.addSummary("other_needless", unneeded)
