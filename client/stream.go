@@ -367,6 +367,7 @@ func (s *appendStream) awaitTakeover(ctx context.Context, endpoint string, reque
 	if s.better == nil {
 		if s.better = ns.acquireAt(response.SequencerEndpoint, 0); s.better != nil {
 			s.cancel(errMoving)
+			s.conn.leave(errOvertaken, s.better) // The client's other calls need not find it out for themselves.
 		}
 	}
 	return false

@@ -357,6 +357,7 @@ func TestAHeavyWriterListensToAStandbyThatHasJustFailed(t *testing.T) {
 		f.nodes[0].frozen.shut()
 		f.locked(func() { f.sequencer = f.nodes[2].endpoint })
 		takes(t, 0, 2*ms, func() { appendOne(t, log) }) // The fake standby looks every millisecond.
+		takes(t, 0, 0, func() { _, err := log.Tail(bounded(t)); must(t, err) })
 	})
 }
 
