@@ -31,7 +31,7 @@ func (n *nemesis) cutClients(rng *rand.Rand) (string, func()) {
 	return p.Name + role, heal
 }
 
-// strand cuts a node off from the others but not from clients. It must say so to a reader that waits there.
+// strand cuts a node off from the others but not from clients. It must say so to a writer that waits there.
 func (n *nemesis) strand(rng *rand.Rand) (string, func()) {
 	w := n.workload
 	if n.inForce > 0 || n.guest != nil || !w.settle(fork(rng)) || !w.awaitRedundancy() {
@@ -42,32 +42,31 @@ func (n *nemesis) strand(rng *rand.Rand) (string, func()) {
 		what string
 		heal func()
 	)
-	told := w.awaitAdvice(stranded[0])
 	w.requireEscape(stranded[0], "cut off from the other nodes", func() { what, heal = n.cut(rng, stranded, rest, true) })
-	w.patiently(history.NoOutage, stranded[0].Name+" was cut off and did not tell its clients to leave", told)
+	w.patiently(history.NoOutage, stranded[0].Name+" was cut off and did not tell its clients to leave", func(ctx context.Context) error {
+		return w.awaitAdvice(ctx, stranded[0])
+	})
 	return what, heal
 }
 
-// awaitAdvice follows a log at one node. The function that it returns waits until the node has said to leave.
-func (w *workload) awaitAdvice(p *local.Process) func(context.Context) error {
+// awaitAdvice has an append wait at a node until that says to leave. The batch is empty, so it is in no history.
+func (w *workload) awaitAdvice(ctx context.Context, p *local.Process) error {
 	g := w.gateways[slices.IndexFunc(w.gateways, func(g *gateway) bool { return g.name == p.Name })]
-	reading, stop := context.WithCancel(w.waiting)
-	// The read begins at the trim point, so it does not wait for a tail check that a cut could hold up.
-	stream, err := g.Read(reading, &api.ReadRequest{Log: w.audit.name, Follow: true})
-	if err == nil {
-		_, err = stream.Recv()
-	}
-	return func(ctx context.Context) error {
-		defer stop()
-		defer context.AfterFunc(ctx, stop)()
-		for err == nil {
-			var response *api.ReadResponse
-			if response, err = stream.Recv(); response.GetRouting().GetLeave() {
-				return nil
+	return retry(ctx, func() error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream, err := g.AppendStream(ctx)
+		if err != nil {
+			return err
+		}
+		_ = stream.Send(&api.AppendStreamRequest{Log: w.audit.name, Batches: []*api.Batch{{}}}) // Recv says what went wrong.
+		for {
+			// An answer means that the node can serve the log after all, as it can if it has the only replica.
+			if response, err := stream.Recv(); err != nil || response.Routing.GetLeave() || len(response.Outcomes) > 0 {
+				return err
 			}
 		}
-		return ctx.Err() // A read that fails sends its client elsewhere too.
-	}
+	})
 }
 
 // requireEscape connects a new client to a node, and then harms the node. The client must go on to append, check the tail and read.
