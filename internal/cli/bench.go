@@ -88,14 +88,14 @@ finish.`,
 			config.Sources = append(config.Sources, source)
 		}
 		config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
-		// This process's collections and page faults would count among the waits.
+		// This process's collections and page faults would count among the waits. One collection among 12,000
+		// clients takes a fifth of a second, which a service with one client never sees, so there is room for a minute's garbage.
+		allowance := min(int64(config.Clients)*(256<<10), int64(config.Rate)*(100<<10))
+		heap.Allow(allowance)
+		defer heap.Allow(-allowance)
 		if heap.Keep(cmd.Context(), heap.Bounds{Floor: 160 << 20, Percent: 400}) && (config.Rate == 0 || config.Rate > 20_000) {
 			heap.Warm(cmd.Context())
 		}
-		// One collection among 12,000 clients takes a fifth of a second, which a service with one client never sees.
-		allowance := int64(config.Clients) * (256 << 10)
-		heap.Allow(allowance)
-		defer heap.Allow(-allowance)
 		if config.Rate > 0 && config.Clients > 1000 {
 			limitProcs(max(4, int(config.Rate/10_000))) // A crowd is several of these on one machine.
 		}
