@@ -136,7 +136,9 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 	var v [10]uint64
 	for i := range v {
 		var n int
-		if v[i], n = binary.Uvarint(rest); n <= 0 {
+		if len(rest) > 0 && rest[0] < 0x80 { // as most are
+			v[i], n = uint64(rest[0]), 1
+		} else if v[i], n = binary.Uvarint(rest); n <= 0 {
 			return 0, nil, ErrMalformed
 		}
 		rest = rest[n:]
@@ -144,10 +146,10 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 	if v[7] > v[8] || v[8] > MaxBody-maxHead || v[9] > MaxBody || verdict > Tick {
 		return 0, nil, ErrMalformed
 	}
-	*r = Record{
-		Writer: WriterID(b), Digest: le.Uint32(b[16:]), Verdict: verdict, Sequence: v[0], Birth: v[1], Settled: v[2],
-		PipelineStart: v[3], ExpectTail: Position(v[4]), Fence: v[5], Generation: v[6], Count: int(v[7]), Each: int(v[9]),
-	}
+	// To build a whole Record and copy it would take as long as all the rest.
+	r.Writer, r.Digest, r.Verdict, r.Entries = WriterID(b), le.Uint32(b[16:]), verdict, nil
+	r.Sequence, r.Birth, r.Settled, r.PipelineStart, r.ExpectTail = v[0], v[1], v[2], v[3], Position(v[4])
+	r.Fence, r.Generation, r.Count, r.Each = v[5], v[6], int(v[7]), int(v[9])
 	for bit, set := range r.flags() {
 		*set = flags&(1<<bit) != 0
 	}

@@ -192,12 +192,17 @@ func (req *submitRequest) records() ([]batch.Record, error) {
 	records, heads := make([]batch.Record, len(req.Blobs)), req.Heads
 	for i, entries := range req.Blobs {
 		size, rest, err := records[i].ParseHead(heads)
-		// Entries that no reader could take apart must not be committed, since they would stay for good.
-		leading, count, _ := batch.LeadingEntries(entries)
-		if err != nil || size != len(entries) || size != len(leading) || count != records[i].Count {
+		if err != nil || size != len(entries) {
 			return nil, batch.ErrMalformed
 		}
 		records[i].Entries, heads = entries, rest
+	}
+	// Entries that no reader could take apart must not be committed, since they would stay
+	// for good. This is a loop of its own so that its cache misses, one for each record, overlap.
+	for i, entries := range req.Blobs {
+		if leading, count, _ := batch.LeadingEntries(entries); len(leading) != len(entries) || count != records[i].Count {
+			return nil, batch.ErrMalformed
+		}
 	}
 	return records, nil
 }

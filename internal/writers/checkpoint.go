@@ -79,7 +79,7 @@ func Restore(checkpoint []byte) (*Table, error) {
 			t.charge(w, w.bytes())
 		}
 	}
-	if d.failed || len(d.rest) > 0 || len(t.writers) != t.named.count+t.unnamed.count {
+	if d.failed || len(d.rest) > 0 || t.Len() != t.named.count+t.unnamed.count {
 		return nil, errCheckpoint
 	}
 	return t, nil

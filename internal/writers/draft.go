@@ -39,7 +39,8 @@ func (d *Draft) State() State { return d.state }
 // Decide answers an append. If fresh is set it has used up its token: the
 // record now carries its verdict, and must go into the log, in this order.
 func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
-	w, known := d.table.writers[r.Writer]
+	w := d.table.writers.get(r.Writer)
+	known := w != nil
 	p, busy := d.pending[r.Writer]
 	if !known {
 		// As far as the table can tell, the writer starts with its oldest pending record.

@@ -197,7 +197,7 @@ func (m *machine) Commit(t *rapid.T) {
 		lastUse[d.Writer] = d.at
 	}
 	for i, d := range m.model.decisions[:m.model.committed] {
-		idle, kept := m.model.now-lastUse[d.Writer] > m.model.limits.Window, m.table.writers[d.Writer] != nil
+		idle, kept := m.model.now-lastUse[d.Writer] > m.model.limits.Window, m.table.writers.get(d.Writer) != nil
 		if !kept && !idle || kept && idle && !d.Named {
 			t.Fatalf("%+v has been idle for %v, and is kept: %v", d.Record, m.model.now-lastUse[d.Writer], kept)
 		}
@@ -232,7 +232,11 @@ func (m *machine) check(t *rapid.T) {
 		}
 	}
 	size, settled, charged := 0, 0, 0
-	for _, w := range m.table.writers {
+	for _, s := range m.table.writers.slots {
+		w := s.writer
+		if w == nil {
+			continue
+		}
 		if size, settled = size+w.bytes(), settled+len(w.answers)-w.unsettled(); len(w.answers) > limits.Answers {
 			t.Fatalf("a writer has %d answers", len(w.answers))
 		}

@@ -46,7 +46,7 @@ type Table struct {
 	clock   time.Duration
 	commits recentMax
 
-	writers map[batch.WriterID]*writer
+	writers index
 	// Named writers may come back after a restart, so they outstay the window
 	// while they take little room. Unnamed writers leave when it ends.
 	named, unnamed lru
@@ -92,11 +92,11 @@ func (s *State) advance(r *batch.Record) remembered {
 
 // NewTable returns the table of an empty log.
 func NewTable(limits Limits) *Table {
-	return &Table{limits: limits, depth: limits.Answers, writers: map[batch.WriterID]*writer{}, used: map[account]int{}}
+	return &Table{limits: limits, depth: limits.Answers, writers: newIndex(), used: map[account]int{}}
 }
 
 // Len is how many writers the table holds.
-func (t *Table) Len() int { return len(t.writers) }
+func (t *Table) Len() int { return t.writers.count }
 
 // Bytes is how much of its limit the table uses.
 func (t *Table) Bytes() int { return t.named.bytes + t.unnamed.bytes }
@@ -120,24 +120,19 @@ func (t *Table) Apply(b batch.Heads) {
 }
 
 func (t *Table) applyGroup() {
-	found := t.lookUp(t.group)
-	touch(found[:len(t.group)], true)
+	t.prefetch(t.group, true)
 	for i := range t.group {
 		if r := &t.group[i]; r.Verdict == batch.Tick {
 			t.tick(r)
 		} else {
-			t.remember(r, found[i])
+			t.remember(r)
 		}
 	}
 	t.group = t.group[:0]
 }
 
-// remember is given the record's writer, if the table had it before the record's group.
-func (t *Table) remember(r *batch.Record, w *writer) {
-	if w == nil {
-		w = t.writers[r.Writer]
-	}
-	charged := 0
+func (t *Table) remember(r *batch.Record) {
+	w, charged := t.writers.get(r.Writer), 0
 	if w == nil {
 		// This may be a writer that was forgotten while the record was in flight. Its
 		// earlier pipelines then stay stopped, because they began before this one.

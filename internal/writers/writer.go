@@ -171,7 +171,8 @@ func (t *Table) add(id batch.WriterID) *writer {
 	w := t.spare
 	t.spare = w.next
 	*w = writer{id: id}
-	w.answers, t.writers[id] = w.room[:0], w
+	w.answers = w.room[:0]
+	t.writers.put(w)
 	return w
 }
 
@@ -180,7 +181,7 @@ func (t *Table) drop(w *writer) {
 	t.horizon = max(t.horizon, w.pastBirth, 1)
 	t.unlink(w)
 	t.charge(w, -w.bytes())
-	delete(t.writers, w.id)
+	t.writers.remove(w)
 	*w = writer{next: t.spare}
 	t.spare = w
 }
