@@ -110,7 +110,7 @@ func (l *clientLine) connect() error {
 		return err
 	}
 	context.AfterFunc(l.ctx, func() { raw.Close() }) // TLS would wait to say goodbye to a frozen server.
-	conn, _, err := c.Transport.ClientHandshake(l.ctx, c.Endpoint, raw)
+	conn, err := l.handshake(raw)
 	if err != nil {
 		return err
 	}
@@ -125,6 +125,17 @@ func (l *clientLine) connect() error {
 	defer c.mu.Unlock()
 	c.refused = true
 	return ErrNoLine
+}
+
+func (l *clientLine) handshake(raw net.Conn) (net.Conn, error) {
+	c := l.client
+	if c.Transport.Info().SecurityProtocol != "tls" {
+		conn, _, err := c.Transport.ClientHandshake(l.ctx, c.Endpoint, raw)
+		return conn, err
+	}
+	beneath := &cork{Conn: raw}
+	conn, _, err := c.Transport.ClientHandshake(l.ctx, c.Endpoint, beneath)
+	return &recordWriter{Conn: conn, beneath: beneath}, err
 }
 
 // Invoke makes a unary call.

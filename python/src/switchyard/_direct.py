@@ -20,6 +20,7 @@ MAX_MESSAGE = (4 << 20) + (256 << 10)
 MAX_CONNECTIONS = 8  # More calls than this at once do better to share one gRPC connection.
 IDLE_LIMIT = 30.0  # half as long as a node keeps a connection that has no call
 
+_SMALL_RECORD = 2 << 10  # For each connection a node keeps a few times the largest TLS record that it was sent.
 _CALL, _MESSAGE, _END, _STATUS = 1, 2, 3, 4
 _HEADER = struct.Struct("<BI")
 _CARRIED = {
@@ -210,7 +211,11 @@ class _Call:
         opening = self._opening  # It goes with the first message.
         with contextlib.suppress(OSError):
             async for request in self._request:
-                writer.write(opening + _frame(_MESSAGE, self._encode(request)))
+                frames = opening + _frame(_MESSAGE, self._encode(request))
+                if self._channel.tls:
+                    writer.writelines(frames[at : at + _SMALL_RECORD] for at in range(0, len(frames), _SMALL_RECORD))
+                else:
+                    writer.write(frames)
                 opening = b""
                 await writer.drain()
             writer.write(opening + _frame(_END))
