@@ -49,3 +49,14 @@ more than the 6.7 µs that 150,000 a second leave. Most of it was cache misses i
 | What commits during a checkpoint is applied a batch at a time | It was applied all at once, after every handover |
 
 `BenchmarkCrowd`, with cold caches on a busy machine, went from 2.6 and 3.2 µs an append to 1.4 and 1.6.
+Go's map was then a seventh of the loop, so the table has an index of its own, whose slots can be read ahead too. In a quieter minute that took the same benchmark from 1.2 and 1.0 µs to 0.9 twice.
+
+## TLS's buffers
+
+`crypto/tls` keeps a buffer for each connection, which grows to a few times the largest record and never shrinks. To empty it would take `unsafe`, and a record layer of our own is no thing to write for the sake of a buffer.
+So a client that has been quiet sends records of 2 KiB, several to a system call. With 15,000 TLS connections on one node and entries of 20 KB, one run each:
+
+| Records | Live heap (MiB) | Between collections | Most resident (MiB) | Evicted |
+|---|--:|--:|--:|--:|
+| 16 KiB | 557 | 0.6 s | 872 | 0 |
+| 2 KiB | 356 | 2.4 s | 883 | 0 |
