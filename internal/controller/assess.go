@@ -9,18 +9,11 @@ import (
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
 const (
-	// A sequencer whose segment someone else has sealed gives them this long to finish.
-	sealGrace = 250 * time.Millisecond
-	// A node that its sequencer fails for this long asks whether it is coping.
-	troubleLimit = time.Second
-	// A replica that has only gone silent is given this long, as is one that only lags.
-	replicaGrace = 500 * time.Millisecond
-	// Each successor waits this long for each that comes before it.
-	successorGrace = 750 * time.Millisecond
 	// A segment is not replaced by choice, other than by a wish or for its size, while it is this young.
 	minLifetime = 200 * time.Millisecond
 )
@@ -62,7 +55,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 	wish := s.wish()
 	switch {
 	case errors.Is(own.Err, loglet.ErrSealed) || errors.Is(own.Err, sequencer.ErrClosed):
-		if s.Since(own.Stopped) < sealGrace && s.stuck == nil {
+		if s.Since(own.Stopped) < timeouts.HalfDone && s.stuck == nil {
 			return nil
 		}
 		return &cause{Kind: chain.ForFailure, Reason: "a handover was left half done", Since: own.Stopped}
@@ -73,7 +66,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
 	case wish == nil && s.tooSlow(own):
 		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
-	case own.Stalled() > sequencer.StallTimeout:
+	case own.Stalled() > timeouts.Stall:
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
 	case own.Started.IsZero():
 		return nil
@@ -135,7 +128,7 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 func (s *steward) replicaLost(own *sequencer.Sequencer, m loglet.Member) bool {
 	p := s.peers.Get(m.Node)
 	proven := p.Up || p.Disconnected || slices.Contains(own.Failing(), m.Node)
-	return s.peers.Lost(m.Node, m.Run, s.log.Opened) && (proven || s.Since(p.Since) > replicaGrace)
+	return s.peers.Lost(m.Node, m.Run, s.log.Opened) && (proven || s.Since(p.Since) > timeouts.ReplicaLag)
 }
 
 // AbsentWriters names the replicas that took part in an open segment and are down, if enough are up to open another.
@@ -162,7 +155,7 @@ func (s *steward) assessOther() *cause {
 	open := s.log.Chain.Open()
 	if !s.peers.Lost(open.Sequencer, open.Run, s.log.Opened) {
 		s.lostSince = time.Time{}
-		if troubled := s.log.Troubled(); troubled > troubleLimit {
+		if troubled := s.log.Troubled(); troubled > timeouts.Probe {
 			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
 		}
 		return nil
@@ -182,7 +175,7 @@ func (s *steward) assessOther() *cause {
 			return nil // Only this node is cut off from it.
 		}
 		if !p.Down {
-			wait += successorGrace
+			wait += timeouts.Turn
 		}
 	}
 	if s.Since(s.lostSince) < wait {

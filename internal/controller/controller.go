@@ -17,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -91,7 +92,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers 
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
 		c.review(log)
-		c.After(max(sealGrace, minLifetime), func() { c.review(log) })
+		c.After(max(timeouts.HalfDone, minLifetime), func() { c.review(log) })
 	})
 	peers.OnChange(c.reviewAll)
 	e.Every(reviewEvery, c.reviewAll)

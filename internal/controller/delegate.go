@@ -3,14 +3,12 @@ package controller
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loop"
 )
-
-const delegateTimeout = 5 * time.Second
 
 var takeOverMethod = rpc.Method[takeOverRequest, rpc.Nothing]{Name: "controller.takeover"}
 
@@ -70,7 +68,7 @@ func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
 	s.peers.Watch(to)
 	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.trial.passed}
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
-		return takeOverMethod.Call(t, s.Endpoint, to, request, delegateTimeout)
+		return takeOverMethod.Call(t, s.Endpoint, to, request, timeouts.Delegation)
 	})
 	for !call.DoneWithin(t, pollEvery/4) {
 		if s.peers.Watch(to); s.peers.Get(to).Down {
@@ -104,7 +102,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 		})
 	}
 	for err == nil && !log.Deleted && log.Chain.Open().ID == req.Segment {
-		if !log.Changed.WaitFor(t, delegateTimeout) {
+		if !log.Changed.WaitFor(t, timeouts.Delegation) {
 			return nil, loop.ErrTimeout
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -248,7 +249,7 @@ func (c *Controller) endOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segme
 // its loglet's tail. Given an heir, the sequencer lets its batches in flight commit, which a seal would prevent.
 func (c *Controller) end(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir *chain.Successor) (batch.Edge, error) {
 	closing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return c.sequencers.Close(t, log, s, heir) })
-	if heir != nil && closing.DoneWithin(t, 2*sequencer.DrainTimeout) {
+	if heir != nil && closing.DoneWithin(t, timeouts.Close) {
 		if end, err := closing.Wait(t); err == nil {
 			return end, nil
 		}
@@ -285,7 +286,7 @@ func (s *steward) broken() bool {
 	if own == nil {
 		return !s.lostSince.IsZero()
 	}
-	return own.Err != nil || own.Stalled() > sequencer.StallTimeout
+	return own.Err != nil || own.Stalled() > timeouts.Stall
 }
 
 // A stopwatch times the steps of a handover, so that a long pause can be explained afterwards.

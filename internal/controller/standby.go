@@ -3,9 +3,9 @@ package controller
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -16,9 +16,6 @@ import (
 // word. The successor is therefore placed on the open segment's own nodes: whoever can seal the one can
 // seal the other. And where there is a node to spare, the standby holds no copy, so that a sequencer
 // which has lost all its replicas can still have the standby's word and leave them.
-
-// abandonedAfter is how long a standby leaves another node's successor alone.
-const abandonedAfter = time.Second
 
 // chooseStandby names the best standby for a segment, or none. Among equals it takes one of those that have the table already.
 func (c *Controller) chooseStandby(s *chain.Segment, warm ...string) string {
@@ -69,7 +66,7 @@ func (s *steward) reviewStandby() {
 	}
 	s.upkeep = s.Go(func(t *loop.Task) {
 		if work(t) != nil { // A failover then goes by way of the store, so it is only slower.
-			t.Sleep(abandonedAfter)
+			t.Sleep(timeouts.Abandoned)
 		}
 	})
 }
@@ -102,7 +99,7 @@ func (s *steward) lacksSuccessor() bool {
 	case own != nil && own.Waiting():
 		return false
 	}
-	return c.Successor == nil || s.Since(s.successorSince) > abandonedAfter
+	return c.Successor == nil || s.Since(s.successorSince) > timeouts.Abandoned
 }
 
 func (s *steward) prepareTakeover(t *loop.Task) error {

@@ -15,14 +15,11 @@ import (
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loop"
 )
-
-// patience is how long requests are held without any progress. After that they
-// fail as unknown, which frees their memory and sends their clients elsewhere.
-const patience = 5 * time.Second
 
 // A Gateway is one node's door to every log.
 type Gateway struct {
@@ -110,7 +107,7 @@ func (g *Gateway) Tail(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, erro
 
 func gaveUp(log *virtuallog.Log, cause error) error {
 	cause = cmp.Or(log.Chain.Refusal(), cause)
-	return api.Errorf(api.Error_UNKNOWN, "log %q has made no progress here for %v: %v", log.Name(), patience, cause)
+	return api.Errorf(api.Error_UNKNOWN, "log %q has made no progress here for %v: %v", log.Name(), timeouts.Hold, cause)
 }
 
 // retryPause spaces out attempts at a sequencer that fails them. It is only a

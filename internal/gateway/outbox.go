@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/window"
 	"github.com/switchyard-log/switchyard/internal/writers"
@@ -19,9 +20,7 @@ const (
 	submissionSpacing = 300 * time.Microsecond
 	windowBytes       = 16 << 20
 
-	// A stream that has had no answer for resendAfter is started anew.
-	resendAfter = 1500 * time.Millisecond
-	watchEvery  = 250 * time.Millisecond
+	watchEvery = 250 * time.Millisecond
 )
 
 // An outbox holds a log's unanswered appends, and sends them to its sequencer as
@@ -207,9 +206,9 @@ func (o *outbox) deliver(requests []*request, answers []writers.Answer) {
 func (o *outbox) watch(t *loop.Task) {
 	for t.Sleep(watchEvery); len(o.queue) > 0; t.Sleep(watchEvery) {
 		switch waited := t.Since(o.progress); {
-		case waited > patience:
+		case waited > timeouts.Hold:
 			o.failAll(gaveUp(o.log, o.lastErr))
-		case waited > resendAfter && t.Since(o.streamBegan) > resendAfter:
+		case waited > timeouts.Resend && t.Since(o.streamBegan) > timeouts.Resend:
 			o.retry(loop.ErrTimeout)
 		case waited > watchEvery:
 			o.log.Trouble()

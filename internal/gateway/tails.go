@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/pipeline"
 	"github.com/switchyard-log/switchyard/internal/sequencer"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -90,7 +91,7 @@ func (c *tails) ask(t *loop.Task) {
 			c.answer(sharing, tail, nil)
 			break
 		}
-		if t.Since(c.progress) > patience {
+		if t.Since(c.progress) > timeouts.Hold {
 			c.answer(c.arrived(), nil, gaveUp(c.log, err))
 			break
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/certs"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 )
 
 const helloTimeout = 5 * time.Second
@@ -220,12 +221,8 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 }
 
-// silenceLimit is how long a peer may say nothing before its connections are
-// made anew. After a cut, TCP's own backoff would outlast the cut by seconds.
-const silenceLimit = 1500 * time.Millisecond
-
 func (m *Mesh) watch() {
-	ticker := time.NewTicker(silenceLimit / 3)
+	ticker := time.NewTicker(timeouts.Reconnect / 3)
 	defer ticker.Stop()
 	for {
 		select {
@@ -235,7 +232,7 @@ func (m *Mesh) watch() {
 		}
 		m.mu.Lock()
 		for _, p := range m.peers {
-			if since := p.unanswered.Load(); since != 0 && time.Since(time.Unix(0, since)) > silenceLimit {
+			if since := p.unanswered.Load(); since != 0 && time.Since(time.Unix(0, since)) > timeouts.Reconnect {
 				p.unanswered.Store(0)
 				p.silences.Add(1)
 				for _, l := range p.links {

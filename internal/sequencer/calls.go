@@ -3,13 +3,13 @@ package sequencer
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/writers"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -17,15 +17,6 @@ import (
 )
 
 // Each function here calls the sequencer of a log's open segment, from any node.
-
-const (
-	// A submission may queue behind a slow loglet; its gateway watches for progress.
-	submitTimeout = 30 * time.Second
-	askTimeout    = 1500 * time.Millisecond
-	// StallTimeout is how long a loglet may commit nothing before it is replaced.
-	// A sequencer that is probed claims to cope for twice that, since it is seeing to that itself.
-	StallTimeout = 1500 * time.Millisecond
-)
 
 var (
 	submitMethod = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
@@ -91,7 +82,7 @@ func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, step Step, 
 		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
 	}
 	count := len(records)
-	submitMethod.Go(e, to.Sequencer, request, submitTimeout, func(reply *submitReply, err error) {
+	submitMethod.Go(e, to.Sequencer, request, timeouts.Submit, func(reply *submitReply, err error) {
 		if err != nil {
 			done(nil, err)
 		} else {
@@ -103,7 +94,7 @@ func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, step Step, 
 // CheckTail returns a tail that covers every append acknowledged before the call.
 func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error) {
 	to := addressOf(log)
-	tail, err := tailMethod.Call(t, e, log.Chain.Open().Sequencer, to, askTimeout)
+	tail, err := tailMethod.Call(t, e, log.Chain.Open().Sequencer, to, timeouts.Ask)
 	if err == nil {
 		log.Publish(to.Segment, tail.Mark)
 	}
@@ -119,7 +110,7 @@ type Source struct {
 // Mark implements [virtuallog.Source].
 func (s Source) Mark(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
 	open := log.Chain.Open()
-	mark, err := markMethod.Call(t, s.Endpoint, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+askTimeout)
+	mark, err := markMethod.Call(t, s.Endpoint, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+timeouts.Ask)
 	if err != nil {
 		return batch.Edge{}, err
 	}
@@ -145,7 +136,7 @@ func Watch(peers *peers.Table, open *chain.Segment) {
 
 // Probe succeeds if the sequencer is working, or still replaying in order to.
 func Probe(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) error {
-	_, err := probeMethod.Call(t, e, log.Chain.Open().Sequencer, addressOf(log), askTimeout)
+	_, err := probeMethod.Call(t, e, log.Chain.Open().Sequencer, addressOf(log), timeouts.Ask)
 	return err
 }
 
@@ -170,7 +161,7 @@ func (h *Host) serve() {
 	})
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
 		with(h, req, reply, func(s *Sequencer) {
-			if s.Err == nil && s.Stalled() > 2*StallTimeout {
+			if s.Err == nil && s.Stalled() > timeouts.Coping {
 				reply(nil, fmt.Errorf("nothing has committed for %v", s.Stalled()))
 			} else {
 				reply(&rpc.Nothing{}, s.Err)

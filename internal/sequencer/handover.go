@@ -8,15 +8,13 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // This file is the sequencers' side of a handover: the old one closes, and the new
 // one begins and tells the other nodes. Package controller calls these in order.
-
-// DrainTimeout is how long a sequencer that is asked to close waits for its batches in flight.
-const DrainTimeout = 100 * time.Millisecond
 
 // progressTimeout is short, because whoever asks a successor can do without the answer.
 const progressTimeout = 250 * time.Millisecond
@@ -52,7 +50,7 @@ func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir *
 	if r := h.roles[log]; r != nil && r.following.Running() {
 		request.After = r.ledger.at
 	}
-	f, err := closeMethod.Call(t, h.Endpoint, s.Sequencer, request, askTimeout)
+	f, err := closeMethod.Call(t, h.Endpoint, s.Sequencer, request, timeouts.Ask)
 	if err != nil {
 		return batch.Edge{}, err
 	}
@@ -79,7 +77,7 @@ func (s *Sequencer) close(heir *chain.Successor, done func()) {
 	if s.drainingFor = heir.ID; heir.Run != s.host.run {
 		s.host.announce(s.log, &chain.Handover{From: s.Segment.ID, Next: *heir}, false)
 	}
-	s.host.After(DrainTimeout, func() { s.stop(ErrClosed) })
+	s.host.After(timeouts.Drain, func() { s.stop(ErrClosed) })
 	s.closeIfDrained()
 }
 
@@ -125,8 +123,8 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	}
 	r.ledger.undecided = undecided
 	h.announce(log, handover, false)
-	for s.Err == nil && s.Stalled() < StallTimeout {
-		r.changed.WaitFor(t, StallTimeout-s.Stalled())
+	for s.Err == nil && s.Stalled() < timeouts.Stall {
+		r.changed.WaitFor(t, timeouts.Stall-s.Stalled())
 	}
 	return fmt.Errorf("the new segment's first batch did not commit: %w", errors.Join(s.Err, loop.ErrTimeout))
 }
@@ -143,7 +141,7 @@ func (h *Host) announce(log *virtuallog.Log, handover *chain.Handover, committed
 	a := &announcement{log.Name(), handover, committed}
 	for _, n := range h.logs.Store.Nodes() {
 		if n.Name != h.Name {
-			announceMethod.Go(h.Endpoint, n.Name, a, askTimeout, func(*rpc.Nothing, error) {}) // One that misses it asks.
+			announceMethod.Go(h.Endpoint, n.Name, a, timeouts.Ask, func(*rpc.Nothing, error) {}) // One that misses it asks.
 		}
 	}
 	log.Hear(handover, committed)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -86,7 +87,7 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 	for {
 		open, to := log.Chain.Open(), addressOf(log)
 		request := &feedRequest{*to, r.ledger.at}
-		f, err := feedMethod.Call(t, h.Endpoint, open.Sequencer, request, markHold+askTimeout)
+		f, err := feedMethod.Call(t, h.Endpoint, open.Sequencer, request, markHold+timeouts.Ask)
 		if err == nil {
 			if f.To != request.After {
 				if h.peers.Watch(open.Sequencer); open.Placement.Busy && open.Standby == h.Name {

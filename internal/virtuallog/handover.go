@@ -2,6 +2,7 @@ package virtuallog
 
 import (
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -42,7 +43,7 @@ func (l *Log) askSuccessor() {
 	if !l.asking.Running() {
 		l.asking = l.logs.Go(func(t *loop.Task) {
 			l.logs.source.AskSuccessor(t, l)
-			t.Sleep(staleAfter)
+			t.Sleep(timeouts.StaleChain)
 		})
 	}
 }

@@ -8,16 +8,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/metastore"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 const (
-	// staleAfter is how long trouble lasts before the chain itself is doubted.
-	staleAfter = 100 * time.Millisecond
-	// readPatience is how long a reader is kept waiting on failures, before it is
-	// told to try another node.
-	readPatience = 3 * time.Second
 	// A node that is fed asks the sequencer for the commit point only to notice when the feed has stopped, so it pauses between questions.
 	fedPollPause = 10 * time.Millisecond
 )
@@ -60,7 +56,7 @@ func (l *Log) Update(t *loop.Task, edit func(*chain.Chain) (*chain.Change, error
 }
 
 // Refresh waits until the log is as the store had it at some time during the call.
-// However many wait, the node asks at most once in every staleAfter.
+// However many wait, the node asks at most once in every timeouts.StaleChain.
 func (l *Log) Refresh(t *loop.Task) error {
 	return t.Within(storePatience, func(t *loop.Task) error {
 		for needed := l.asked + 1; l.answered < needed && !l.Deleted; l.refreshed.Wait(t) {
@@ -114,7 +110,7 @@ func (l *Log) Trouble() {
 		l.troubleFrom = l.logs.Now().Add(-time.Nanosecond)
 	}
 	l.troubleTo = l.logs.Now()
-	if l.Troubled() > staleAfter {
+	if l.Troubled() > timeouts.StaleChain {
 		l.doubtChain()
 		l.askSuccessor()
 	}
@@ -122,7 +118,7 @@ func (l *Log) Trouble() {
 
 // Troubled is how long the sequencer has been failing this node, if it still is.
 func (l *Log) Troubled() time.Duration {
-	if l.troubleFrom.IsZero() || l.logs.Since(l.troubleTo) > readPatience {
+	if l.troubleFrom.IsZero() || l.logs.Since(l.troubleTo) > timeouts.Read {
 		return 0
 	}
 	return l.troubleTo.Sub(l.troubleFrom)
@@ -137,7 +133,7 @@ func (l *Log) doubtChain() {
 				l.answered = l.asked
 				l.refreshed.Broadcast()
 			}
-			t.Sleep(staleAfter)
+			t.Sleep(timeouts.StaleChain)
 			t.Soon(l.refreshed.Broadcast)
 		})
 	}
@@ -151,7 +147,7 @@ func (l *Log) awaitMore(t *loop.Task) error {
 	}
 	l.Poll()
 	l.advanced.Wait(t)
-	if l.Troubled() > readPatience {
+	if l.Troubled() > timeouts.Read {
 		return api.Errorf(api.Error_UNKNOWN, "this node cannot follow the sequencer of log %q", l.Name())
 	}
 	return nil

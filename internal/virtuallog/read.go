@@ -13,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/quota"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -340,9 +341,9 @@ func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
 		switch refused := errors.Is(err, loglet.ErrOverloaded); {
 		case err == nil:
 			return batches, nil
-		case t.Since(began) > readPatience && refused:
+		case t.Since(began) > timeouts.Read && refused:
 			return nil, overloaded(l)
-		case t.Since(began) > readPatience:
+		case t.Since(began) > timeouts.Read:
 			return nil, api.Errorf(api.Error_UNKNOWN, "cannot read segment %d of log %q: %v", s.Number, l.Name(), err)
 		case !refused:
 			l.doubtChain()

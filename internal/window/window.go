@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 )
 
 // UntilAnswered is the delay of a stream whose window is full.
@@ -31,7 +32,7 @@ const (
 
 	initialBytes = 2 << 20
 	// A window stops opening once an answer takes half as long as a call may.
-	slowAnswer = 2500 * time.Millisecond
+	slowAnswer = timeouts.Write / 2
 )
 
 // A Window follows one stream's messages, which are answered in order.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -12,14 +13,13 @@ import (
 // would let one slow disk pause the log, and queueing for it has no bound.
 const (
 	maxLagBytes = 48 << 20
-	maxLagTime  = 500 * time.Millisecond
 )
 
 // Once a member has this much unacknowledged that it was sent directly, its batches wait here and not on the link.
 // After a seal they are of no use, and the next segment's would queue behind them.
 const maxOutBytes = 16 << 20
 
-// The appender is choked while its own node's copy is this far ahead of the majority, or maxLagTime
+// The appender is choked while its own node's copy is this far ahead of the majority, or timeouts.ReplicaLag
 // ahead: the gateways' windows stop opening on a slow link, and may keep the backlog below this.
 // A load that is too much for every disk holds that copy back with the others.
 const chokedBytes = 4 << 20
@@ -135,11 +135,11 @@ func (a *appender) send(b *outgoing, chain ...*stream) {
 		}
 		s.sent = max(s.sent, b.offset+1)
 		if i > 0 {
-			ticket := appendMethod.Expect(a.endpoint, s.member.Node, callTimeout, a.onAnswer(s, b))
+			ticket := appendMethod.Expect(a.endpoint, s.member.Node, timeouts.Write, a.onAnswer(s, b))
 			request.Onward = append(request.Onward, hop{s.member, ticket})
 		}
 	}
-	appendMethod.Go(a.endpoint, chain[0].member.Node, request, callTimeout, a.onAnswer(chain[0], b))
+	appendMethod.Go(a.endpoint, chain[0].member.Node, request, timeouts.Write, a.onAnswer(chain[0], b))
 	if !slices.Contains(b.direct, chain[0]) {
 		b.direct, chain[0].out = append(b.direct, chain[0]), chain[0].out+len(b.blobs[0])
 	}
@@ -248,7 +248,7 @@ func (a *appender) pop() func(error) {
 func (a *appender) Failing() []string {
 	var nodes []string
 	for _, s := range a.streams {
-		stalled := s.synced < a.commit && a.endpoint.Since(s.progress) > maxLagTime
+		stalled := s.synced < a.commit && a.endpoint.Since(s.progress) > timeouts.ReplicaLag
 		// A member that was sealed is given time for the handover to finish.
 		if s.err != nil && !errors.Is(s.err, loglet.ErrSealed) || stalled {
 			nodes = append(nodes, s.member.Node)
@@ -269,7 +269,7 @@ func (a *appender) Choked() bool {
 			near++
 		}
 	}
-	return near < majority(a.placement) || len(a.ahead) > 0 && a.endpoint.Since(a.ahead[0]) > maxLagTime
+	return near < majority(a.placement) || len(a.ahead) > 0 && a.endpoint.Since(a.ahead[0]) > timeouts.ReplicaLag
 }
 
 func (a *appender) Close() { a.closed = true }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -23,7 +24,7 @@ func (q *Loglet) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, so
 }
 
 func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, source loglet.Source) (err error) {
-	reply, err := heldMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, callTimeout)
+	reply, err := heldMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, timeouts.Write)
 	if err != nil {
 		return err
 	}
@@ -45,7 +46,7 @@ func (q *Loglet) fill(t *loop.Task, m loglet.Member, length loglet.Offset, sourc
 			}
 			at += loglet.Offset(len(request.Blobs))
 			write := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
-				return fillMethod.Call(t, q.endpoint, m.Node, request, callTimeout)
+				return fillMethod.Call(t, q.endpoint, m.Node, request, timeouts.Write)
 			})
 			if writes = append(writes, write); write.DoneWithin(t, slowFill) {
 				awaitAllBut(0)

@@ -16,14 +16,14 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 const (
-	// callTimeout bounds a call that waits for a disk, and askTimeout one that does not.
-	callTimeout = 5 * time.Second
-	askTimeout  = time.Second
+	// askTimeout bounds a call that waits for no disk.
+	askTimeout = time.Second
 )
 
 // Loglet is one node's way to the replicas. It implements [loglet.Loglet].
@@ -68,7 +68,7 @@ func (q *Loglet) Place(r loglet.Request) (loglet.Placement, error) {
 
 // Prepare has the members make their files, and waits for a majority.
 func (q *Loglet) Prepare(t *loop.Task, p loglet.Placement) error {
-	return q.askMajority(t, p, prepareMethod, callTimeout)
+	return q.askMajority(t, p, prepareMethod, timeouts.Write)
 }
 
 // CheckOpen needs a majority that is unsealed, which shares a member with any that a seal reached.
@@ -108,7 +108,7 @@ func (q *Loglet) askMajority(t *loop.Task, p loglet.Placement, method rpc.Method
 // Delete needs every member to answer.
 func (q *Loglet) Delete(t *loop.Task, p loglet.Placement) error {
 	return loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error {
-		_, err := deleteMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, callTimeout)
+		_, err := deleteMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, timeouts.Write)
 		return err
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/rpc/rpctest"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
@@ -160,7 +161,7 @@ func TestAReplicaThatFallsBehindIsNamedAndPausesNothing(t *testing.T) {
 		if s.Sleep(time.Millisecond); s.committed != 1 || len(s.appender.Failing()) > 0 {
 			t.Errorf("at once, %d batches committed and %q are failing", s.committed, s.appender.Failing())
 		}
-		if s.Sleep(2 * maxLagTime); !slices.Equal(s.appender.Failing(), []string{"b"}) {
+		if s.Sleep(2 * timeouts.ReplicaLag); !slices.Equal(s.appender.Failing(), []string{"b"}) {
 			t.Errorf("later, %q are failing", s.appender.Failing())
 		}
 	})
@@ -168,10 +169,10 @@ func TestAReplicaThatFallsBehindIsNamedAndPausesNothing(t *testing.T) {
 
 func TestAReplicaIsNotBlamedForTheTimeThatTheMajorityTook(t *testing.T) {
 	story(t, func(s *stage) {
-		delays := map[string]time.Duration{"a": 2 * maxLagTime, "b": 2 * maxLagTime, "c": 2*maxLagTime + maxLagTime/2}
+		delays := map[string]time.Duration{"a": 2 * timeouts.ReplicaLag, "b": 2 * timeouts.ReplicaLag, "c": 2*timeouts.ReplicaLag + timeouts.ReplicaLag/2}
 		s.Intercept = func(_, to string, _ rpc.Frame, deliver func()) { s.After(delays[to], deliver) }
 		s.append()
-		if s.Sleep(2*maxLagTime + maxLagTime/4); s.committed != 1 || len(s.appender.Failing()) > 0 {
+		if s.Sleep(2*timeouts.ReplicaLag + timeouts.ReplicaLag/4); s.committed != 1 || len(s.appender.Failing()) > 0 {
 			t.Errorf("%d batches committed and %q are failing", s.committed, s.appender.Failing())
 		}
 	})
@@ -192,14 +193,14 @@ func TestOnlyAWindowIsOutToAReplicaThatIsBehindAndTheRestFollows(t *testing.T) {
 		for range window + 2 {
 			s.appender.Append(make([]byte, size), func(error) { s.committed++ })
 		}
-		if s.Sleep(maxLagTime / 4); s.committed != window+2 || len(held) != window {
+		if s.Sleep(timeouts.ReplicaLag / 4); s.committed != window+2 || len(held) != window {
 			t.Fatalf("%d batches committed and %d went to b", s.committed, len(held))
 		}
 		s.Intercept = nil
 		for _, deliver := range held {
 			deliver()
 		}
-		if s.Sleep(2 * maxLagTime); len(s.appender.Failing()) > 0 {
+		if s.Sleep(2 * timeouts.ReplicaLag); len(s.appender.Failing()) > 0 {
 			t.Errorf("%q never caught up", s.appender.Failing())
 		}
 	})

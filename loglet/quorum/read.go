@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -39,7 +40,7 @@ func (q *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member, r loglet.Range) ([][]byte, error) {
 	members = q.byPreference(members, r.Class == loglet.History, r.From)
 	reply, err := q.askInTurn(t, members, r.Limit, &q.usualRead[r.Class][method.Lane], func(m loglet.Member, done func(*readReply, error)) {
-		method.Go(q.endpoint, m.Node, &readRequest{m.Copy, r}, callTimeout, func(reply *readReply, err error) {
+		method.Go(q.endpoint, m.Node, &readRequest{m.Copy, r}, timeouts.Write, func(reply *readReply, err error) {
 			if err == nil && !reply.Overloaded && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > r.To-r.From) {
 				err = fmt.Errorf("%s sent %d batches for offsets %d to %d", m.Node, len(reply.Blobs), r.From, r.To)
 			}
@@ -55,7 +56,7 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 // Find implements [loglet.Finder].
 func (q *Loglet) Find(t *loop.Task, p loglet.Placement, query loglet.Query) (loglet.Excerpt, error) {
 	reply, err := q.askInTurn(t, q.byPreference(p.Members, false, 0), 0, &q.usualFind, func(m loglet.Member, done func(*readReply, error)) {
-		findMethod.Go(q.endpoint, m.Node, &findRequest{m.Copy, query}, callTimeout, done)
+		findMethod.Go(q.endpoint, m.Node, &findRequest{m.Copy, query}, timeouts.Write, done)
 	})
 	if err != nil {
 		return loglet.Excerpt{}, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/disk"
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -17,7 +18,7 @@ const unusedLimit = time.Minute
 
 // gapTimeout is how long a batch waits for an earlier one. By then the appender has sent
 // again whatever a relay lost, so the earlier one was lost on the appender's own link.
-const gapTimeout = 2 * maxLagTime
+const gapTimeout = 2 * timeouts.ReplicaLag
 
 var (
 	errOtherDisk = errors.New("this node has another disk now")

@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/internal/rpc/rpctest"
 	"github.com/switchyard-log/switchyard/internal/silence"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
@@ -276,7 +277,7 @@ func TestARelayedBatchThatComesAfterASealIsNotAcknowledged(t *testing.T) {
 			assert.Equal(t, s.appender.next-2, r.Tail)
 		}
 		held[0]()
-		s.Sleep(2 * callTimeout)
+		s.Sleep(2 * timeouts.Write)
 		assert.Zero(t, s.committed)
 		assert.ErrorIs(t, s.appender.err, loglet.ErrSealed)
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/rpc"
+	"github.com/switchyard-log/switchyard/internal/timeouts"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -92,7 +93,7 @@ func (q *Loglet) repair(t *loop.Task, p loglet.Placement, reports tally, floor, 
 		for i, m := range others {
 			request := &writeRequest{Member: m, From: starts[i], Commit: floor}
 			request.Blobs = window[starts[i]-floor:]
-			repairMethod.Go(q.endpoint, m.Node, request, callTimeout, func(_ *rpc.Nothing, err error) {
+			repairMethod.Go(q.endpoint, m.Node, request, timeouts.Write, func(_ *rpc.Nothing, err error) {
 				if err == nil {
 					need--
 				} else {

@@ -62,7 +62,7 @@ var bugs = []bug{
 
 	// Relays.
 	{"relay-answers-for-the-chain", "", []edit{
-		{"loglet/quorum/append.go", "callTimeout, a.onAnswer(chain[0], b))", "callTimeout, func(r *openReply, err error) { for _, s := range chain { a.onAnswer(s, b)(r, err) } })"},
+		{"loglet/quorum/append.go", "timeouts.Write, a.onAnswer(chain[0], b))", "timeouts.Write, func(r *openReply, err error) { for _, s := range chain { a.onAnswer(s, b)(r, err) } })"},
 	}},
 	{"early-batch-is-written", "", []edit{
 		{replica, "	case req.From > c.next:\n", "case false:\n"},
@@ -507,7 +507,7 @@ var bugs = []bug{
 		{"internal/engine/testimony.go", "if err == nil && !e.checked[p.ID] {", "if false {"},
 	}},
 	{"a-late-ping-costs-a-replica", "", []edit{
-		{"internal/controller/assess.go", "s.Since(p.Since) > replicaGrace", "true"},
+		{"internal/controller/assess.go", "s.Since(p.Since) > timeouts.ReplicaLag", "true"},
 	}},
 	{"penalty-never-grows", "", []edit{
 		{"internal/controller/penalty.go", "p.backoff = p.next(at)", "p.backoff = minBackoff"},
