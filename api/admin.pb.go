@@ -926,8 +926,8 @@ type Segment struct {
 	Opened *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=opened,proto3" json:"opened,omitempty"`
 	Reason string                 `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
 	By     string                 `protobuf:"bytes,10,opt,name=by,proto3" json:"by,omitempty"`
-	// How long the handover to this segment took, from when appends began to wait
-	// to its first commit.
+	// What the handover to this segment cost clients: the longest latency of an append that
+	// was waiting for it, retries included. It is at least the time for which the log stood still.
 	Pause           *durationpb.Duration `protobuf:"bytes,11,opt,name=pause,proto3" json:"pause,omitempty"`
 	UnderReplicated bool                 `protobuf:"varint,12,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
 	// The URL of its archive.

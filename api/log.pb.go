@@ -477,7 +477,10 @@ type AppendStreamRequest struct {
 	// after the failed batch's. Without a writer, any new value starts one.
 	PipelineStart uint64 `protobuf:"varint,6,opt,name=pipeline_start,json=pipelineStart,proto3" json:"pipeline_start,omitempty"`
 	// These batches are no pipeline: each lands or fails by itself.
-	Independent   bool `protobuf:"varint,7,opt,name=independent,proto3" json:"independent,omitempty"`
+	Independent bool `protobuf:"varint,7,opt,name=independent,proto3" json:"independent,omitempty"`
+	// If these batches are being sent again, how long ago the first of them was
+	// first sent. It counts towards the pause that the chain shows for a handover.
+	WaitedMicros  uint64 `protobuf:"varint,8,opt,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +562,13 @@ func (x *AppendStreamRequest) GetIndependent() bool {
 		return x.Independent
 	}
 	return false
+}
+
+func (x *AppendStreamRequest) GetWaitedMicros() uint64 {
+	if x != nil {
+		return x.WaitedMicros
+	}
+	return 0
 }
 
 type AppendStreamResponse struct {
@@ -1913,7 +1923,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x0epipeline_start\x18\x05 \x01(\x04H\x00R\rpipelineStart\x88\x01\x01B\x11\n" +
 	"\x0f_pipeline_start\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x83\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa8\x02\n" +
 	"\x13AppendStreamRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12.\n" +
@@ -1921,7 +1931,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
 	"\apatient\x18\x05 \x01(\bR\apatient\x12%\n" +
 	"\x0epipeline_start\x18\x06 \x01(\x04R\rpipelineStart\x12 \n" +
-	"\vindependent\x18\a \x01(\bR\vindependent\"\xd6\x01\n" +
+	"\vindependent\x18\a \x01(\bR\vindependent\x12#\n" +
+	"\rwaited_micros\x18\b \x01(\x04R\fwaitedMicros\"\xd6\x01\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +

@@ -78,6 +78,11 @@ func (g *Gateway) door(log *virtuallog.Log) *door {
 // leaves them all unknown. Appends to a log are decided, and done is called, in
 // the order of these calls. The caller bounds how much is outstanding.
 func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func([]writers.Answer, error)) {
+	g.AppendAfter(0, log, records, done)
+}
+
+// AppendAfter is [Gateway.Append] for records whose client has already waited so long for them elsewhere.
+func (g *Gateway) AppendAfter(waited time.Duration, log *virtuallog.Log, records []batch.Record, done func([]writers.Answer, error)) {
 	if log.Deleted {
 		done(nil, log.Gone())
 		return
@@ -87,7 +92,7 @@ func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func(
 		done(nil, err)
 		return
 	}
-	g.door(log).outbox.add(records, done)
+	g.door(log).outbox.add(&request{records: records, waited: waited, done: done})
 }
 
 // CheckTail calls done once, with a tail that covers every append acknowledged before now.

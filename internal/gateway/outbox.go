@@ -48,6 +48,7 @@ type outbox struct {
 	progress, streamBegan time.Time
 	lastErr               error
 	watchdog              *loop.Task
+	pause                 *pause // of the latest handover
 }
 
 type request struct {
@@ -55,6 +56,7 @@ type request struct {
 	bytes    int
 	attempts int
 	arrived  time.Time
+	waited   time.Duration // before it arrived
 	done     func([]writers.Answer, error)
 	// answers wait here until the requests before this one have theirs.
 	answers []writers.Answer
@@ -67,13 +69,13 @@ func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	}
 }
 
-func (o *outbox) add(records []batch.Record, done func([]writers.Answer, error)) {
+func (o *outbox) add(r *request) {
 	if len(o.queue) == 0 {
 		o.progress, o.lastErr = o.endpoint.Now(), loop.ErrTimeout
 	}
-	r := &request{records: records, arrived: o.endpoint.Now(), done: done}
-	for i := range records {
-		r.bytes += records[i].MaxSize()
+	r.arrived = o.endpoint.Now()
+	for i := range r.records {
+		r.bytes += r.records[i].MaxSize()
 	}
 	o.queue, o.unsentBytes = append(o.queue, r), o.unsentBytes+r.bytes
 	if !o.watchdog.Running() {
@@ -183,7 +185,7 @@ func (o *outbox) deliver(requests []*request, answers []writers.Answer) {
 		}
 		answers = answers[len(r.records):]
 	}
-	for len(o.queue) > 0 && o.queue[0].answers != nil {
+	for now := o.endpoint.Now(); len(o.queue) > 0 && o.queue[0].answers != nil; {
 		r := o.queue[0]
 		if o.queue[0], o.queue = nil, o.queue[1:]; o.sent > 0 {
 			o.sent--
@@ -195,9 +197,10 @@ func (o *outbox) deliver(requests []*request, answers []writers.Answer) {
 				r.answers[i].Value = 1 // No earlier attempt from here can have landed.
 			}
 		}
-		o.progress = o.endpoint.Now()
+		o.progress = now
 		o.log.Progress()
-		o.countAppends(r, r.answers, o.progress)
+		o.notePause(r.arrived.Add(-r.waited), now)
+		o.countAppends(r, r.answers, now)
 		r.done(r.answers, nil)
 	}
 	o.sendSoon()

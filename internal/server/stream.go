@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync"
 	"time"
 
@@ -218,6 +219,7 @@ func (req *appendRequest) cost() (bytes int) {
 // accept takes a request that has its share of the budget, behind so many unanswered batches. It returns the work for the loop.
 func (a *appendStream) accept(req *appendRequest, held int) (work func()) {
 	records, cost := req.records, req.cost()
+	waited := time.Duration(min(req.WaitedMicros, math.MaxInt32)) * time.Microsecond
 	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
 	if w.own {
 		terms.settled, terms.pipelineStart = w.next-min(uint64(held), w.next), 0
@@ -232,7 +234,7 @@ func (a *appendStream) accept(req *appendRequest, held int) (work func()) {
 	a.mu.Unlock()
 	return func() {
 		deleted := a.log.Deleted
-		a.Engine.Gateway.Append(a.log, records, func(answers []writers.Answer, err error) {
+		a.Engine.Gateway.AppendAfter(waited, a.log, records, func(answers []writers.Answer, err error) {
 			a.budget.release(a.logKey, cost)
 			if deleted {
 				err = neverSent(err)

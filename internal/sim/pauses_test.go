@@ -74,3 +74,16 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 		})
 	}
 }
+
+func TestTheChainShowsThePauseThatAClientFelt(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		release := s.hold(messages("sequencer.submit", "n5", ""))
+		a := s.send(s.n5)
+		s.swapTo("", "n2")
+		s.wait(time.Second)
+		s.expect(s.chain().Open().Origin.Pause < 50*time.Millisecond, "the log stood still for %v", s.chain().Open().Origin.Pause)
+		release()
+		s.awaitAnswer(a)
+		s.soon(time.Second, "the chain shows what the append waited", func() bool { return s.chain().Open().Origin.Pause > time.Second/2 })
+	})
+}

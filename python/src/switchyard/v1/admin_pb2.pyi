@@ -513,8 +513,8 @@ class Segment(_message.Message):
 
     @_builtins.property
     def pause(self) -> _duration_pb2.Duration:
-        """How long the handover to this segment took, from when appends began to wait
-        to its first commit.
+        """What the handover to this segment cost clients: the longest latency of an append that
+        was waiting for it, retries included. It is at least the time for which the log stood still.
         """
 
     def __init__(

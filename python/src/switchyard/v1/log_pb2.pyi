@@ -198,6 +198,7 @@ class AppendStreamRequest(_message.Message):
     PATIENT_FIELD_NUMBER: _builtins.int
     PIPELINE_START_FIELD_NUMBER: _builtins.int
     INDEPENDENT_FIELD_NUMBER: _builtins.int
+    WAITED_MICROS_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     """The log and the writer are read from the first request only."""
     settled: _builtins.int
@@ -217,6 +218,10 @@ class AppendStreamRequest(_message.Message):
     """
     independent: _builtins.bool
     """These batches are no pipeline: each lands or fails by itself."""
+    waited_micros: _builtins.int
+    """If these batches are being sent again, how long ago the first of them was
+    first sent. It counts towards the pause that the chain shows for a handover.
+    """
     @_builtins.property
     def writer(self) -> Global___Writer: ...
     @_builtins.property
@@ -235,10 +240,11 @@ class AppendStreamRequest(_message.Message):
         patient: _builtins.bool = ...,
         pipeline_start: _builtins.int = ...,
         independent: _builtins.bool = ...,
+        waited_micros: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["writer", b"writer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "independent", b"independent", "log", b"log", "patient", b"patient", "pipeline_start", b"pipeline_start", "settled", b"settled", "writer", b"writer"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "independent", b"independent", "log", b"log", "patient", b"patient", "pipeline_start", b"pipeline_start", "settled", b"settled", "waited_micros", b"waited_micros", "writer", b"writer"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
