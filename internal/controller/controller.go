@@ -66,12 +66,10 @@ type steward struct {
 	segment  uint64
 	handover *loop.Task
 	backoff  loop.Backoff
-	// upkeep looks after the standby. successorSince is when the successor with that ID appeared or,
-	// if it is this node's, when it stopped waiting. ownWaits is whether it waited at the last review.
+	// upkeep looks after the standby. successorSince is when the successor with that ID appeared.
 	upkeep         *loop.Task
 	successor      uint64
 	successorSince time.Time
-	ownWaits       bool
 	// stuck says why the last attempt to replace it failed, and stuckSince when the first did.
 	stuck      error
 	stuckSince time.Time

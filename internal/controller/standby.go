@@ -40,11 +40,6 @@ func (c *Controller) chooseStandby(s *chain.Segment, warm ...string) string {
 
 // reviewStandby has the sequencer replace a standby that is unfit, and the standby record its successor.
 func (s *steward) reviewStandby() {
-	// Whoever has closed this node's successor is about to record another, and must not be raced.
-	own, waited := s.sequencers.Successor(s.log), s.ownWaits
-	if s.ownWaits = own != nil && own.Waiting(); waited && !s.ownWaits {
-		s.successorSince = s.Now()
-	}
 	if s.upkeep.Running() || s.handover.Running() {
 		return
 	}
@@ -96,8 +91,9 @@ func (s *steward) lacksSuccessor() bool {
 		// Any node may become a member of the etcd protocol, the standby too. If it were then lost
 		// with that cluster's majority, nobody could end its successor, and the log could not leave.
 		return false
-	case own != nil && own.Waiting():
-		return false
+	case own != nil:
+		// Whoever has closed this node's successor is about to record another, and must not be raced.
+		return own.Err != nil && s.Since(own.Stopped) > timeouts.Abandoned
 	}
 	return c.Successor == nil || s.Since(s.successorSince) > timeouts.Abandoned
 }
