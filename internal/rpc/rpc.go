@@ -278,8 +278,8 @@ func (m Method[Req, Resp]) Call(t *loop.Task, e *Endpoint, to string, req *Req, 
 	return loop.Await(t, func(done func(*Resp, error)) { m.Go(e, to, req, timeout, done) })
 }
 
-// encoding sorts maps, so that a message always has the same bytes.
-var encoding, _ = cbor.EncOptions{Sort: cbor.SortLengthFirst}.EncMode()
+// encoding sorts maps, so that a message always has the same bytes. By default it would cut times to whole seconds.
+var encoding, _ = cbor.EncOptions{Sort: cbor.SortLengthFirst, Time: cbor.TimeRFC3339Nano}.EncMode()
 
 func (m Method[Req, Resp]) frame(head []byte, message any) Frame {
 	body, err := encoding.Marshal(message)
