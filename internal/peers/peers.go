@@ -95,7 +95,10 @@ type Peer struct {
 	quiet   time.Duration // since the last ping
 	// How much longer it is watched, and watched closely.
 	watched, watchedClosely time.Duration
-	estimator               silence.Estimator
+	// estimator learns from every silence, and closeEstimator only from those under close watch. What a node
+	// did while it was starting or idle, measured in long ticks, says little of it as a busy sequencer.
+	estimator, closeEstimator silence.Estimator
+	roundTrip                 time.Duration // of the last ping
 }
 
 // A Table is a node's opinion of every node, itself included.
@@ -288,15 +291,16 @@ func (p *Peer) eventful() bool { return p.Down || p.watched > 0 || p.waiting }
 
 func (p *Peer) close() bool { return p.watchedClosely > 0 && !p.Down }
 
-// pace returns how often the peer is pinged while it is eventful, and its shortest timeout.
-func (p *Peer) pace() (every, floor time.Duration) {
+// pace returns how often the peer is pinged while it is eventful, and its timeout.
+func (p *Peer) pace() (every, timeout time.Duration) {
+	timeout = p.estimator.Timeout(minTimeout)
 	switch {
 	case p.Down:
-		return downEvery, minTimeout
+		return downEvery, timeout
 	case p.close():
-		return closeTick, minCloseTimeout
+		return closeTick, min(timeout, p.closeEstimator.Timeout(max(minCloseTimeout, p.roundTrip+2*closeTick)))
 	}
-	return tick, minTimeout
+	return tick, timeout
 }
 
 func (t *Table) tick(length time.Duration) {
@@ -308,7 +312,7 @@ func (t *Table) tick(length time.Duration) {
 		if p.waiting {
 			p.silent += length
 		}
-		if _, floor := p.pace(); p.silent >= p.estimator.Timeout(floor) {
+		if _, timeout := p.pace(); p.silent >= timeout {
 			t.markDown(p)
 		}
 		if every, _ := p.pace(); p.eventful() && p.quiet >= every || !p.Down && !t.beat.Equal(last) {
@@ -335,11 +339,11 @@ func (t *Table) ping(p *Peer) {
 
 func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 	now := t.endpoint.Now()
-	if floor := minTimeout; p.Run == report.Run {
+	if p.roundTrip = now.Sub(asked); p.Run == report.Run {
+		p.estimator.Observe(p.silent, minTimeout, now)
 		if p.watchedClosely > 0 {
-			floor = minTimeout / silence.Factor // One long hiccup earns the ordinary timeout.
+			p.closeEstimator.Observe(p.silent, minTimeout/silence.Factor, now) // One long hiccup earns the ordinary timeout.
 		}
-		p.estimator.Observe(p.silent, floor, now)
 	}
 	changed := !p.Up || p.Run != report.Run || p.Sick != report.Sick || p.DiskState != report.DiskState || p.Draining != report.Draining
 	if !p.Up || p.Run != report.Run {

@@ -138,6 +138,31 @@ func TestACloselyWatchedNodeIsMissedSoonerUnlessItHasBeenLate(t *testing.T) {
 	})
 }
 
+func TestAHiccupBeforeANodeWasBusyDoesNotSlowItsCloseWatch(t *testing.T) {
+	story(t, func(p *pair) {
+		p.watch()
+		p.hiccup(70 * time.Millisecond)
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(3 * tick)
+		p.Isolate("b")
+		if took := p.until(true); took > minCloseTimeout+2*closeTick {
+			t.Errorf("silence was noticed after %v", took)
+		}
+	})
+}
+
+func TestADistantNodeSurvivesTheStartOfACloseWatch(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { p.After(15*time.Millisecond, deliver) }
+		p.watch()
+		p.Sleep(time.Second)
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		if p.Sleep(time.Second); p.changes != 0 {
+			t.Errorf("it made %d changes", p.changes)
+		}
+	})
+}
+
 func TestLongHiccupsOfACloselyWatchedNodeRaiseOneAlarm(t *testing.T) {
 	story(t, func(p *pair) {
 		p.Every(tick, func() { p.a.WatchClosely("b") })

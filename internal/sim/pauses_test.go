@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
+	"github.com/switchyard-log/switchyard/internal/history"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -85,5 +86,23 @@ func TestTheChainShowsThePauseThatAClientFelt(t *testing.T) {
 		release()
 		s.awaitAnswer(a)
 		s.soon(time.Second, "the chain shows what the append waited", func() bool { return s.chain().Open().Origin.Pause > time.Second/2 })
+	})
+}
+
+// Detection ends when the standby starts to seal.
+func TestTheSequencerOfABusyLogIsMissedWithinTenMillisecondsFromItsFirstSegmentOn(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		for range 20 {
+			w := s.newWriter(true)
+			w.add(history.Batch{Entries: 50}, 0)
+			w.flush(s.task, s.n2, forever)
+		}
+		var sealed time.Duration
+		s.at(messages("quorum.seal", "", ""), func() bool { sealed = s.now; return false })
+		lost := s.now
+		s.pause(s.n1)
+		s.awaitSegment(1)
+		const roundTrip = time.Millisecond // at the most
+		s.expect(sealed-lost < 10*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
 	})
 }
