@@ -108,8 +108,9 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	s.Segment, s.handover, s.since = &handover.Next.Segment, handover, since
 	s.mark, s.next = s.Segment.Beginning(), s.Segment.Beginning()
 	undecided := handover.End != log.Mark() || handover.Next.Start != handover.End.Position
-	r.ledger.undecided = undecided
+	r.ledger.undecided, r.beginning = undecided, true
 	defer func() {
+		r.beginning = false
 		if s.Started.IsZero() {
 			if s.stop(ErrClosed); undecided {
 				r.ledger = new(ledger)

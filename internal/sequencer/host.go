@@ -35,7 +35,9 @@ type role struct {
 	changed         loop.Signal
 
 	// The ledger belongs to a sequencer that has begun, and otherwise to the task that is following one.
+	// A takeover keeps it until [Host.Begin] returns, even if its successor is closed or replaced, since it may still be replaying into it.
 	ledger    *ledger
+	beginning bool
 	following *loop.Task
 	warmed    loop.Signal
 	takeovers int // handovers to this node that are under way
@@ -136,7 +138,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 	case log.Deleted || !wanted && r.successor == nil:
 		r.following.Cancel()
 		delete(h.roles, log)
-	case !wanted || r.successor != nil && r.successor.beginning():
+	case !wanted || r.beginning:
 		r.following.Cancel()
 	case !r.following.Running():
 		r.following = h.Go(func(t *loop.Task) { h.follow(t, log, r) })

@@ -127,9 +127,6 @@ type submission struct {
 // Waiting reports whether this is a successor that could still begin.
 func (s *Sequencer) Waiting() bool { return s.handover == nil && s.Err == nil }
 
-// beginning reports whether this is a successor that has taken the ledger, and has not failed.
-func (s *Sequencer) beginning() bool { return s.handover != nil && s.Err == nil }
-
 // start brings the role's ledger to the segment's start, opens the loglet and sends the first
 // batch. The log is as it is with this segment open. If start fails, the sequencer has stopped.
 func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {

@@ -191,6 +191,9 @@ var bugs = []bug{
 		{"internal/engine/logs.go", "return log, err == nil, nil", "return log, true, nil"},
 		{"internal/sequencer/handover.go", "if err == nil && progress.Decided != nil {", "if false {"},
 	}},
+	{"follower-feeds-a-replay", "", []edit{
+		{"internal/sequencer/host.go", "case !wanted || r.beginning:", "case !wanted || r.beginning && r.successor != nil && r.successor.Err == nil:"},
+	}},
 
 	// Tail checks and reads.
 	{"tail-from-memory", "BUG_TAIL_FROM_MEMORY", []edit{
