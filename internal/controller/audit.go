@@ -2,9 +2,11 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -16,6 +18,10 @@ import (
 func (c *Controller) auditSeal(t *loop.Task, log *virtuallog.Log, s *chain.Segment) {
 	protocol, err := c.logs.Protocols.Loglet(s.Placement.Protocol)
 	if err != nil || s.Empty() || s.Forfeit != nil {
+		return
+	}
+	// A rebuild names copies for no run, so each answers as if it could not have forgotten. That is no fault of the protocol's.
+	if members := s.Placement.AllMembers(); len(members) > 0 && !slices.ContainsFunc(members, func(m loglet.Member) bool { return m.Run != 0 }) {
 		return
 	}
 	tail, err := protocol.Seal(t, s.Placement)

@@ -142,6 +142,8 @@ func (a *auditor) chainChanged(name string) {
 		was := c.Segment(old.Open().Number)
 		if log.forfeited = was.Forfeit != nil && *was.End == *was.Forfeit; !log.forfeited {
 			a.sealed(log, was)
+		} else if d, end := a.dossiers[was.Placement.ID], *was.End; end.Offset > 0 && (int(end.Offset) > len(d.batches) || d.batches[end.Offset-1].End() != end) {
+			w.violate("segment %d of log %s is forfeited at %+v, which is not the end of a batch that it was sent", was.Number, name, end)
 		}
 		a.opened(log)
 	}

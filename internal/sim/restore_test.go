@@ -284,3 +284,28 @@ func TestARestoreThatFindsAReplacedCopyMakesNoGroupOfFour(t *testing.T) {
 		s.expect(len(nodes)%2 == 1, "the segment is on %v", nodes)
 	})
 }
+
+func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+		earlier := s.n5.backUp()
+		s.wait(3 * vouch.Tick)
+		// The last batch is on a bare majority, of which one disk goes back as the restored log goes on.
+		s.drop(messages("quorum.held", "", "")) // Repair has not got round to it.
+		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && (m.to == "n3" || m.to == "n4") })
+		s.write(s.n1)
+		s.n1.cutPower()
+		mend()
+		sealed := s.chain().Open().Placement
+		s.at(messages("quorum.prepare", "", ""), func() bool {
+			s.n5.cutPower()
+			s.n5.restore(earlier)
+			s.n5.start()
+			return false
+		})
+		s.hold(func(m *message) bool { return m.method == "quorum.seal.reply" && (m.from == "n1" || m.from == "n2") })
+		s.restore(nil)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		s.wait(time.Second)
+		s.expect(len(s.audit.dossiers[sealed.ID].tails) == 0, "the rebuilt segment has been sealed")
+	})
+}
