@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -320,7 +321,21 @@ func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n6"}})
 	c.createLog(t, "stopped", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}, "first")
 	load := startLoad(t, cmd.endpoints, "orders")
-	freeze(t, gone...)
+	// The standby is a node without a copy, and so one of those that will be gone. On a
+	// busy machine it may take n4 for lost, and then the log is not yet the one that this is about.
+	await(t, "the three are frozen while another node sequences the log", func() bool {
+		freeze(t, gone...)
+		logs := must(at(t, rest[0]).Status(bounded(t)))(t).Logs
+		sequencer := logs[slices.IndexFunc(logs, func(l *api.LogSummary) bool { return l.Name == "orders" })].Sequencer
+		if slices.Contains(rest, c.Node(sequencer)) {
+			return true
+		}
+		for _, p := range gone {
+			require.NoError(t, p.Signal(syscall.SIGCONT))
+		}
+		must(c.client.Log("orders").Swap(bounded(t), &api.Layout{Nodes: []string{"n4", "n5", "n6"}}))(t)
+		return false
+	})
 	for _, p := range gone {
 		p.Kill()
 	}
