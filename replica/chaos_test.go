@@ -45,7 +45,7 @@ func TestChaos(t *testing.T) {
 		"diverge": c.diverge, "diverge alone": c.divergeAlone, "fail": c.fail, "poison": c.poison,
 		"damage a snapshot": c.damageSnapshot, "cut off": c.cutOff,
 		"lose the tail": func(s *slot) { c.loseEntries(s, true) }, "lose the middle": func(s *slot) { c.loseEntries(s, false) },
-		"migrate": c.migrate, "wipe a node": c.wipeNode,
+		"migrate": c.migrate, "wipe a node": c.wipeNode, "share the store": c.shareStore,
 	}
 	names := slices.Sorted(maps.Keys(faults))
 	for range *rounds {
@@ -66,7 +66,9 @@ type chaos struct {
 	store   string
 	dirs    map[string]string
 	slots   []*slot
-	callers atomic.Uint64
+	// stranger is a replica of another database, which was given the same store while that was empty.
+	stranger *replica.Replica[uint64]
+	callers  atomic.Uint64
 
 	load    context.Context
 	endLoad context.CancelFunc
@@ -120,6 +122,9 @@ func startChaos(t *testing.T) *chaos {
 	policy := &api.Policy{ArchiveTo: "file://" + t.TempDir(), ArchiveAfter: durationpb.New(time.Second)}
 	require.NoError(t, c.config.Log.SetPolicy(c.ctx, policy, client.Confirmed))
 	require.NoError(t, c.config.Log.SetCursor(c.ctx, "audit", 0))
+	stranger := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: c.config.Snapshots, SingleReplica: true, Trim: true})
+	stranger.ctx = c.ctx
+	c.stranger = stranger.start(new(tally)).Replica
 
 	c.load, c.endLoad = context.WithCancel(c.ctx)
 	t.Cleanup(func() { c.endLoad(); c.running.Wait() })
@@ -475,4 +480,18 @@ func (c *chaos) finish() {
 	c.witness.saw(fresh.answer, c.witness.floor())
 	c.witness.audit(fresh.IDs)
 	c.Logf("%d commands, %d distinct states shown", fresh.Count, len(c.witness.sums))
+}
+
+// shareStore has the other database try to snapshot, after which a replica needs the store to start.
+func (c *chaos) shareStore(s *slot) {
+	c.awaitTrimmed()
+	resume := c.stop(c.slots...)
+	_, err := c.stranger.Propose(c.ctx, []byte("add"))
+	require.NoError(c, err)
+	if _, err := c.stranger.Snapshot(c.ctx); !errors.Is(err, replica.ErrWrongSnapshot) {
+		c.witness.violation("service resumes", "another database's snapshot in this one's store gave: %v", err)
+	}
+	s.wipe.Store(true)
+	resume()
+	c.awaitTrimmed()
 }

@@ -17,10 +17,11 @@ func (r *run) archiveDirs() []string {
 	return []string{filepath.Join(r.cluster.Dir(), "archive"), filepath.Join(r.cluster.Dir(), "mirror")}
 }
 
+func folderURL(dir string) string { return (&url.URL{Scheme: "file", Path: dir}).String() }
+
 func (n *nemesis) archive(rng *rand.Rand) (string, func()) {
 	t, dirs := n.workload.anyTarget(rng), n.archiveDirs()
-	urlOf := func(dir string) string { return (&url.URL{Scheme: "file", Path: dir}).String() }
-	return t.name, n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: api.ArchiveProtocol, Location: urlOf(dirs[0]), Mirror: urlOf(dirs[1])})
+	return t.name, n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: api.ArchiveProtocol, Location: folderURL(dirs[0]), Mirror: folderURL(dirs[1])})
 }
 
 // damageArchive archives a log, and meanwhile removes and spoils objects in one of the two folders.

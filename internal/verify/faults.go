@@ -125,6 +125,9 @@ var faultKinds = []faultKind{
 	{name: "cursor-storm", weight: 3, survivable: true, inject: (*nemesis).cursorStorm},
 	{name: "combination", weight: 3, inject: (*nemesis).combine},
 	{name: "lose-metadata", weight: 2, inject: (*nemesis).loseMetadata},
+	{name: "swap-volumes", weight: 1, inject: (*nemesis).swapVolumes},
+	{name: "copy-member", weight: 1, inject: (*nemesis).copyMember},
+	{name: "rehearsal", weight: 1, inject: (*nemesis).rehearse},
 	{name: "swap-storm", weight: 12, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		swappers := 1 + rng.IntN(3)
 		return fmt.Sprint(swappers, " at a time"), repeat(rng, swappers, func(ctx context.Context, rng *rand.Rand) {

@@ -19,7 +19,7 @@ import (
 // is seconds or many rounds old, or from none. Some nodes come back late, and the round's other faults hit
 // the rebuild. Every disk is intact, so nothing may be lost, and no loss may need accepting.
 func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
-	if n.inForce > 0 || n.guest != nil || n.spoilt || !n.workload.awaitWhole() {
+	if !n.calm() {
 		return "", nil
 	}
 	// A restore may bring back a log that was deleted after the backup, so none is made or deleted meanwhile.

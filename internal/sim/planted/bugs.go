@@ -484,6 +484,23 @@ var bugs = []bug{
 		{"internal/rebuild/assemble.go", "want = max(want, len(child.Members)) | 1", ""},
 	}},
 
+	// An operator's mix-ups, which only verify makes.
+	{"node-runs-on-anothers-segments", "", []edit{
+		{"node/folder.go", "case node != m.Node:", "case false:"},
+	}},
+	{"node-runs-on-a-namesakes-segments", "", []edit{
+		{"node/folder.go", "case cluster != m.Cluster &&", "case false &&"},
+	}},
+	{"member-runs-on-anothers-data", "", []edit{
+		{"internal/etcd/wal.go", "case owner != 0 && owner != id:", "case false:"},
+	}},
+	{"any-backup-is-restored", "", []edit{
+		{"node/restore.go", "if f.foreignTo(backup) {", "if false {"},
+	}},
+	{"any-cluster-deletes-in-an-archive", "", []edit{
+		{"loglet/archive/archive.go", "if err == nil && len(objects) > 0 {", "if false {"},
+	}},
+
 	// Disks and zones.
 	{"outage-is-damage", "", []edit{
 		{"internal/disk/badblock.go", "read(waryFile{file})", "read(file)"},
@@ -532,4 +549,10 @@ var onlyFaults = map[string]string{
 
 	"etcd-member-founds-on-an-empty-disk":         "etcd-wipe",
 	"etcd-member-keeps-its-seat-on-an-older-disk": "etcd-roll-back",
+
+	"node-runs-on-anothers-segments":    "swap-volumes",
+	"member-runs-on-anothers-data":      "copy-member",
+	"node-runs-on-a-namesakes-segments": "rehearsal",
+	"any-backup-is-restored":            "rehearsal",
+	"any-cluster-deletes-in-an-archive": "rehearsal",
 }

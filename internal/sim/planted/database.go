@@ -42,6 +42,9 @@ func init() {
 		{"damaged-snapshot-is-final", "", []edit{
 			{"replica/restore.go", "errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) {\n\t\t\tbreak", "true {\nbreak"},
 		}},
+		{"snapshot-store-is-shared", "", []edit{
+			{"replica/store.go", "h.Point.LogID != r.logID {", "h.Point.LogID != r.logID && false {"},
+		}},
 		{"read-skips-the-tail-check", "", []edit{
 			{"replica/read.go", "	if err := r.Sync(ctx); err != nil {", "if err := r.Err(); err != nil {"},
 		}},
