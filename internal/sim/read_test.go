@@ -147,3 +147,18 @@ func TestANodeThatHasNotHeardOfADeletionServesNothingOfTheOldLog(t *testing.T) {
 		})
 	}
 }
+
+func TestASuccessorAnswersNoTailCheckBeforeItsBeginHasCommitted(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		// The standby's seal finds a batch that is on its own disk alone. Its begin stalls, so the batch may yet be left out.
+		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to == "n3" })
+		s.stallDisk(s.n1)
+		successor := s.audit.dossiers[s.chain().Successor.Placement.ID]
+		s.send(s.n1)
+		s.n1.cutPower()
+		s.soon(3*time.Second, "the standby has sent its begin", func() bool { return len(successor.batches) > 0 })
+		tail, err := s.checkTail(s.task, s.n2, 200*time.Millisecond)
+		s.expect(err != nil && successor.committed == 0, "a tail check gave %d, with error %v", tail, err)
+		mend()
+	})
+}

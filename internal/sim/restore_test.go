@@ -30,6 +30,12 @@ func (s *story) restore(backup *metastore.Backup, late ...*machine) {
 	s.soon(rebuildLimit, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
 }
 
+// operate makes an operator's call at n1, which must succeed.
+func (s *story) operate(f func(*loop.Task, *engine.Engine) error) {
+	_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
+	s.succeed(err)
+}
+
 func (s *story) awaitDeletion(p loglet.Placement) {
 	s.soon(time.Minute, "the old copies are deleted", func() bool {
 		return !slices.ContainsFunc(p.AllMembers(), func(m loglet.Member) bool { return len(s.machine(m.Node).durable(m.Copy)) > 0 })
@@ -143,18 +149,14 @@ func TestNodesThatComeLateToARestoreCostTheOthersNoRestart(t *testing.T) {
 
 func TestAHeldLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *story) {
-		operate := func(f func(*loop.Task, *engine.Engine) error) {
-			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
-			s.succeed(err)
-		}
 		create := func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Replicas: 3}})
 		}
-		operate(create)
+		s.operate(create)
 		s.wait(time.Second)
 		s.n4.kill() // It knows only the older log.
-		operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
-		operate(create)
+		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
+		s.operate(create)
 		ref := engine.Ref{Name: "scratch", ID: s.audit.truth.Chain("scratch").ID}
 		s.wait(time.Second)
 
@@ -220,15 +222,11 @@ func TestNoCursorIsSetWhereALateNodeShowsTheLogToBeTrimmed(t *testing.T) {
 
 func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
-		operate := func(f func(*loop.Task, *engine.Engine) error) {
-			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
-			s.succeed(err)
-		}
-		operate(func(t *loop.Task, e *engine.Engine) error {
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
 		})
 		s.drop(messages("central.delete", "", "")) // Its segment outlives it.
-		operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
+		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
 		for _, old := range slices.Clone(s.machines) {
 			s.replace(old)
 			s.soon(time.Minute, old.name+" has retired", func() bool {
@@ -307,5 +305,45 @@ func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
 		s.expect(s.awaitRebuild(s.task), "the log does not go on")
 		s.wait(time.Second)
 		s.expect(len(s.audit.dossiers[sealed.ID].tails) == 0, "the rebuilt segment has been sealed")
+	})
+}
+
+func TestANodeThatHadNotJoinedTheRestoredStoreIsNotTakenToHaveLostData(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		reconnect := s.drop(messages("", "n3", storeName)) // It lists its copies, and the store never learns of its disk.
+		s.restore(nil)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+		s.n3.kill()
+		s.wait(time.Second)
+		s.swapTo("quorum")
+		s.soon(time.Minute, "a segment has opened with n3 away", func() bool {
+			return slices.ContainsFunc(s.chain().Open().Placement.Members, func(m loglet.Member) bool { return m.Node == "n3" && m.Disk == 0 })
+		})
+		s.write(s.n2)
+		s.wait(3 * time.Second)
+
+		// One disk of three is damaged, which the log must survive.
+		s.n1.cutPower()
+		s.n2.cutPower()
+		s.n1.corrupt(1)
+		reconnect()
+	})
+}
+
+func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
+		})
+		s.wait(time.Second)
+		s.n3.kill() // Its notes still have the log.
+		s.drop(messages("central.delete", "", ""))
+		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
+		s.restore(nil)
+		s.soon(rebuildLimit, "the deleted log is found, and disabled", func() bool {
+			c := s.audit.truth.Chain("scratch")
+			return c != nil && c.Hold != nil && c.Hold.Disabled != ""
+		})
+		s.expect(s.awaitRebuild(s.task), "the other log does not go on")
 	})
 }

@@ -182,7 +182,7 @@ func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error))
 			}
 		}
 		switch {
-		case contents.Damaged || c.deleted || m.Disk != r.Disk:
+		case contents.Damaged || c.deleted || !r.answersFor(m):
 			account.Standing = Damaged
 		case m.Run == r.Run || m.Run == 0:
 			account.Standing = Sure
@@ -206,7 +206,7 @@ func (r *Replica) repair(_ string, req *writeRequest, reply func(*rpc.Nothing, e
 	c := r.state(req.Member)
 	c.sealed = true
 	switch {
-	case req.Member.Disk != r.Disk:
+	case !r.answersFor(req.Member):
 		reply(nil, errOtherDisk)
 	case c.deleted:
 		reply(nil, errDeleted)
@@ -238,7 +238,7 @@ func (r *Replica) find(_ string, req *findRequest, reply func(*readReply, error)
 }
 
 func (r *Replica) held(_ string, req *memberRequest, reply func(*heldReply, error)) {
-	if req.Member.Disk != r.Disk {
+	if !r.answersFor(req.Member) {
 		reply(nil, errOtherDisk)
 		return
 	}
@@ -249,4 +249,10 @@ func (r *Replica) delete(_ string, req *memberRequest, reply func(*rpc.Nothing, 
 	c := r.state(req.Member)
 	c.sealed, c.deleted = true, true
 	r.Store.Delete(req.Member.Copy, func(err error) { reply(&rpc.Nothing{}, err) })
+}
+
+// answersFor reports whether this disk is a member's. One that was placed on a node whose disk nobody
+// knew, as after a restore, names none. It was born sealed, so no disk can have lost what it acknowledged.
+func (r *Replica) answersFor(m loglet.Member) bool {
+	return m.Disk == r.Disk || m.Disk == 0 && m.Run == 0
 }

@@ -158,6 +158,7 @@ var bugs = []bug{
 	}},
 	{"tail-before-begin", "BUG=TAIL_BEFORE_BEGIN", []edit{
 		{mark, " || s.Started.IsZero() {", " || s.protocol == nil {"},
+		{"internal/sequencer/calls.go", "tailMethod.Call(t, e, log.Chain.Open().Sequencer, to,", "tailMethod.Call(t, e, log.Target().Sequencer, &address{log.Name(), log.Target().ID},"},
 	}},
 	{"begin-during-seal", "BUG=BEGIN_DURING_SEAL", []edit{
 		{seal, "	if err := q.repair(t, p, reports, floor, tail); err != nil {", "q.endpoint.Go(func(t *loop.Task) { _ = q.repair(t, p, reports, floor, tail) })\nif err != nil {"},
@@ -482,6 +483,12 @@ var bugs = []bug{
 	{"rebuild-makes-a-group-of-four", "", []edit{
 		{"internal/rebuild/assemble.go", "min(complete|1, replicas)", "min(complete, replicas)"},
 		{"internal/rebuild/assemble.go", "want = max(want, len(child.Members)) | 1", ""},
+	}},
+	{"unknown-disk-has-lost-data", "", []edit{
+		{replica, " || m.Disk == 0 && m.Run == 0", ""},
+	}},
+	{"rebuilt-copies-test-the-seal", "", []edit{
+		{"internal/controller/audit.go", "len(members) > 0 &&", "false &&"},
 	}},
 
 	// An operator's mix-ups, which only verify makes.
