@@ -1,6 +1,6 @@
 # Planted bugs
 
-A check that has never failed may be unable to. `make planted` puts 38 bugs into the code, one at a time, and runs each net
+A check that has never failed may be unable to. `make planted` puts well over a hundred bugs into the code, one at a time, and runs each net
 against each. A bug is an exact replacement in a build overlay (`internal/sim/planted/bugs.go`), so none is ever in the tree, and
 one that no longer fits the code fails the target. So does one that only the model catches.
 
@@ -102,6 +102,28 @@ marked rows were run against the new stories alone.
 
 The two marked bugs at first got through the seeds and the stories. Each needs a takeover whose begin stalls, and then a second attempt that ends
 the same segment differently. They have stories now. The seeds accept a loss only after a restore, so they never give up a successor.
+
+## All of them at once
+
+With `-quick` a bug stops at the first check that catches it, so the 108 bugs outside the databases could all be run again. Thirty seeds and the stories caught 96.
+Of the other twelve, 500 seeds and the stories caught five, and five are in code that only `verify` runs, which caught each. Two got through:
+
+- `rebuild-revives-a-deleted-log` had been left to the seeds, and a change in their timing lost it. It has a story now.
+- `tail-before-begin` had become almost harmless, because a gateway sends a tail check only to a segment that the chain shows. It now breaks that too, as the model's twin does, and has a story.
+
+The [mix-ups](mix-ups.md) are faults of `verify` now, and the [slips](slips.md) are in the seeds.
+
+| Bug | Caught by |
+|---|---|
+| `node-runs-on-anothers-segments` | `swap-volumes`: reads finish |
+| `member-runs-on-anothers-data` | `copy-member`: reads finish |
+| `node-runs-on-a-namesakes-segments`, `any-backup-is-restored`, `any-cluster-deletes-in-an-archive` | `rehearsal`: stays readable |
+| `snapshot-store-is-shared` | `TestChaos`: service resumes |
+| `raised-limit-still-trims`, `cancelled-trim-goes-on` | Seeds 41 and 16: stays readable |
+| The eleven from [the failing seeds](restore-seeds.md) | A story each |
+
+`rehearsal` at first missed the deletion in the archive, because the log was trimmed past those segments before anyone read them again. It now holds the log with a cursor and reads it back.
+`copy-member` at first froze the donor, which cost that node its seat. The victim was then a second fault, and lost the store of a four-node cluster, as the guarantees say it may.
 
 ## Holes that this closed
 

@@ -20,8 +20,13 @@ func (r *run) archiveDirs() []string {
 func folderURL(dir string) string { return (&url.URL{Scheme: "file", Path: dir}).String() }
 
 func (n *nemesis) archive(rng *rand.Rand) (string, func()) {
-	t, dirs := n.workload.anyTarget(rng), n.archiveDirs()
-	return t.name, n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: api.ArchiveProtocol, Location: folderURL(dirs[0]), Mirror: folderURL(dirs[1])})
+	t := n.workload.anyTarget(rng)
+	return t.name, n.startArchiving(t, rng)
+}
+
+func (n *nemesis) startArchiving(t *target, rng *rand.Rand) (stop func()) {
+	dirs := n.archiveDirs()
+	return n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: api.ArchiveProtocol, Location: folderURL(dirs[0]), Mirror: folderURL(dirs[1])})
 }
 
 // damageArchive archives a log, and meanwhile removes and spoils objects in one of the two folders.

@@ -168,13 +168,18 @@ func (w *workload) awaitFollowers(ctx context.Context) error {
 
 // readBack reads all that has not been trimmed, through each node.
 func (w *workload) readBack() bool {
+	return w.readBackFrom(w.targets(), func(t *target) uint64 { return t.trimmed.Load() })
+}
+
+// readBackFrom is readBack for some logs, each from a position that is not being trimmed.
+func (w *workload) readBackFrom(targets []*target, from func(*target) uint64) bool {
 	return w.patiently(history.StaysReadable, "the logs could not be read back", func(ctx context.Context) error {
 		var group errgroup.Group
-		for _, t := range w.targets() {
+		for _, t := range targets {
 			for _, g := range w.gateways {
 				group.Go(func() error {
 					var reached atomic.Uint64
-					reached.Store(t.trimmed.Load())
+					reached.Store(from(t))
 					err := retry(ctx, func() error {
 						return w.read(ctx, t, g.readHere, &api.ReadRequest{From: new(reached.Load())}, &reached)
 					})

@@ -110,15 +110,38 @@ func (n *nemesis) rehearse(rng *rand.Rand) (string, func()) {
 	defer spares.Kill()
 	namesake := oneOf(rng, spares.Nodes())
 	err = n.mixWith(spares, namesake)
-	log, stopArchiving := n.archive(rng)
-	defer stopArchiving()
+	t := n.workload.anyTarget(rng)
 	if err == nil {
-		err = n.restoreAndDelete(ctx, spares)
+		n.workload.keepAndReadBack(t, func() {
+			defer n.startArchiving(t, rng)()
+			err = n.restoreAndDelete(spares)
+		})
 	}
 	if err != nil {
 		n.sayf("the rehearsal ends early: %v", err)
 	}
-	return fmt.Sprintf("with the volume of %s and the archive of %s", namesake.Name, log), nil
+	return fmt.Sprintf("with the volume of %s and the archive of %s", namesake.Name, t.name), nil
+}
+
+// keepAndReadBack keeps a log from being trimmed while harm is done to it, and then reads all of it through every node.
+func (w *workload) keepAndReadBack(t *target, harm func()) {
+	const cursor = "rehearsal"
+	var from uint64
+	log := w.gateways[0].client.Log(t.name)
+	if !w.patiently(history.ServiceResumes, "no cursor could be set on "+t.name, func(ctx context.Context) error {
+		for { // It races with the trims.
+			from = t.trimmed.Load()
+			if err := log.SetCursor(ctx, cursor, from); !errors.Is(err, client.ErrTrimmed) {
+				return err
+			}
+		}
+	}) {
+		return
+	}
+	harm()
+	if w.readBackFrom([]*target{t}, func(*target) uint64 { return from }) {
+		w.patiently(history.ServiceResumes, "the cursor on "+t.name+" could not be deleted", func(ctx context.Context) error { return log.DeleteCursor(ctx, cursor) })
+	}
 }
 
 func (n *nemesis) mixWith(spares *local.Cluster, namesake *local.Process) error {
@@ -141,7 +164,7 @@ func (n *nemesis) mixWith(spares *local.Cluster, namesake *local.Process) error 
 }
 
 // restoreAndDelete returns once the spares say that they may not delete in the archive, or have had the time to.
-func (n *nemesis) restoreAndDelete(ctx context.Context, spares *local.Cluster) error {
+func (n *nemesis) restoreAndDelete(spares *local.Cluster) error {
 	spares.Kill()
 	for began := n.now(); n.now()-began < mixUpLasts; time.Sleep(50 * time.Millisecond) {
 		if archived, _ := filepath.Glob(filepath.Join(n.archiveDirs()[0], "*", "*.index")); len(archived) > 0 {
@@ -162,7 +185,7 @@ func (n *nemesis) restoreAndDelete(ctx context.Context, spares *local.Cluster) e
 		return err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, mixUpLasts)
+	ctx, cancel := context.WithTimeout(context.Background(), mixUpLasts)
 	defer cancel()
 	for sleep.For(ctx, 100*time.Millisecond) {
 		status, _ := c.Status(ctx) // They may still be starting.
