@@ -69,15 +69,27 @@ type appendStream struct {
 	listening     string
 	stopListening context.CancelFunc
 	answered      []*batch
+	// previous is the stream that this one replaces, and left is this one once the next does. See leave.go.
+	previous, left *oldStream
+	leaving        bool
+	// repeats is how many of the next outcomes the previous stream has given already.
+	repeats int
 }
 
 // run returns why the stream ended, with the queue rewound.
 func (s *appendStream) run() (why error) {
 	w := s.w
-	s.ctx, s.cancel = s.conn.attempt(w.ctx)
+	call, cancel := s.conn.attempt(w.ctx)
+	ctx, stopHelpers := context.WithCancel(call)
+	s.ctx, s.cancel = ctx, cancel
 	s.dog.conn, s.dog.cancel = s.conn, s.cancel
 	defer func() {
-		s.cancel(nil)
+		if s.previous.close(); s.leaving {
+			s.left = s.leave(func() { cancel(nil) })
+		} else {
+			cancel(nil)
+		}
+		stopHelpers()
 		w.mu.Lock()
 		w.stream = nil
 		w.mu.Unlock()
@@ -85,6 +97,9 @@ func (s *appendStream) run() (why error) {
 		s.dog.abandon()
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		if s.left != nil {
+			s.left.owed, s.left.identity, s.left.sequence = w.queue.sent, w.identity, w.queue.sequence
+		}
 		s.discount(why)
 		w.queue.rewind()
 	}()
@@ -94,7 +109,7 @@ func (s *appendStream) run() (why error) {
 	s.patient = w.queue.quiet
 	s.watch()
 	w.mu.Unlock()
-	stream, err := api.NewLogClient(s.conn).AppendStream(s.ctx)
+	stream, err := api.NewLogClient(s.conn).AppendStream(call)
 	if err != nil {
 		return reason(s.ctx, err)
 	}
@@ -103,6 +118,9 @@ func (s *appendStream) run() (why error) {
 	w.stream = s
 	w.wakeIfReady()
 	w.mu.Unlock()
+	if s.previous != nil {
+		s.hearOut(s.previous)
+	}
 	for {
 		response, err := stream.Recv()
 		if err != nil {
@@ -119,6 +137,7 @@ func (s *appendStream) run() (why error) {
 func (s *appendStream) discount(why error) {
 	q := &s.w.queue
 	switch e := api.AsError(why); {
+	case s.repeats > 0: // The reason is about a batch that has left the queue.
 	case e.Code == api.Error_REFUSED && e.Value == 1:
 		// The batches behind it still count: one could land as soon as the oldest has, by way of another node.
 		q.discount(1)
@@ -194,31 +213,24 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	}
 
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	s.dog.hear()
 	if s.beats++; len(response.Outcomes) > 0 {
 		s.beats = 0
 	}
-	s.delivering = true
 	s.conn.route(response.Routing)
-	err := s.match(response.Outcomes)
+	repeats := min(s.repeats, len(response.Outcomes))
+	s.repeats -= repeats
+	err := s.match(response.Outcomes[repeats:])
 	w.wakeIfReady()
-	w.mu.Unlock()
-
-	for _, b := range s.answered {
-		b.finish()
-		s.windowBytes += b.bytes
-	}
-
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	s.delivering = false
 	if len(s.answered) > 0 {
-		w.finish(s.answered)
-		clear(s.answered)
-		s.answered = s.answered[:0]
+		s.handOut()
 		s.retry.succeeded(&s.w.log.appendRetries)
 		s.timeouts, s.waitingSince = 0, time.Time{}
-		s.followSequencer()
+		if s.followSequencer(); err == nil && s.shouldMove() {
+			s.leaving = s.repeats == 0
+			return errMoving
+		}
 	} else if err == nil && w.queue.sent > 0 {
 		err = s.checkStall()
 	}
@@ -226,6 +238,31 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 		s.watch()
 	}
 	return err
+}
+
+// handOut calls the callbacks of s.answered. The writer's lock is held, and is released meanwhile.
+func (s *appendStream) handOut() {
+	w := s.w
+	s.delivering = true
+	w.mu.Unlock()
+	for _, b := range s.answered {
+		b.finish()
+		s.windowBytes += b.bytes
+	}
+	w.mu.Lock()
+	s.delivering = false
+	w.finish(s.answered)
+	clear(s.answered)
+	s.answered = s.answered[:0]
+}
+
+// pop moves the oldest batch from the queue to s.answered.
+func (s *appendStream) pop() *batch {
+	b := s.w.queue.pop()
+	if s.answered = append(s.answered, b); b.firstSent.After(s.w.lastUse) {
+		s.w.lastUse = b.firstSent
+	}
+	return b
 }
 
 // match moves the batches that the outcomes settle from the queue to s.answered.
@@ -242,13 +279,9 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 		if e.GetCode() == api.Error_EXPIRED && e.Value == 1 && q.batches[0].attempts == 1 && !w.named {
 			return errSpent // This batch never landed, so none behind it did: all can take new tokens.
 		}
-		b := q.pop()
+		b := s.pop()
 		if e.GetCode() == api.Error_EXPIRED && b.attempts > 1 {
 			e.Value = 0 // It speaks only for the last attempt.
-		}
-		s.answered = append(s.answered, b)
-		if b.firstSent.After(w.lastUse) {
-			w.lastUse = b.firstSent
 		}
 		if e == nil {
 			b.position = outcome.Position
@@ -289,7 +322,6 @@ func (s *appendStream) checkStall() error {
 // on until that node has answered a probe, and the next sends everything
 // unanswered again, so the move waits neither for a connection nor for answers.
 func (s *appendStream) followSequencer() {
-	s.moveIfDue()
 	behind := s.w.queue.bytes >= heavyBytes // as it is on a node too slow to answer that much
 	if s.windowBytes += answerWeight; s.windowBytes < heavyBytes && !behind {
 		return
@@ -312,8 +344,9 @@ func (s *appendStream) followSequencer() {
 		s.w.mu.Lock()
 		defer s.w.mu.Unlock()
 		if err == nil && s.better == nil {
-			s.better, s.scouted = to, time.Now()
-			s.moveIfDue()
+			if s.better, s.scouted = to, time.Now(); s.w.queue.sent == 0 {
+				s.cancel(errMoving) // No response is due, at which the receiver would move.
+			}
 			return
 		}
 		if err != nil && s.ctx.Err() == nil {
@@ -373,11 +406,9 @@ func (s *appendStream) awaitTakeover(ctx context.Context, endpoint string, reque
 	return false
 }
 
-// moveIfDue ends the stream if there is a better node, and little to send again. The writer's lock is held.
-func (s *appendStream) moveIfDue() {
-	if s.better != nil && (s.w.queue.bytes <= 2*api.StepBytes || time.Since(s.scouted) > movePatience) {
-		s.cancel(errMoving)
-	}
+// shouldMove reports whether there is a better node, and little to send again. The writer's lock is held.
+func (s *appendStream) shouldMove() bool {
+	return s.better != nil && (s.w.queue.bytes <= 4*api.StepBytes || time.Since(s.scouted) > movePatience)
 }
 
 // heir returns the standby's node, acquired, to a busy writer that has lost the

@@ -339,8 +339,10 @@ func (w *Writer) run() {
 	var (
 		retry  retrier
 		chosen *conn // where the last stream asked to go next
+		left   *oldStream
 	)
 	defer func() {
+		left.close()
 		if chosen != nil {
 			chosen.release()
 		}
@@ -356,11 +358,12 @@ func (w *Writer) run() {
 			}
 			continue
 		}
-		s := &appendStream{w: w, conn: chosen, retry: &retry}
+		s := &appendStream{w: w, conn: chosen, retry: &retry, previous: left}
 		err = s.run()
 		wait := w.afterStream(s, err)
-		chosen = s.better
-		s.conn.release()
+		if chosen, left = s.better, s.left; left == nil {
+			s.conn.release()
+		}
 		retry.await(w.ctx, &w.log.appendRetries, wait)
 	}
 }
