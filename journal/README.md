@@ -20,6 +20,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Zones](zones.md) | Zones rank above penalties, and an old suspicion needs other nodes' agreement |
 | [Pins](pins.md) | A log's nodes can be pinned, as a preference and never a condition |
 | [The prepared successor](successor.md) | One successor, recorded ahead of time, takes the metadata store off the path of every handover |
+| [Draining](drain.md) | A planned handover waits for its batches in flight: not waiting gained nothing that clients could feel in a swap |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
 | [Rebuilding](rebuild.md) | Segments describe themselves, so the chains can be made again without a backup |
@@ -48,6 +49,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | Speed | |
 |---|---|
 | [The data path](data-path.md) | Where an append's time goes |
+| [One flow window](flow-window.md) | Small messages are spaced by time and not by count, in the client, the gateway and the sequencer |
 | [Lines](lines.md) | The Go client's hot calls each get a connection, and skip HTTP/2 |
 | [After the pause](backlog.md) | Half of a swap's wait was the backlog, and the seal's repair |
 | [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |

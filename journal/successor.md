@@ -17,8 +17,7 @@ failover from then until the new standby has recorded its own, which is three wr
 **One path.** An outsider does not extend the chain. It records itself as the successor and does what a standby does. If it finds another node's begin, it records that handover and starts again from there. So the chain has
 only two changes, propose and promote, and no failed attempt leaves an empty segment in it.
 
-**Drain first.** The old sequencer lets its batches in flight commit before it names the boundary, so every begin is final. The alternative sends the begin with batches still in flight. The model holds for that too, with three more rules.
-It has not been built, so the two have not been compared.
+**Drain first.** The old sequencer lets its batches in flight commit before it names the boundary, so every begin is final. [Both ways were built](drain.md).
 
 **A roll passes the queue on.** When the successor is on the same node, it inherits the old sequencer's queue and streams, and the gateways send nothing twice.
 
@@ -82,7 +81,7 @@ What is still wrong:
 - **The crowd is slower than it was, and not only at a swap.** Its median latency at the end of a run rose from 8–14 ms to 19–40. I had expected the checkpoint to be the crowd's whole problem. The same builds also
   brought the node's memory limit and the larger deduplication table, and the three have not been measured apart. In a profile on a busy machine, garbage collection took 22% of the nodes' CPU, and `overload.Guard`, which asks every socket for its
   backlog, took 6%. The next experiment is a run with `GOMEMLIMIT=off`.
-- **One hiccup slows failovers for a long time.** The run with 83 ms was on a contended host. One silence of a 20 ms tick makes the timeout 60 ms for the next 20 s, which fits the figure, though I did not trace it. A node that has just woken or restarted
-  may also be learning its own stall as its peers' silence.
+- **One hiccup slowed failovers for a long time.** The run with 83 ms was on a contended host. One silence of a 20 ms tick made the timeout 60 ms for the next 20 s, which fits the figure, though I did not trace it.
+  Since `0248f5a` the close watch has an estimator of its own, and begins when the standby sees that the log is busy. Before, it never covered a log's first segment.
 - **The 8 ms floor gave one needless handover in 54 calm seconds.** No append in that run waited longer than 8.1 ms, but the aim is none in 30 minutes.
 - A killed sequencer now costs as much as a frozen one, about 22 ms, though its connections close at once. Where that time goes has not been measured.

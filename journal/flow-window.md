@@ -1,0 +1,49 @@
+# One flow window
+
+**Question:** when may a client, a gateway or a sequencer send its next message?
+**Answer:** all three ask one window, which spaces small messages by time and bounds the bytes in flight. Polling connections before parking did not pay.
+**Commits:** the window is `4b7353d`, and the three rules before it are in `4528cff`. Polling is `298a60e`, which was not kept.
+
+## The problem
+
+Each of the three had its own rule: two or three small messages in flight, then one for each 0.3 to 1 ms, up to a count of 8 or 16. With 10 ms added to every fsync, a client
+used up its 16 requests in 6 ms, and then stood still until the first answer or until 256 KiB had gathered. The gateway and the sequencer did the same behind it. A gateway on the
+sequencer's own node also paced calls that cost nothing.
+
+## The rule
+
+Two messages may always be in flight. Beyond that, a message that is not full waits until a fixed spacing has passed since the last, plus a 32nd of the age of the oldest.
+So a slow disk adds under a millisecond of waiting, and a stream that is stalled for a second has about 150 messages in flight. A timer sends what is held if nothing else wakes the stream.
+
+## Measurements
+
+Five nodes and the load shared one 32-core machine and its one disk, at 150,000 appends a second of 1 KB unless it says otherwise. Old and new ran by turns, three times each, and every run is listed, in milliseconds.
+The runs are 3 to 5 s long, and the host was contended in all but the first: a write and its fsync took 0.6 to 0.9 ms at the median. The load of the first three rows used the new client on both sides.
+
+| Case | Three rules | One window |
+|---|---|---|
+| One writer: p50 | 2.86, 4.55, 4.74 | 2.24, 3.27, 3.54 |
+| One writer: p99 | 4.8, 8.2, 11.5 | 3.7, 6.0, 5.7 |
+| 32 uneven writers and a reader: p50 | 4.26, 6.76, 5.80 | **6.44**, 4.50, 4.78 |
+| The cores for that | 4.7, 4.5, 4.8 | 4.6, **5.6, 5.0** |
+| 10 ms added to every fsync, with 12 readers: the worst append of a calm window, median | 962, 118, 107 | 74, 83, 115 |
+
+Other settings, on the new build with one writer (p50, and cores):
+
+| Setting | p50 | Cores |
+|---|---|---|
+| **The client spaces by 0.4 ms, and the sequencer by 0.3** | 2.24, 3.27, 3.54 | 2.6, 2.8, 2.8 |
+| 0.3 and 0.2 | 3.13, 2.30, 2.91 | 2.8, 2.7, 2.8 |
+| 0.2 and 0.1 | 3.35, 2.21, 3.28 | 3.0, 2.7, 2.9 |
+| 0.3 and 0.2, with four threads in each process | 2.97, 2.86, 3.83 | 2.8, 2.7, 2.7 |
+| 0.3 and 0.2, polling a peer's connection for up to 0.5 ms | 3.27, 3.15, 4.70 | 4.1, 4.0, 3.6 |
+
+The spacings cannot be told apart, so the cheapest stayed. Polling cost more than a core and gained nothing.
+
+## What is left
+
+I had expected waking threads to be the limit. On this machine it was the disk. Of a median of 2.2 ms, a replica took 1.14 from a batch's arrival to its fsync, which is two writes
+of 0.59: one that is already running, and the batch's own. The round trip to the replicas took 0.33, and the client's hop 0.4. With the data in memory, on another machine, the median was 1.2 to 1.5 ms, spread
+evenly over four hops of 0.2 ms and the spacing. **A median of 1.0 ms is missed.**
+
+Two writes in flight on one file would save up to half of the replica's time. That was not built: recovery takes only a copy's last write for possibly torn, and every other damage for a lost entry.
