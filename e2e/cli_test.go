@@ -189,7 +189,7 @@ func TestAMistakeGetsOneHelpfulLine(t *testing.T) {
 		"log craete orders":             `unexpected argument "craete"`,
 		"tail":                          "LOG is missing",
 		"tail orders --jsno":            "switchyard tail --help",
-		"trim orders":                   `"before" not set`,
+		"trim orders":                   "[before cancel] is required",
 		"cursor set orders backup ten":  `"ten" is not a position`,
 		"append orders --sequence 1":    "--sequence needs --writer",
 		"status --endpoints localhost":  "host:port",
