@@ -70,9 +70,9 @@ type steward struct {
 	upkeep         *loop.Task
 	successor      uint64
 	successorSince time.Time
-	// stuck says why the last attempt to replace it failed, and stuckSince when the first did.
-	stuck      error
-	stuckSince time.Time
+	// stuck says why the last attempt to replace it failed, and neededSince when the first began.
+	stuck       error
+	neededSince time.Time
 	// lostSince is when its sequencer was first found to be gone.
 	lostSince time.Time
 	// blamed are the members that have dropped out of it.
@@ -145,7 +145,9 @@ func (s *steward) review() {
 // begin makes one attempt at a handover, unless its cause has gone by then. A
 // new open segment cancels the attempt, whoever made it.
 func (s *steward) begin(assess func() *cause, failed func(error)) {
-	s.upkeep.Cancel()
+	if s.upkeep.Cancel(); s.stuck == nil {
+		s.neededSince = s.Now()
+	}
 	s.handover = s.Go(func(t *loop.Task) {
 		wished := s.wish() != nil
 		err := s.attempt(t, assess)
@@ -157,9 +159,6 @@ func (s *steward) begin(assess func() *cause, failed func(error)) {
 		}
 		if wished && err != nil {
 			s.trial.passed = 0 // Its protocol may have died since.
-		}
-		if s.stuck == nil {
-			s.stuckSince = t.Now()
 		}
 		if err != nil && (s.stuck == nil || s.stuck.Error() != err.Error()) {
 			s.logger.Warn("a handover failed", "log", s.log.Name(), "error", err)
@@ -177,9 +176,13 @@ func (c *Controller) Problems() []string {
 		if problem := s.trialProblem(); problem != "" {
 			problems = append(problems, problem)
 		}
-		if s.stuck != nil && s.assess() != nil {
+		stuck := s.stuck
+		if stuck == nil && s.handover.Running() && c.Since(s.neededSince) > timeouts.Stall {
+			stuck = c.logs.Store.WriteFailure()
+		}
+		if stuck != nil && s.assess() != nil {
 			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; bring back the nodes that are down, or swap the log to other nodes or another protocol",
-				s.log.Name(), c.Since(s.stuckSince).Round(time.Second), c.Name, s.stuck))
+				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck))
 		}
 	}
 	return problems

@@ -104,6 +104,7 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 			return s.chains[name], err
 		}
 		revision, err := s.kv.Commit(t, Txn{If: append(txn.If, Pair{Key: headKey(name), Revision: version}), Then: txn.Then})
+		s.writeFailure = err
 		if err == nil && revision != 0 {
 			pairs := slices.DeleteFunc(slices.Clone(txn.Then), func(p Pair) bool { return !strings.HasPrefix(p.Key, logPrefix) })
 			for i := range pairs {

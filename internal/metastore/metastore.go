@@ -93,6 +93,8 @@ type Store struct {
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
 	restoration   Restoration
+
+	writeFailure error // see [Store.WriteFailure]
 }
 
 // New starts to mirror kv.

@@ -13,7 +13,18 @@ const ProbeKey = "probe"
 // members' disks hang, goes on answering reads while it commits nothing.
 func (s *Store) CheckWritable(t *loop.Task) error {
 	if _, err := s.kv.Commit(t, Txn{Then: []Pair{{Key: ProbeKey, Value: encode(s.endpoint.Name)}}}); err != nil {
-		return fmt.Errorf("the metadata store takes no writes: %w", err)
+		return noWrites(err)
 	}
 	return nil
 }
+
+// WriteFailure says why this node's last attempt to change a chain failed, if it did.
+// Such a change is retried without end, so its caller cannot say.
+func (s *Store) WriteFailure() error {
+	if s.writeFailure != nil {
+		return noWrites(s.writeFailure)
+	}
+	return nil
+}
+
+func noWrites(cause error) error { return fmt.Errorf("the metadata store takes no writes: %w", cause) }

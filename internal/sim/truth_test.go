@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -103,5 +104,20 @@ func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
 		s.wait(2 * time.Second)
 		s.says("node n4 is starting", s.n1)
 		release()
+	})
+}
+
+// With no successor to replace, a handover makes no trial write, and its own write is retried without end.
+func TestStatusSaysThatAHandoverWaitsForAStoreThatTakesNoWrites(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		standby := s.standby()
+		s.hold(messages("store.commit", standby.name, storeName))
+		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
+		s.awaitSegment(1)
+		s.expect(s.chain().Successor == nil, "the new segment has a successor already")
+		s.mending(s.store.fill())
+		s.flood(s.n1, 2)
+		s.wait(3 * time.Second)
+		s.says("the metadata store takes no writes", s.n1)
 	})
 }
