@@ -13,6 +13,9 @@ type Origin struct {
 	Wish uint64 `json:"wish,omitempty"`
 	// Retry is set if an earlier attempt at this handover failed, or the segment before committed nothing.
 	Retry bool `json:"retry,omitempty"`
+	// Tentative is set if the begin was sent while the segment before still had batches in flight.
+	// Such a begin stands only if that segment reaches the boundary.
+	Tentative bool `json:"tentative,omitempty"`
 	// Pause is how long appends waited for the segment.
 	Pause time.Duration `json:"pause,omitempty"`
 }

@@ -101,8 +101,16 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 		if s.broken() {
 			heir = nil
 		}
-		if err := endOpen(t, heir); err != nil {
-			return err
+		if heir != nil && old.Forfeit == nil && !s.log.Chain.Held() && old.Restored == nil {
+			cause.Since = cmp.Or(cause.Since, t.Now())
+			if edge, tentative, err := s.sequencers.HandOn(t, s.log, heir); err == nil {
+				end, origin.Tentative = &edge, tentative
+			}
+		}
+		if end == nil {
+			if err := endOpen(t, heir); err != nil {
+				return err
+			}
 		}
 	}
 	steps.lap("end", t.Now())
@@ -221,6 +229,14 @@ func (c *Controller) endSuccessor(t *loop.Task, log *virtuallog.Log) error {
 		return fmt.Errorf("%w on %s: reading its first batch: %w", errUnended, s.Sequencer, err)
 	}
 	description, err := chain.ReadDescription(first[0])
+	if err == nil && description.Segment.Origin.Tentative {
+		reached, err := c.end(t, log, before.Open(), nil)
+		if err != nil {
+			return fmt.Errorf("%w on %s: %w", errUnended, s.Sequencer, err)
+		} else if reached.Offset < before.Handover(description).End.Offset {
+			return nil // The old sequencer never published all below the boundary, so the successor has answered nothing.
+		}
+	}
 	if err == nil {
 		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Promote(before.Handover(description)), nil })
 	}

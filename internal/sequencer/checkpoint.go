@@ -19,7 +19,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 		s.unwritten, s.checkpointBytes = checkpoint, uint64(len(checkpoint))
 		s.sendPart()
 	})
-	if s.cutDelay() == 0 {
+	if s.cutDelay() == 0 || s.unconfirmed {
 		s.cut(description) // Appends that are waiting already share the begin's fsync.
 		return
 	}

@@ -16,7 +16,7 @@ import (
 // one begins and tells the other nodes. Package controller calls these in order.
 
 // DrainTimeout is how long a sequencer that is asked to close waits for its batches in flight.
-const DrainTimeout = 100 * time.Millisecond
+const DrainTimeout = 500 * time.Millisecond
 
 // progressTimeout is short, because whoever asks a successor can do without the answer.
 const progressTimeout = 250 * time.Millisecond
@@ -31,6 +31,8 @@ type closeRequest struct {
 	To address
 	// Heir is the successor, if the sequencer should let its batches in flight commit first.
 	Heir *chain.Successor
+	// Early asks for the answer at once, with the batches in flight.
+	Early bool
 	// After is where the caller's ledger is.
 	After virtuallog.Bookmark
 }
@@ -65,6 +67,49 @@ func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir *
 	return f.Mark, nil
 }
 
+// HandOn has the sequencer of the open segment stop with batches in flight, and returns the edge after those.
+// If that is tentative, this node's successor answers nothing until the sequencer has published them all.
+func (h *Host) HandOn(t *loop.Task, log *virtuallog.Log, heir *chain.Successor) (end batch.Edge, tentative bool, err error) {
+	r, open, s := h.roles[log], log.Chain.Open(), h.Successor(log)
+	to, drained := address{log.Name(), open.ID}, (*feed)(nil)
+	var (
+		failure error
+		settle  = func() {}
+	)
+	closeMethod.Go(h.Endpoint, open.Sequencer, &closeRequest{To: to, Heir: heir}, 2*DrainTimeout, func(f *feed, err error) {
+		if drained, failure = f, err; err == nil {
+			log.Publish(open.ID, f.Mark)
+		}
+		settle()
+	})
+	f, err := closeMethod.Call(t, h.Endpoint, open.Sequencer, &closeRequest{To: to, Heir: heir, Early: true, After: r.ledger.at}, DrainTimeout)
+	if err != nil {
+		return batch.Edge{}, false, err
+	}
+	log.Publish(open.ID, f.Mark)
+	if f.End == f.Mark || !f.Whole || r.ledger.table == nil || f.From.Compare(r.ledger.at) > 0 {
+		return batch.Edge{}, false, errors.New("nothing to overlap")
+	}
+	s.handed, s.unconfirmed = f, true
+	settle = func() {
+		if failure != nil || drained.Mark != f.End {
+			s.stop(errors.Join(failure, errors.New("the old segment did not reach the boundary")))
+			return
+		}
+		s.unconfirmed = false
+		for _, b := range s.held {
+			if s.Err == nil {
+				s.commit(b)
+			}
+		}
+		s.held = nil
+	}
+	if drained != nil || failure != nil {
+		settle()
+	}
+	return f.End, true, nil
+}
+
 // close stops the sequencer, and then calls done. With an heir it cuts no more batches, and stops when those in
 // flight have committed. An heir on this node takes over its queue, so the gateways need not send anything again.
 func (s *Sequencer) close(heir *chain.Successor, done func()) {
@@ -76,8 +121,14 @@ func (s *Sequencer) close(heir *chain.Successor, done func()) {
 		s.stop(ErrClosed)
 		return
 	}
+	if s.drainingFor == heir.ID {
+		return
+	}
 	if s.drainingFor = heir.ID; heir.Run != s.host.run {
 		s.host.announce(s.log, &chain.Handover{From: s.Segment.ID, Next: *heir}, false)
+	} else if heir := s.host.Successor(s.log); heir != nil && heir.Segment.ID == s.drainingFor && heir.Err == nil && len(heir.streams) == 0 {
+		heir.inbox, s.inbox = s.inbox, inbox{}
+		heir.inherited, s.heir = s.Segment.ID, heir
 	}
 	s.host.After(DrainTimeout, func() { s.stop(ErrClosed) })
 	s.closeIfDrained()
@@ -86,10 +137,6 @@ func (s *Sequencer) close(heir *chain.Successor, done func()) {
 func (s *Sequencer) closeIfDrained() {
 	if s.drainingFor == 0 || len(s.flights) > 0 || s.Err != nil {
 		return
-	}
-	if heir := s.host.Successor(s.log); heir != nil && heir.Segment.ID == s.drainingFor && heir.Err == nil && len(heir.streams) == 0 {
-		heir.inbox, s.inbox = s.inbox, inbox{}
-		heir.inherited, s.heir = s.Segment.ID, heir
 	}
 	s.stop(ErrClosed)
 }
@@ -103,10 +150,16 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	if s == nil || s.Segment.ID != handover.Next.ID || !s.Waiting() {
 		return errors.New("the successor has been closed or replaced")
 	}
-	if r.open != nil {
+	if r.open != nil && s.handed == nil {
 		r.open.stop(ErrClosed) // It may not have noticed the seal, and has the ledger.
 	}
 	r.following.Cancel()
+	if s.handed != nil {
+		if err := r.ledger.take(s.handed, t.Now()); err != nil {
+			s.stop(err)
+			return err
+		}
+	}
 	s.Segment, s.handover, s.since = &handover.Next.Segment, handover, since
 	s.mark, s.next = s.Segment.Beginning(), s.Segment.Beginning()
 	undecided := handover.End != log.Mark() || handover.Next.Start != handover.End.Position
@@ -169,7 +222,17 @@ func Ask(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Successor)
 func (h *Host) serveHandovers() {
 	closeMethod.Handle(h.Endpoint, func(_ string, req *closeRequest, reply func(*feed, error)) {
 		with(h, &req.To, reply, func(s *Sequencer) {
-			s.close(req.Heir, func() { reply(s.feedAfter(req.After), nil) })
+			if !req.Early {
+				s.close(req.Heir, func() { reply(s.feedAfter(req.After), nil) })
+				return
+			}
+			s.close(req.Heir, func() {})
+			f := s.feedAfter(req.After)
+			for _, flight := range s.flights {
+				f.End, f.To = s.next, flight.end
+				f.Ends, f.Blobs = append(f.Ends, flight.end), append(f.Blobs, flight.heads)
+			}
+			reply(f, nil)
 		})
 	})
 	announceMethod.Handle(h.Endpoint, func(_ string, a *announcement, reply func(*rpc.Nothing, error)) {

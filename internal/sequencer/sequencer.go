@@ -57,6 +57,10 @@ type Sequencer struct {
 	drainingFor, inherited uint64
 	heir                   *Sequencer
 	onStop                 []func()
+	// A successor is unconfirmed until the old sequencer has published all below the boundary. What commits meanwhile is held.
+	unconfirmed bool
+	held        []batch.Batch
+	handed      *feed
 
 	inbox
 	nextCut  loop.Alarm
@@ -115,6 +119,7 @@ type flight struct {
 	// completes are the submissions whose last records it has, and state is the state after it.
 	completes []*submission
 	state     writers.State
+	update
 }
 
 type submission struct {
@@ -249,27 +254,31 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	if len(s.flights) == 0 {
 		s.progress = s.host.Now()
 	}
-	s.next, s.flights = b.End(), append(s.flights, flight{completes, s.draft.State()})
-	s.window.Sent(s.host.Now(), len(b))
 	heads := b.Heads() // now, while the batch is in the cache
+	s.next, s.flights = b.End(), append(s.flights, flight{completes, s.draft.State(), update{heads: heads, end: virtuallog.Bookmark{Segment: s.Segment.Number, Offset: b.End().Offset}}})
+	s.window.Sent(s.host.Now(), len(b))
 	s.appender.Append(b, func(err error) {
 		if errors.Is(err, loglet.ErrSealed) || err != nil && s.Started.IsZero() {
 			s.stop(err)
 		} else if err != nil {
 			s.stopAppends(err)
+		} else if s.unconfirmed {
+			s.held = append(s.held, b)
 		} else if s.Err == nil {
-			s.commit(b, heads)
+			s.commit(b)
 		}
 	})
 }
 
-func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
+func (s *Sequencer) commit(b batch.Batch) {
 	f := s.flights[0]
 	s.flights = slices.Delete(s.flights, 0, 1)
 	s.progress = s.host.Now()
 	s.longestCommit = max(s.longestCommit, s.window.Answered(s.progress))
 	s.mark, s.state = b.End(), f.state
-	s.ledger.advance(update{heads, virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}, s.progress})
+	if f.end.Compare(s.ledger.at) > 0 { // An heir on this node has taken the ledger further.
+		s.ledger.advance(update{f.heads, f.end, s.progress})
+	}
 	if s.Started.IsZero() {
 		if s.Started = s.progress; s.handover != nil {
 			s.decided()
@@ -311,7 +320,9 @@ func (s *Sequencer) stopAppends(err error) {
 	s.Err, s.Stopped = err, s.host.Now()
 	if s.appender != nil {
 		s.appender.Close()
-		s.ledger.draft = nil
+		if s.ledger.draft == s.draft {
+			s.ledger.draft = nil
+		}
 	}
 	for _, f := range slices.Backward(s.flights) {
 		s.queue = append(f.completes, s.queue...)

@@ -37,6 +37,8 @@ type feedRequest struct {
 // A feed is a sequencer's commit point, and what takes a ledger there.
 type feed struct {
 	Mark batch.Edge
+	// End is beyond Mark if the feed includes batches in flight.
+	End batch.Edge
 	// If Whole is set, the blobs are the heads of all the batches from From to To, and Ends the place after each.
 	Whole    bool
 	From, To virtuallog.Bookmark
@@ -51,7 +53,7 @@ type tableReply struct {
 
 // feedAfter returns the feed for a ledger that is at a place.
 func (s *Sequencer) feedAfter(place virtuallog.Bookmark) *feed {
-	f := &feed{Mark: s.mark, From: place, To: virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}}
+	f := &feed{Mark: s.mark, End: s.mark, From: place, To: virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}}
 	if s.Started.IsZero() || s.ledger.at != f.To {
 		return f // The ledger is not, or no longer, this sequencer's.
 	}
@@ -157,7 +159,7 @@ func (h *Host) serveStandbys() {
 	})
 	tableMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*tableReply, error)) {
 		with(h, req, reply, func(s *Sequencer) {
-			if s.Started.IsZero() || s.Err != nil {
+			if s.Started.IsZero() || s.Err != nil || s.drainingFor != 0 {
 				reply(nil, errNotHere)
 				return
 			}
