@@ -175,7 +175,7 @@ func (m *Mesh) peer(name string) *peer {
 func (m *Mesh) receive(conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-	r := bufio.NewReaderSize(conn, 16<<10)
+	r := bufio.NewReaderSize(spin(conn), 16<<10)
 	conn.SetDeadline(time.Now().Add(helloTimeout))
 	h, err := readHello(r)
 	if err == nil && (h.Cluster != m.config.Cluster || h.To != m.config.Name) {
