@@ -33,3 +33,17 @@ At first the bookmark moved only with commands, and an idle replica restored a s
 ## The adapter for hashicorp/raft
 
 An FSM may discard its state before it reads a snapshot, where `Restore` here must fail and change nothing. So the adapter reads the snapshot to a temporary file first, which checks it.
+
+## What a large state added
+
+Read again with 20 GB in mind, it had five faults. Each has a test in `replica/large_test.go`.
+
+- **A fetch could lose its snapshot.** With a sixteenth of the state written every five minutes, a snapshot lives for ten, and a slower fetch started again for ever. A cursor for each new replica would hold the log, but not
+  the pieces, and a dead replica's would hold it for good. To keep a third snapshot would break the rule by which pieces are shared. So the replica asks through the log, every five seconds, and the others put their snapshots off.
+  The request lapses after a minute, and four times the usual commands overrule it, so neither a dead replica nor a hopeless one lets the log grow without bound.
+- **One broken transfer undid a whole fetch,** and a database in one file came one piece at a time. Pieces now go four at once whatever their file, and each is tried four times.
+- **A restart needed the store,** only to list it. A replica with its own state now waits five seconds for that, and goes on.
+- **A restart forgot how near a snapshot was.** Replicas that were deployed daily, and wrote less than a sixteenth of their state in a day, would never have trimmed. The count is in the bookmark.
+- **`Status` and `ReadStale` waited for a restore,** which holds the lock, so a health check would hang for as long as the fetch took.
+
+The envelope's description left out when a correction is void, which a reader needs. I noticed while writing the reader in Python from the document alone.

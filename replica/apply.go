@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -62,7 +63,7 @@ func (r *Replica[R]) overcome(obstacle error) error {
 func (r *Replica[R]) replay() error {
 	for chunk, err := range r.config.Log.ReadChunks(r.ctx, client.From(r.Position), client.Follow(), client.Borrow()) {
 		if err == nil {
-			err = r.applyAll(chunk.Entries)
+			err = r.applyAll(chunk)
 		}
 		if err != nil {
 			return err
@@ -74,12 +75,12 @@ func (r *Replica[R]) replay() error {
 // applyAll gathers commands into batches. A batch ends with the chunk, or at an
 // entry that needs the state as it is there. Meanwhile the bookmark runs ahead of
 // the machine, which nobody sees, since the lock is held throughout.
-func (r *Replica[R]) applyAll(entries [][]byte) error {
+func (r *Replica[R]) applyAll(chunk client.Chunk) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	defer r.publish()
-	for _, raw := range entries {
-		k, body := parseEntry(raw)
+	for entry := range chunk.All() {
+		k, body := parseEntry(entry.Data)
 		if k != kindCorrection && r.Plan.omits(r.Position) {
 			k = kindForeign
 		}
@@ -88,7 +89,7 @@ func (r *Replica[R]) applyAll(entries [][]byte) error {
 				return err
 			}
 		}
-		err := r.step(k, body, xxhash.Sum64(raw))
+		err := r.step(k, body, xxhash.Sum64(entry.Data), entry.Time)
 		if err == nil && k == kindClaim { // The log may soon be trimmed to here.
 			err = r.saveBookmark()
 		}
@@ -100,19 +101,19 @@ func (r *Replica[R]) applyAll(entries [][]byte) error {
 }
 
 // step moves past one entry.
-func (r *Replica[R]) step(k kind, body []byte, hash uint64) error {
+func (r *Replica[R]) step(k kind, body []byte, hash uint64, at time.Time) error {
 	position := r.Position
 	switch {
 	case k == kindCorrection:
 		return r.passCorrection(body, hash)
-	case k > kindSaved:
+	case k > kindBehind:
 		return &EntryError{position, position + 1, fmt.Errorf("it is of kind %d, which needs a newer version", k)}
 	}
 	r.Position, r.LastEntry = position+1, hash
 	if k == kindCommand {
 		proposer, sequence, data := parseCommand(body)
 		awaited := proposer == r.proposals.proposer && len(r.Plan) == 0 && r.proposals.awaited(sequence)
-		r.batch.commands = append(r.batch.commands, Command[R]{Position: position, Data: data, Awaited: awaited, sequence: sequence})
+		r.batch.commands = append(r.batch.commands, Command[R]{Position: position, Time: at, Data: data, Awaited: awaited, sequence: sequence})
 		r.History, r.unchecked = fold(r.History, hash), true
 		r.turn.bytes += int64(len(body))
 	} else if len(r.Plan) == 0 { // The messages before a correction are about states that it has replaced.
@@ -137,6 +138,10 @@ func (r *Replica[R]) hear(k kind, body []byte) {
 	case kindSaved:
 		if message, ok := parseMessage[saved](body); ok && message.Size > 0 {
 			r.SnapshotSize = message.Size
+		}
+	case kindBehind:
+		if message, ok := parseMessage[behind](body); ok {
+			r.hearBehind(message)
 		}
 	case kindStuck:
 		if message, ok := parseMessage[stuck](body); ok && r.Position > r.born {
@@ -167,7 +172,7 @@ func (r *Replica[R]) applyBatch() error {
 		clear(b.commands)
 		*b = Batch[R]{commands: b.commands[:0]}
 	}()
-	b.mark = &r.bookmark
+	b.mark, r.SinceSnapshot = &r.bookmark, r.turn.bytes
 	if err := r.callApply(b); err != nil {
 		failure := &EntryError{max(r.Position, 1) - 1, r.Position, err}
 		if n := len(b.commands); n > 0 {

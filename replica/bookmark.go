@@ -47,10 +47,13 @@ type bookmark struct {
 	Checks checks `json:",omitempty"`
 	// SnapshotSize is that of the last snapshot that any replica has announced.
 	SnapshotSize int64 `json:",omitempty"`
+	// SinceSnapshot is the bytes of commands since then. Without it, replicas that restart
+	// more often than a snapshot falls due would never take one, and never trim.
+	SinceSnapshot int64 `json:",omitempty"`
 }
 
 func (b *bookmark) encode() []byte {
-	encoded, _ := json.Marshal(bookmark{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize})
+	encoded, _ := json.Marshal(bookmark{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot})
 	return encoded
 }
 
@@ -76,7 +79,7 @@ func (r *Replica[R]) reopen(ctx context.Context) (bool, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.bookmark, r.digest, r.spoiled = mark, r.machine.Digest(), nil
+	r.bookmark, r.digest, r.spoiled, r.turn.bytes = mark, r.machine.Digest(), nil, mark.SinceSnapshot
 	r.publish()
 	return true, nil
 }

@@ -28,6 +28,7 @@ const (
 	kindCorrection
 	kindStuck
 	kindSaved
+	kindBehind
 )
 
 func parseEntry(raw []byte) (k kind, body []byte) {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/sleep"
 )
 
 // The files of an [Image] are cut into pieces, each an object of its own, and the
@@ -248,9 +249,16 @@ func (s *Source) Fetch(dir string) (err error) {
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(transfers)
 	for _, f := range s.files {
-		group.Go(func() error { return s.fetch(ctx, f, dir) })
+		var path string
+		if path, err = create(dir, f.Name); err != nil {
+			break
+		}
+		// A database may be one file, so it is pieces that go side by side.
+		for i, offset := 0, int64(0); i < len(f.Pieces) && ctx.Err() == nil; i, offset = i+1, offset+f.Pieces[i].Size {
+			group.Go(func() error { return s.fetch(ctx, f.Pieces[i], path, offset) })
+		}
 	}
-	if err := group.Wait(); err != nil {
+	if err := cmp.Or(group.Wait(), err, s.ctx.Err()); err != nil {
 		return err
 	}
 	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
@@ -265,35 +273,48 @@ func (s *Source) Fetch(dir string) (err error) {
 	})
 }
 
-func (s *Source) fetch(ctx context.Context, f file, dir string) (err error) {
-	name, err := filepath.Localize(f.Name)
+// create makes an empty file with a name from a snapshot's list.
+func create(dir, listed string) (path string, err error) {
+	name, err := filepath.Localize(listed)
 	if err != nil {
-		return fmt.Errorf("%w: it has a file named %q", errDamaged, f.Name)
+		return "", fmt.Errorf("%w: it has a file named %q", errDamaged, listed)
 	}
-	path := filepath.Join(dir, name)
+	path = filepath.Join(dir, name)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return "", err
+	}
+	return path, os.WriteFile(path, nil, 0o666)
+}
+
+// fetch tries a piece a few times, so that one broken connection does not undo the fetching of thousands.
+func (s *Source) fetch(ctx context.Context, p piece, path string, offset int64) error {
+	for pause := 100 * time.Millisecond; ; pause *= 4 {
+		err := s.fetchOnce(ctx, p, path, offset)
+		if err == nil || errors.Is(err, errDamaged) || pause > 2*time.Second || !sleep.For(ctx, pause) {
+			return err
+		}
+	}
+}
+
+func (s *Source) fetchOnce(ctx context.Context, p piece, path string, offset int64) error {
+	body, err := s.store.Get(ctx, p.name())
+	if errors.Is(err, blob.ErrNotFound) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	} else if err != nil {
 		return err
 	}
-	to, err := os.Create(path)
+	defer body.Close()
+	to, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, to.Close()) }()
-	for _, p := range f.Pieces {
-		body, err := s.store.Get(ctx, p.name())
-		if errors.Is(err, blob.ErrNotFound) {
-			return fmt.Errorf("%w: %w", errDamaged, err)
-		} else if err != nil {
-			return err
-		}
-		hash := sha256.New()
-		_, err = io.Copy(io.MultiWriter(to, hash), body)
-		if err := cmp.Or(err, body.Close(), ctx.Err()); err != nil {
-			return err
-		}
-		if hex.EncodeToString(hash.Sum(nil)) != p.Hash {
-			return fmt.Errorf("%w: %s has the wrong hash", errDamaged, p.name())
-		}
+	hash := sha256.New()
+	_, err = io.Copy(io.MultiWriter(io.NewOffsetWriter(to, offset), hash), io.LimitReader(body, p.Size))
+	if err := cmp.Or(err, to.Close(), ctx.Err()); err != nil {
+		return err
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != p.Hash {
+		return fmt.Errorf("%w: %s has the wrong hash", errDamaged, p.name())
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"time"
 
 	"github.com/switchyard-log/switchyard/blob"
 )
@@ -13,8 +14,8 @@ import (
 // never calls one of its methods during another, or during a read.
 type StateMachine[R any] interface {
 	// Apply runs all the commands of a batch, in order. What it does to the state
-	// must depend only on that state, and on each command's position and data: no
-	// clock, no randomness, no order of a map, and not on where the batch ends.
+	// must depend only on that state, and on each command's position, time and data: no
+	// other clock, no randomness, no order of a map, and not on where the batch ends.
 	//
 	// A command that is wrong on every replica, such as a transfer from an empty
 	// account, says so in its result. Apply returns an error when this replica cannot
@@ -77,6 +78,8 @@ type Batch[R any] struct {
 // A Command is one proposal, as it comes out of the log.
 type Command[R any] struct {
 	Position uint64
+	// Time is the log's, which is the same on every replica and never falls. It is the only clock that Apply may use.
+	Time time.Time
 	// Data is valid only until Apply returns.
 	Data []byte
 	// Awaited says that a caller of Propose on this replica wants the result.

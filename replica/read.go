@@ -24,6 +24,9 @@ func (r *Replica[R]) Read(ctx context.Context, read func()) error {
 // and never older than what this replica showed before. It fails only if the state
 // may be wrong: see [Replica.Trust].
 func (r *Replica[R]) ReadStale(read func()) error {
+	if r.beforeRestore.Load() != nil { // A restore holds the lock for as long as it takes.
+		return ErrRecovering
+	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if err := r.doubt(); err != nil {

@@ -99,6 +99,10 @@ type Replica[R any] struct {
 	// ownTurn is where the last turn began in which this replica wrote the snapshot.
 	ownTurn atomic.Uint64
 	hashed  hashedFiles
+	// catchingUp counts the start and the restore, while they are under way.
+	catchingUp atomic.Int32
+	// beforeRestore is the status while a restore holds the lock, which may be for hours.
+	beforeRestore atomic.Pointer[Status]
 
 	ctx     context.Context // ends, with the reason, when the replica stops
 	stop    context.CancelCauseFunc
@@ -118,8 +122,10 @@ type Replica[R any] struct {
 	checked   time.Time
 	diverged  map[string]uint64
 	turn      turn
-	attempt   *attempt
-	restores  int
+	// behind has when each replica that is catching up last said so.
+	behind   map[string]time.Time
+	attempt  *attempt
+	restores int
 	// misfits names the snapshots that have restored to the wrong digest.
 	misfits map[string]bool
 }
@@ -153,6 +159,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(own...), messages: config.Log.NewWriter(own...),
 		snapshotting: make(chan struct{}, 1), digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
+		behind: map[string]time.Time{},
 	}
 	r.proposals.init()
 	r.judge()
@@ -171,6 +178,11 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 
 func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) error {
 	r.born, r.logID, r.LogID = bounds.Tail, bounds.LogId, bounds.LogId
+	r.catchingUp.Add(1)
+	defer r.catchingUp.Add(-1)
+	if r.config.Snapshots != nil {
+		r.running.Go(r.askForTime)
+	}
 	if err := r.resume(ctx, bounds.TrimPoint); err != nil {
 		return err
 	}
@@ -214,6 +226,9 @@ type Status struct {
 
 // Status describes the replica.
 func (r *Replica[R]) Status() Status {
+	if status := r.beforeRestore.Load(); status != nil {
+		return *status
+	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	status := Status{Position: r.Position, Checksum: r.checksum(), Disputed: r.Checks.dispute() != nil, Restores: r.restores}

@@ -34,6 +34,23 @@ func (r *Replica[R]) resume(ctx context.Context, trimPoint uint64) error {
 	if err != nil || r.config.Snapshots == nil {
 		return err
 	}
+	if !reopened {
+		return r.guardSnapshots(ctx)
+	}
+	// A replica with its own state needs nothing from the store, and its last life has left a cursor.
+	brief, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if err := r.guardSnapshots(brief); err != nil {
+		r.config.Logger.Warn("cannot look at the snapshots; starting from the replica's own state", "error", err)
+	}
+	return nil
+}
+
+// storeTimeout is how long a store that is down delays the restart of a durable replica.
+const storeTimeout = 5 * time.Second
+
+// guardSnapshots sets the cursor behind the store's snapshots and this replica.
+func (r *Replica[R]) guardSnapshots(ctx context.Context) error {
 	positions, err := r.snapshots(ctx)
 	if err != nil {
 		return err
@@ -139,6 +156,10 @@ func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
 	if r.misfits[name] { // To try again would spoil the state again.
 		return errWrongDigest
 	}
+	r.catchingUp.Add(1)
+	defer r.catchingUp.Add(-1)
+	r.beforeRestore.Store(new(r.Status()))
+	defer r.beforeRestore.Store(nil)
 	h, source, err := r.open(ctx, name)
 	if err != nil {
 		return err

@@ -34,10 +34,14 @@ const leastSnapshotBytes = 1 << 30
 
 // due weighs the commands since the last snapshot against its size, so that writing
 // snapshots costs a fixed share of writing the log, however large the state is.
-func (t *turn) due(c *Config, size int64) bool {
+// See [behind] for when one is put off.
+func (t *turn) due(c *Config, size int64, putOff bool) bool {
 	enough, some := c.SnapshotBytes, int64(0)
 	if enough == 0 {
 		enough, some = max(leastSnapshotBytes, 2*size), size/16
+	}
+	if putOff {
+		return t.urgent || t.bytes/mostPutOff >= enough
 	}
 	return t.urgent || t.bytes >= enough || t.bytes > some && time.Since(t.since) >= c.SnapshotInterval
 }
@@ -66,7 +70,7 @@ func (r *Replica[R]) takeTurns() {
 		r.mu.RUnlock()
 		// A later turn does not count, since it has a head start of its own.
 		due := func() bool {
-			return r.turn.began == began && r.turn.due(&r.config, r.SnapshotSize) && r.mayWrite(r.Trust()) == nil
+			return r.turn.began == began && r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.mayWrite(r.Trust()) == nil
 		}
 		if !r.awaitHeadStart(began, due) {
 			continue

@@ -23,7 +23,7 @@ func TestASnapshotIsDueByTheSizeOfTheState(t *testing.T) {
 	for _, c := range []struct {
 		setting, size, commands int64
 		age                     time.Duration
-		due                     bool
+		putOff, due             bool
 	}{
 		{size: 1000, commands: GiB - 1},
 		{size: 1000, commands: GiB, due: true},
@@ -31,11 +31,13 @@ func TestASnapshotIsDueByTheSizeOfTheState(t *testing.T) {
 		{size: 20 * GiB, commands: 40 * GiB, due: true},
 		{size: 20 * GiB, commands: GiB, age: time.Hour},
 		{size: 20 * GiB, commands: 2 * GiB, age: time.Hour, due: true},
+		{size: 20 * GiB, commands: 159 * GiB, age: time.Hour, putOff: true},
+		{size: 20 * GiB, commands: 160 * GiB, putOff: true, due: true},
 		{commands: 0, age: time.Hour},
 		{setting: 1000, size: 20 * GiB, commands: 1000, due: true},
 		{setting: 1000, size: 20 * GiB, commands: 1, age: time.Hour, due: true},
 	} {
 		current := turn{bytes: c.commands, since: time.Now().Add(-c.age)}
-		require.Equal(t, c.due, current.due(&Config{SnapshotBytes: c.setting, SnapshotInterval: time.Minute}, c.size), "%+v", c)
+		require.Equal(t, c.due, current.due(&Config{SnapshotBytes: c.setting, SnapshotInterval: time.Minute}, c.size, c.putOff), "%+v", c)
 	}
 }

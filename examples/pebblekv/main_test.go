@@ -49,13 +49,13 @@ type process struct {
 	output       bytes.Buffer
 }
 
-func (p *process) start(t *testing.T) {
+func (p *process) start(t testing.TB) {
 	p.cmd = exec.CommandContext(t.Context(), os.Args[0], append(p.args, "-dir", p.dir, "-listen", p.address)...)
 	p.cmd.Env, p.cmd.Stderr = append(os.Environ(), "PEBBLEKV_REPLICA=1"), &p.output
 	require.NoError(t, p.cmd.Start())
 }
 
-func (p *process) kill(t *testing.T) {
+func (p *process) kill(t testing.TB) {
 	p.cmd.Process.Kill()
 	p.cmd.Wait()
 	require.False(t, p.cmd.ProcessState.Exited(), "a replica ended by itself:\n%s", &p.output)

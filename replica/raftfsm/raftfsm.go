@@ -55,7 +55,7 @@ func New(fsm raft.FSM, digest func() replica.Digest) (replica.StateMachine[any],
 
 // logOf copies the data, which an FSM is free to keep.
 func logOf(c *replica.Command[any]) *raft.Log {
-	return &raft.Log{Index: c.Position + 1, Term: 1, Type: raft.LogCommand, Data: bytes.Clone(c.Data)}
+	return &raft.Log{Index: c.Position + 1, Term: 1, Type: raft.LogCommand, Data: bytes.Clone(c.Data), AppendedAt: c.Time}
 }
 
 func (m *machine) Apply(batch *replica.Batch[any]) error {
