@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -136,6 +137,30 @@ func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
 	p.click("#track .segment")
 	p.shows("#entries .preview", `^<img`)
 
+	// The field takes whole seconds, so the entry to find is the first of a later second than the log's first.
+	var first, later client.Entry
+	for entry, err := range log.Read(t.Context(), client.Follow()) {
+		if require.NoError(t, err); entry.Position == 0 {
+			first = entry
+		} else if later = entry; later.Time.Unix() > first.Time.Unix() {
+			break
+		}
+	}
+	p.do(chromedp.Evaluate[chromedp.Void](fmt.Sprintf("document.querySelector('#time').value = %q", later.Time.Local().Format("2006-01-02T15:04:05"))))
+	p.click("#find button")
+	p.shows("#entries summary span:first-child", fmt.Sprintf(`^%d\b`, later.Position))
+
+	p.shows("#policy", "^Keeps everything$")
+	require.NoError(t, log.SetPolicy(t.Context(), &api.Policy{RetainBytes: 2 << 40, RetainAge: durationpb.New(7 * 24 * time.Hour)}))
+	p.shows("#policy", "^Keeps 2.0 TiB or 7 days$")
+	p.shows("#figures div", `Size[\d.]+ KiB`)
+	const check = `import("./dashboard/samples.js").then(({ kept }) => { document.title = kept("orders").length > 0 ? "kept" : "lost" })`
+	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(string(sites["n1"])), chromedp.Evaluate[chromedp.Void](check))
+	eventually(t, func(t *assert.CollectT) {
+		title, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.title"))
+		assert.Equal(t, "kept", title)
+	})
+
 	cluster.Kill("n5")
 	p.shows("#health", "^Not healthy$")
 	p.shows("#problems", "node n5 has been down")
@@ -152,6 +177,9 @@ func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
 
 	cluster.Kill("n1")
 	p.shows("#health", "^No answer$")
+	p.shows("#elsewhere a", `^n[234](\|n[34])*$`)
+	p.click("#elsewhere a")
+	p.shows("#problems", "node n1 has been down")
 }
 
 func TestThePageShowsAndAllowsOnlyWhatItsAccessTokenGrants(t *testing.T) {

@@ -27,7 +27,7 @@ export const get = async (path) => (await request("GET", path)).json();
 
 export const post = async (path, body) => (await request("POST", path, body)).json();
 
-export async function read(log, from, to) {
-  const text = await (await request("GET", logPath(log, `entries?from=${from}&to=${to}`))).text();
+export async function read(log, query) {
+  const text = await (await request("GET", logPath(log, `entries?${new URLSearchParams(query)}`))).text();
   return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 }

@@ -7,7 +7,7 @@ import { askRetire, askSwap, askToken } from "./dialogs.js";
 import { $ } from "./dom.js";
 import { browse, drawEntries } from "./entries.js";
 import { drawLog } from "./log.js";
-import { rates, sample, tails } from "./samples.js";
+import { keep, kept, rates, sample, tails } from "./samples.js";
 
 // A chain is fetched when it changes, and also this often, since a segment can lose a copy without a change.
 const chainMaxAge = 5000;
@@ -47,7 +47,8 @@ function select() {
   if (!status) return;
   const name = (status.logs.find((l) => `#${l.name}` === location.hash) ?? status.logs.find((l) => l.name === log?.name) ?? status.logs[0])?.name;
   if (name !== log?.name) {
-    log = name && { name, samples: [], tail: 0 };
+    keep(log);
+    log = name && { name, samples: kept(name), tail: 0 };
     browse(null);
     pollLog();
   }
@@ -103,6 +104,7 @@ $("open-token").onclick = askToken;
 $("nodes").onclick = (event) => event.target.matches("button") && askRetire(event.target.closest(".node").dataset.node);
 $("filter").oninput = draw;
 addEventListener("resize", draw);
+addEventListener("pagehide", () => keep(log));
 addEventListener("hashchange", select);
 every(2000, pollStatus);
 every(1000, pollLog);

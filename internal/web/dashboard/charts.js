@@ -4,7 +4,7 @@ import { $, compact, duration, show, svg } from "./dom.js";
 
 // The charts show at least minSpan, and grow to maxSpan as the page stays open.
 const minSpan = 60e3;
-export const maxSpan = 300e3;
+export const maxSpan = 3600e3;
 const margin = { left: 46, top: 18, bottom: 20 };
 
 export function drawCharts(samples, segments, now) {
@@ -24,7 +24,7 @@ export function drawCharts(samples, segments, now) {
     const width = chart.clientWidth, floor = chart.clientHeight - margin.bottom;
     const x = (time) => margin.left + (width - margin.left) * Math.min(1, Math.max(0, (time - from) / (now - from)));
     const y = (value) => floor - (floor - margin.top) * scale(value);
-    const tick = now - from > 150e3 ? 60e3 : now - from > 75e3 ? 30e3 : 15e3;
+    const tick = [15e3, 30e3, 60e3, 120e3, 300e3, 600e3].find((n) => now - from <= 5 * n) ?? 900e3;
     const ages = Array.from({ length: Math.floor((now - from) / tick) + 1 }, (_, i) => i * tick);
     show(chart,
       svg("g", {}, ticks.flatMap((value) => [
@@ -32,7 +32,7 @@ export function drawCharts(samples, segments, now) {
         svg("text", { x: margin.left - 8, y: y(value) + 4, "text-anchor": "end" }, label(value)),
       ])),
       svg("g", {}, ages.map((age) =>
-        svg("text", { x: x(now - age), y: floor + 16, "text-anchor": age ? "middle" : "end" }, age ? `−${age / 1000} s` : "now"))),
+        svg("text", { x: x(now - age), y: floor + 16, "text-anchor": age ? "middle" : "end" }, !age ? "now" : tick < 60e3 ? `−${age / 1000} s` : `−${age / 60e3} min`))),
       svg("g", {}, handovers(segments, from, now, x, floor)),
       series.map((name) => svg("path", { class: `series ${name}`, d: line(samples, name, x, y) })));
   }

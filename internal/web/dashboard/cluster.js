@@ -14,10 +14,20 @@ export function drawHealth(status, error) {
   $("health").dataset.state = !error && status.healthy ? "up" : "down";
   document.body.classList.toggle("stale", Boolean(error));
   show($("problems"), (error ? [error.message] : status.problems).map((problem) => html("li", {}, problem)));
+  show($("elsewhere"), error && !locked ? otherNodes(status) : []);
   show($("warnings"), (error ? [] : status.warnings ?? []).map((warning) => html("li", {}, warning)));
   if (error) return;
   const up = status.nodes.filter((node) => node.state === "up").length;
   $("summary").textContent = `${up} of ${plural(status.nodes.length, "node")} up · ${plural(status.logs.length, "log")}`;
+}
+
+// otherNodes links to the same page on the nodes that were up when this one last answered. HTTP is on the port after a node's endpoint.
+function otherNodes(status) {
+  const links = (status?.nodes ?? []).filter((node) => node.state === "up").flatMap((node) => {
+    const host = node.endpoint.replace(/\d+$/, (port) => Number(port) + 1);
+    return host && host !== location.host ? html("a", { href: `${location.protocol}//${host}/${location.hash}` }, node.name) : [];
+  });
+  return links.length > 0 ? ["Open this page on another node:", ...links].map((item) => html("span", {}, item)) : [];
 }
 
 export function drawLogs(status, rates, selected) {

@@ -71,6 +71,13 @@ export function duration(ms) {
   return ms >= 1000 ? `${+(ms / 1000).toFixed(1)} s` : `${+ms.toFixed(ms < 10 ? 1 : 0)} ms`;
 }
 
+// age rounds a long duration to its largest unit.
+export function age(ms) {
+  const [unit, length] = Object.entries({ day: 86400e3, hour: 3600e3, minute: 60e3 }).find(([, length]) => ms >= length) ?? ["second", 1e3];
+  const n = +(ms / length).toFixed(1);
+  return `${n} ${unit}${n === 1 ? "" : "s"}`;
+}
+
 export function when(time) {
   const date = new Date(time);
   const today = date.toDateString() === new Date().toDateString();

@@ -1,7 +1,7 @@
 // The entry browser. It follows the tail until it is sent elsewhere.
 
 import * as api from "./api.js";
-import { $, count, html, quiet, show, size } from "./dom.js";
+import { $, count, html, quiet, show, size, when } from "./dom.js";
 
 const pageSize = 8, previewLength = 300;
 
@@ -22,7 +22,7 @@ export async function drawEntries(latest) {
   if (key === shown.key) return;
   shown = { key, from };
   try {
-    const entries = await api.read(name, from, to);
+    const entries = await api.read(name, { from, to });
     if (shown.key !== key) return;
     show($("entries"), entries.length ? entries.map((entry) => row(entry, chain)) : quiet("There are no entries."));
   } catch (error) {
@@ -32,14 +32,27 @@ export async function drawEntries(latest) {
   }
 }
 
-function row({ position, text, base64 }, chain) {
+// find browses from the first entry of a time or later, or else from the last.
+async function find(time) {
+  const { name, tail } = log;
+  try {
+    const [entry] = await api.read(name, { since: time.toISOString(), limit: 1 });
+    if (log.name === name) browse(entry?.position ?? tail);
+  } catch (error) {
+    show($("entries"), html("p", { class: "bad" }, error.message));
+  }
+}
+
+function row({ position, text, base64, time, fence, batch_start, batch_end }, chain) {
   const bytes = text === undefined ? Uint8Array.from(atob(base64), (c) => c.charCodeAt(0)) : new TextEncoder().encode(text);
   const content = text ?? Array.from(bytes, (b) => b.toString(16).padStart(2, "0")).join(" ");
   return html("details", { "data-protocol": chain.segments.findLast((s) => s.start <= position)?.protocol },
     html("summary", {},
       html("span", {}, count(position)),
+      html("time", { class: "quiet", datetime: time }, when(time)),
       html("span", { class: "preview" }, content.slice(0, previewLength)),
       quiet(text === undefined && "hex, ", size(bytes.length))),
+    html("p", {}, quiet(`${time}, with fence ${fence}, in the atomic batch from ${count(batch_start)} to before ${count(batch_end)}`)),
     html("pre", {}, content));
 }
 
@@ -49,6 +62,10 @@ $("latest").onclick = () => browse(null);
 $("browse").onsubmit = (event) => {
   event.preventDefault();
   browse(Number($("position").value));
+};
+$("find").onsubmit = (event) => {
+  event.preventDefault();
+  find(new Date($("time").value));
 };
 $("track").onclick = (event) => {
   const segment = event.target.closest(".segment");

@@ -1,7 +1,7 @@
 // The selected log: its figures, its handovers and its readers.
 
 import { drawCharts } from "./charts.js";
-import { $, count, duration, html, pill, plural, quiet, show, size, table, when } from "./dom.js";
+import { $, age, count, duration, html, pill, plural, quiet, show, size, table, when } from "./dom.js";
 import { drawTrack } from "./track.js";
 
 const maxHandovers = 200, maxCursors = 100;
@@ -16,12 +16,24 @@ export function drawLog({ name, chain, tail, activity, samples }) {
     "Wait, 99%": duration(latest?.p99),
     "Tail": count(tail),
     "Trim point": count(chain.trim_point),
+    "Size": size(chain.segments.reduce((bytes, s) => bytes + s.bytes, 0)),
     "Sequencer": open.sequencer,
   }).map(([label, value]) => html("div", {}, html("dt", {}, label), html("dd", {}, value))));
+  $("policy").textContent = describePolicy(chain.policy);
   drawTrack(chain, tail);
   drawCharts(samples, chain.segments, Date.parse(activity.time));
   drawHandovers(chain);
   drawReaders(chain, tail, activity);
+}
+
+function describePolicy(p) {
+  const limit = (bytes, ms) => [bytes > 0 && size(bytes), ms > 0 && age(ms)].filter(Boolean).join(" or ");
+  const cursors = limit(p.cursor_bytes, p.cursor_age_ms);
+  return [
+    `Keeps ${limit(p.retain_bytes, p.retain_age_ms) || "everything"}`,
+    cursors && `cursors may hold ${cursors}`,
+    p.archive_to && `archives to ${[p.archive_to, p.archive_mirror].filter(Boolean).join(" and ")} after ${age(p.archive_after_ms)}`,
+  ].filter(Boolean).join(" · ");
 }
 
 function drawHandovers(chain) {

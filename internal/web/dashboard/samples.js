@@ -40,3 +40,14 @@ export function rates(before, after) {
   const seconds = (Date.parse(after.time) - Date.parse(before.time)) / 1000;
   return new Map([...tails(after)].map(([log, tail]) => [log, Math.max(0, tail - (earlier.get(log) ?? tail)) / seconds]));
 }
+
+// A log's samples outlast a reload, and a look at another log, for as long as the tab is open.
+export function keep(log) {
+  try {
+    if (log) sessionStorage.setItem(`samples ${log.name}`, JSON.stringify(log.samples));
+  } catch {
+    // The storage is full, so this log's charts will start again.
+  }
+}
+
+export const kept = (name) => JSON.parse(sessionStorage.getItem(`samples ${name}`)) ?? [];
