@@ -70,6 +70,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | Around the log | |
 |---|---|
 | [The Go client](client.md) | Batching for fast writers, and leaving a frozen node quickly |
+| [Leaving a bad node](hedging.md) | Clients race another node instead of timing out, and a node that is cut off says so |
 | [The Python client](python-client.md) | One implementation, for asyncio |
 | [The command line](command-line.md) | Why conditional appends go one at a time, and other choices |
 | [The replica library](replica.md) | A digest finds divergence, and one cursor guards a store of snapshots |

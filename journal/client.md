@@ -24,6 +24,8 @@ ran other work too, against a server that answers at once and stores nothing, so
 
 ## Leaving a node
 
+[Hedging](hedging.md) has since replaced the timeouts of this section.
+
 - **The watchdog counts four ticks of 30 ms instead of reading the clock.** A pause of the client's own process is then one
   tick, however long it lasts. It does not run while nothing is owed, or while the caller's callbacks do.
 - **Patience doubles after every third timeout in a row**, not after each: two frozen nodes cost 120 ms apiece, and a slow

@@ -12,7 +12,7 @@ Each cause was something that is harmless for twelve clients, and makes a slow n
 | A held append drew a heartbeat every 20 ms | Writes, with nothing being answered | Such a writer asks for one every 250 ms | After these three: the full rate, median 7.3 ms |
 | Pooled gRPC buffers of 128 and 256 KiB | 161 MB of them, borrowed all at once after a pause | 32 and 64 KiB on the server | |
 
-At the full size two more showed.
+[Hedging](hedging.md) has since replaced the first two of these changes. At the full size two more causes showed.
 
 - **A backlog was sent as separate requests**, so a slow cluster was asked for more. A quiet writer now has one request out, and
   what piles up joins the next. With this the collapse ends by itself: the backlog cleared 8 s after the load stopped, not 85 s.

@@ -1,0 +1,41 @@
+# Leaving a bad node
+
+**Question:** how can 12,000 quiet clients leave a silent node in 150 ms, without all 60,000 reconnecting whenever the cluster is slow?
+**Answer:** a client hedges. It keeps its streams open, asks another node for a health check, and moves only if that node answers first. A node that is cut off says so itself.
+**Commits:** "server, gateway: a node that is cut off tells its clients where to go", "client: hedge to another node instead of timing out", "python: hedge to another node, as the Go client does".
+
+## The problem
+
+The first client left a node after 120 ms of silence, and [60,000 of them collapsed the cluster](crowds.md). So quiet writers and readers were given a second or more, which each then paid when its node was really gone.
+A caller with a shorter deadline never reached that timeout, and never left. A node that was cut off from its peers went on sending heartbeats, and held its clients for 2 to 4 s, and for twice that if the next node was cut off too.
+
+A timeout cannot tell a node that is gone from a cluster that is busy. A race can: if another node completes a connection and answers while this one still says nothing, the trouble is this node's.
+
+## Choices
+
+**The hedge is a health check, not a second copy of the appends.** The plan was to send all that is unanswered to a second node while the first stream stays open. That needs two streams on one queue, and a rule for errors that
+arrive on one while the other is out. Racing only the connection costs one more round trip, and a writer still has one stream at a time. What it had sent to the old node stays counted as an attempt of unknown
+outcome, so no later error means "not in the log", and the writer keeps its identity. A needless hedge costs the cluster a connection, and no duplicate appends. The other form was not built.
+
+**Silence is lateness.** The node owes a heartbeat by a known time, and the client hedges when that is late by more than a margin. The margin comes from [the estimator that the nodes use](../internal/silence/silence.go), with a floor of 40 ms. It replaced the
+client's own moving average, and its separate timeouts for readers and for quiet writers. [One table](../client/timeouts.go) has what is left.
+
+**Heartbeats come early and then back off.** A quiet writer used to hear every 240 ms, and a follower every 250, so no timeout could be shorter. They now hear after 60 and 20 ms, and then at doubling intervals. A pause of one second costs a quiet writer
+five heartbeats where it cost four. A follower of an idle log is back at 250 ms after four, and so notices a silent node only after 290 ms, unless another call of its client does first.
+
+**Three things stop a stampede.** In a cluster that is slow everywhere the first node usually answers first, and nobody moves. That late answer triples the margin, so the same stall causes no hedge the next time. And a hedge takes 30 of the
+client's 100 retry tokens, so a client that finds every node bad makes one in three seconds. A client that has no tokens falls back on a timeout of 1 to 1.5 s.
+
+**Silence is counted for the node, not the call.** A call that is given up leaves its wait on the connection, and the next call goes on from there. A probe in the background would have cost a connection for each call that is given up.
+
+**A node that is cut off gives advice, and refuses nothing.** From the inside, a cut looks the same as the death of the other nodes, and a log whose two live replicas are on this side still works. So the node names the others in
+its heartbeats and goes on holding the appends, and the client moves only if one of them says that it is serving. The node speaks when it has lost the log's sequencer and either half of the cluster, or others still hear that sequencer 200 ms later.
+Speaking as soon as the sequencer is lost would make every slow failover a stampede.
+
+**Nodes say which nodes are up.** A stream's first response has the list, and so does the next one after it changes. The client tries the others last. It also no longer forgets a failure after 5 s: it tries the nodes that have never failed first.
+
+## What the work found
+
+- A heavy writer did not listen to a standby that it had seen fail in the last 5 s, and never listened again after that call had failed once. A sequencer that is back from a failure is often the next standby, so repeated failovers could fall back on the writer's timeout.
+- `verify` had no fault in which only clients lose a node. It has `cut-clients` now, and `strand`, which requires the advice. The first form of that check followed the log and accepted a failed read as advice, so it missed the planted bug.
+- `verify` is unlikely to notice a hedge that forgets its first attempt, since that takes a hedge and an expiry at once. A test in virtual time does.
