@@ -656,6 +656,7 @@ type Routing struct {
 	// This node cannot reach the log, and the endpoints are those that might. It still
 	// holds what it was sent, since it may be they that are dead. So leave only for a
 	// node whose gRPC health check of the service switchyard.v1.Log says SERVING.
+	// It is repeated in each empty response for as long as it holds.
 	Leave         bool `protobuf:"varint,2,opt,name=leave,proto3" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

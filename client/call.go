@@ -50,7 +50,6 @@ type asking struct {
 func queryWithin[T any](ctx context.Context, c *Client, owedAfter time.Duration, call func(context.Context, *conn) (T, error)) (T, error) {
 	type result struct {
 		from  *conn
-		late  time.Duration
 		value T
 		err   error
 	}
@@ -94,8 +93,8 @@ func queryWithin[T any](ctx context.Context, c *Client, owedAfter time.Duration,
 			if err != nil {
 				return none, err
 			}
-			began, owed, silent, margin := time.Now(), to.owedAfter(owedAfter), to.silentFor(), ns.currentMargin()
-			asked = append(asked, asking{to, began.Add(-silent), to.heard.Load()})
+			owed, silent, margin := to.owedAfter(owedAfter), to.silentFor(), ns.currentMargin()
+			asked = append(asked, asking{to, time.Now().Add(-silent), to.heard.Load()})
 			next.Reset(max(ns.stretch(owed+margin, len(asked)-1)-silent, margin/ticksPerMargin))
 			limit := min(ns.stretch(ns.stall, retry.timeouts), 4*ns.stall)
 			go func() {
@@ -106,17 +105,13 @@ func queryWithin[T any](ctx context.Context, c *Client, owedAfter time.Duration,
 				if err != nil {
 					err = reason(attempt, err)
 				}
-				results <- result{to, time.Since(began) - owed, value, err}
+				results <- result{to, value, err}
 			}()
 
 		case r := <-results:
 			i := slices.IndexFunc(asked, func(a asking) bool { return a.conn == r.from })
 			if r.err == nil {
-				if owedAfter < unhurried {
-					r.from.hear(r.late)
-				} else {
-					r.from.hear(0) // Such a query may rightly be slow.
-				}
+				r.from.hear(0) // A query also waits out a pause of the log, which says nothing of how silent a node may be.
 				for _, overtaken := range asked[:i] {
 					overtaken.overtakenBy(r.from)
 				}

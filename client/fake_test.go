@@ -286,7 +286,7 @@ func (n *fakeNode) routing(told **api.Routing) *api.Routing {
 			now = &api.Routing{Endpoints: n.cluster.up}
 		}
 	})
-	if now == *told {
+	if now == *told && !now.GetLeave() {
 		return nil
 	}
 	*told = now

@@ -227,6 +227,21 @@ func TestASlowClusterIsNotLeftAndHedgesDieOut(t *testing.T) {
 	})
 }
 
+func TestAPauseOfTheLogDoesNotSlowTheNextHedge(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		var paused gate
+		for _, n := range f.nodes {
+			n.onTail = paused.pass
+		}
+		paused.shut()
+		time.AfterFunc(55*ms, paused.open)
+		tail := func() { _, err := log.Tail(bounded(t)); must(t, err) }
+		tail()
+		f.nodes[0].frozen.shut()
+		takes(t, 60*ms, 60*ms, tail)
+	})
+}
+
 func TestHedgesAreRationed(t *testing.T) {
 	virtually(t, 2, func(t *testing.T, f *fakeCluster, log *Log) {
 		// Each node goes silent as soon as the client has come to it, so every hedge wins and teaches the estimator nothing.
@@ -289,6 +304,15 @@ func TestClientsLeaveNodesThatSayTheyAreCutOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAdviceThatCannotBeFollowedAtFirstIsFollowedLater(t *testing.T) {
+	virtually(t, 2, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.nodes[1].frozen.shut()
+		f.cutOff(f.nodes[0])
+		time.AfterFunc(200*ms, f.nodes[1].frozen.open)
+		takes(t, 200*ms, 200*ms, func() { appendOne(t, log) })
+	})
 }
 
 func TestAWriterStaysWithANodeThatSaysItIsCutOffIfTheOthersAreDead(t *testing.T) {

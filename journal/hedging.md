@@ -37,5 +37,7 @@ Speaking as soon as the sequencer is lost would make every slow failover a stamp
 ## What the work found
 
 - A heavy writer did not listen to a standby that it had seen fail in the last 5 s, and never listened again after that call had failed once. A sequencer that is back from a failure is often the next standby, so repeated failovers could fall back on the writer's timeout.
+- At first the advice came once. A client whose health checks timed out on a busy machine then waited 4.3 s for the old stall timeout. Every heartbeat now repeats it.
+- At first a late tail check raised the margin. But a tail check also waits out a pause of the log, and on a busy machine three lost followers in a row took a tail check's hedge from 220 to 700 ms. Only heartbeats, answers on streams and health checks count now.
 - `verify` had no fault in which only clients lose a node. It has `cut-clients` now, and `strand`, which requires the advice. The first form of that check followed the log and accepted a failed read as advice, so it missed the planted bug.
 - `verify` is unlikely to notice a hedge that forgets its first attempt, since that takes a hedge and an expiry at once. A test in virtual time does.

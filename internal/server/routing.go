@@ -73,6 +73,7 @@ func sameRouting(a, b *api.Routing) bool {
 
 // route returns the routing for a stream's next response, or nil if it is what the stream was last told.
 // Only a heartbeat says to leave: a stream that gets answers is being served, whatever this node thinks.
+// Every heartbeat says it again, since the client may have found no other node the first time.
 func (s *Server) route(log string, heartbeat bool, told **api.Routing) *api.Routing {
 	r := s.routing.Load()
 	if r == nil {
@@ -88,7 +89,7 @@ func (s *Server) route(log string, heartbeat bool, told **api.Routing) *api.Rout
 			now = leave
 		}
 	}
-	if sameRouting(*told, now) {
+	if !now.Leave && sameRouting(*told, now) {
 		return nil
 	}
 	*told = now

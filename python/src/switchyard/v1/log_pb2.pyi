@@ -306,6 +306,7 @@ class Routing(_message.Message):
     """This node cannot reach the log, and the endpoints are those that might. It still
     holds what it was sent, since it may be they that are dead. So leave only for a
     node whose gRPC health check of the service switchyard.v1.Log says SERVING.
+    It is repeated in each empty response for as long as it holds.
     """
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
