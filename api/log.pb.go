@@ -877,7 +877,14 @@ type ReadRequest struct {
 	// not among entries that are trimmed or lost. With follow, zero reads only what is new.
 	Last *uint64 `protobuf:"varint,7,opt,name=last,proto3,oneof" json:"last,omitempty"`
 	// End after this many entries, even when following.
-	Limit         *uint64 `protobuf:"varint,8,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Limit *uint64 `protobuf:"varint,8,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// For a follower that one connection is too slow for. It draws a read_id, and once it
+	// has the first response it may open up to 8 more streams to that node with the
+	// same log and read_id, and with join. Each of those begins with an empty response.
+	// The entries then come over any of them, and the client orders them by position.
+	// When one of the streams ends, so do the others.
+	ReadId        uint64 `protobuf:"varint,9,opt,name=read_id,json=readId,proto3" json:"read_id,omitempty"`
+	Join          bool   `protobuf:"varint,10,opt,name=join,proto3" json:"join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +973,20 @@ func (x *ReadRequest) GetLimit() uint64 {
 		return *x.Limit
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetReadId() uint64 {
+	if x != nil {
+		return x.ReadId
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetJoin() bool {
+	if x != nil {
+		return x.Join
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -1949,7 +1970,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x12sequencer_endpoint\x18\x01 \x01(\tR\x11sequencerEndpoint\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
-	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x85\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\xb2\x02\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -1958,7 +1979,10 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x120\n" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x17\n" +
 	"\x04last\x18\a \x01(\x04H\x02R\x04last\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\b \x01(\x04H\x03R\x05limit\x88\x01\x01B\a\n" +
+	"\x05limit\x18\b \x01(\x04H\x03R\x05limit\x88\x01\x01\x12\x17\n" +
+	"\aread_id\x18\t \x01(\x04R\x06readId\x12\x12\n" +
+	"\x04join\x18\n" +
+	" \x01(\bR\x04joinB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_lastB\b\n" +

@@ -111,6 +111,7 @@ type reader struct {
 	response readResponse
 	retry    retrier
 	move     move
+	backlog  int           // see [parallelStream]
 	tail     atomic.Uint64 // the highest that a check has shown
 }
 
@@ -162,7 +163,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 		request.To = &r.to
 	}
 	dog.start(api.SlowestHeartbeat, r.retry.timeouts) // A read may wait that long to be let in.
-	stream, err := api.NewLogClient(from).Read(ctx, request)
+	stream, err := r.openRead(ctx, from, request, &checks)
 	if err != nil {
 		return reason(ctx, err)
 	}

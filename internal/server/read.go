@@ -28,7 +28,7 @@ const (
 func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 	ctx := stream.Context()
 	var told *api.Routing
-	return s.ReadChunks(ctx, req, func(chunk *gateway.Chunk) error {
+	send := func(chunk *gateway.Chunk) error {
 		response := &readResponse{Chunk: chunk, written: make(chan struct{})}
 		if heartbeat := chunk.Count == 0 && chunk.LogID == 0; heartbeat || req.Follow {
 			response.routing = s.route(req.Log, heartbeat, &told)
@@ -42,7 +42,13 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 		case <-ctx.Done():
 			return public(ctx.Err())
 		}
-	})
+	}
+	if req.Join {
+		return s.parallelReads.join(ctx, req, send)
+	}
+	send, end := s.parallelReads.share(ctx, req, send)
+	defer end()
+	return s.ReadChunks(ctx, req, send)
 }
 
 // ReadChunks is Read for any transport. An empty chunk is a heartbeat. Send must not return while it

@@ -46,6 +46,7 @@ type Server struct {
 
 	budget                           *budget
 	startingReads, startingFollowers *budget
+	parallelReads                    parallelReads
 	writers                          writerPool
 	routing                          atomic.Pointer[routing]
 

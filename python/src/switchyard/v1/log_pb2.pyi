@@ -408,6 +408,8 @@ class ReadRequest(_message.Message):
     SINCE_FIELD_NUMBER: _builtins.int
     LAST_FIELD_NUMBER: _builtins.int
     LIMIT_FIELD_NUMBER: _builtins.int
+    READ_ID_FIELD_NUMBER: _builtins.int
+    JOIN_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     to: _builtins.int
     """The stream ends before this position, or at the tail if that comes first."""
@@ -421,6 +423,14 @@ class ReadRequest(_message.Message):
     """
     limit: _builtins.int
     """End after this many entries, even when following."""
+    read_id: _builtins.int
+    """For a follower that one connection is too slow for. It draws a read_id, and once it
+    has the first response it may open up to 8 more streams to that node with the
+    same log and read_id, and with join. Each of those begins with an empty response.
+    The entries then come over any of them, and the client orders them by position.
+    When one of the streams ends, so do the others.
+    """
+    join: _builtins.bool
     @_builtins.property
     def since(self) -> _timestamp_pb2.Timestamp:
         """Start at the first entry whose time is this or later, or at the trim point if that
@@ -438,10 +448,12 @@ class ReadRequest(_message.Message):
         since: _timestamp_pb2.Timestamp | None = ...,
         last: _builtins.int | None = ...,
         limit: _builtins.int | None = ...,
+        read_id: _builtins.int = ...,
+        join: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "from", b"from", "last", b"last", "limit", b"limit", "since", b"since", "to", b"to"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "follow", b"follow", "from", b"from", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "since", b"since", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "follow", b"follow", "from", b"from", "join", b"join", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "read_id", b"read_id", "since", b"since", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__from: _TypeAlias = _typing.Literal["from"]  # noqa: Y015
     _WhichOneofArgType__from: _TypeAlias = _typing.Literal["_from", b"_from"]  # noqa: Y015
