@@ -38,7 +38,7 @@ func (c *Controller) fitness(name string) fitness {
 		return unwell
 	case c.penalty(name).onProbation(c.Now()):
 		return onProbation
-	case c.penalty(name).avoided(c.Now()) || p.Lagging:
+	case c.penalty(name).avoided(c.Now()) || p.Lagged:
 		return distrusted
 	}
 	return fit

@@ -150,6 +150,7 @@ func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
 			absent = append(absent, p.Name)
 		}
 	}
+	e.Feeds.Drain(t, patience/4)
 	for began := t.Now(); t.Since(began) < patience && (e.needed() || e.sharesWith(absent)); {
 		t.Sleep(10 * time.Millisecond)
 	}

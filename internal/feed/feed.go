@@ -38,8 +38,8 @@ const (
 	// A busy log's tree is reviewed every reviewEvery, and any log's rate is sampled every sampleEvery.
 	reviewEvery = 50 * time.Millisecond
 	sampleEvery = 250 * time.Millisecond
-	// A feed starts at its first reader's place if a replica is likely to have that in memory, and otherwise at the tail.
-	startBytes = 32 << 20
+	// A feed starts at its first reader's place if its parent is likely to have that in memory, and otherwise at the tail.
+	startBytes = 64 << 20
 )
 
 // Feeds is one node's part in the trees of all logs.
@@ -67,9 +67,10 @@ type feed struct {
 	*Feeds
 	log *virtuallog.Log
 
-	// intakes has one for the open segment while any consumer is near the tail, and one for
-	// each earlier segment whose last batches are still on their way. The oldest is first.
+	// intakes has one for each segment whose batches are on their way, oldest first. While the feed is
+	// wanted they are started in turn, and started is the number of the segment whose turn is next.
 	intakes   []*intake
+	started   uint64
 	outlets   []*outlet
 	followers []*Follower
 
@@ -103,7 +104,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, logger *slo
 
 // Report fills in what the other nodes need to lay out the same trees as this one.
 func (fs *Feeds) Report(r *peers.Report) {
-	r.Lagging = fs.penalty.serving(fs.endpoint.Now())
+	r.Lagging, r.Lagged = fs.penalty.serving(fs.endpoint.Now()), fs.endpoint.Since(fs.penalty.until) < lagMemory
 	for _, f := range fs.feeds {
 		if f.reported > 0 {
 			if r.Followers == nil {
@@ -134,13 +135,7 @@ func (fs *Feeds) open(log *virtuallog.Log) *feed {
 func (fs *Feeds) Read(t *loop.Task, log *virtuallog.Log, s *chain.Segment, r loglet.Range) ([]batch.Batch, error) {
 	if f := fs.find(log); f != nil {
 		f.rouse()
-		if open := log.Chain.Open(); f.intake(open.ID) == nil && f.wanted() {
-			from := log.Mark().Offset
-			if s.ID == open.ID && r.From < from && uint64(from-r.From) <= startBytes/(log.Mark().Bytes/uint64(from)+1) {
-				from = r.From
-			}
-			f.startIntake(from)
-		}
+		f.expect(s, r.From)
 		if in := f.intake(s.ID); in != nil {
 			if batches := in.read(t, s, r); len(batches) > 0 {
 				return batches, nil
@@ -150,16 +145,41 @@ func (fs *Feeds) Read(t *loop.Task, log *virtuallog.Log, s *chain.Segment, r log
 	return fs.logs.ReadSegment(t, s, r)
 }
 
+// expect starts the intake that a consumer at an offset of a segment needs, unless the loglet must serve it.
+//
+// A whole subtree may lag, behind a slow link or a slow replica. It then goes on from segment to segment at its own pace, as one
+// stream. Were each node to fall back on the replicas, those would have to send the log a dozen times, and none would ever catch up.
+func (f *feed) expect(s *chain.Segment, from loglet.Offset) {
+	switch open, mark := f.log.Chain.Open(), f.log.Mark(); {
+	case f.intake(s.ID) != nil || !f.wanted():
+	case f.started > 0 && s.Number == f.started:
+		f.startIntake(s, batch.Edge{Offset: from, Position: s.Start})
+	case f.started > 0 && s.Number < f.started:
+	case s.ID == open.ID && from < mark.Offset && uint64(mark.Offset-from) <= startBytes/(mark.Bytes/uint64(mark.Offset)+1):
+		f.startIntake(open, batch.Edge{Offset: from, Position: mark.Position})
+	default:
+		f.startIntake(open, mark)
+	}
+}
+
+// head is the position up to which the log has reached this node.
+func (f *feed) head() batch.Position {
+	if len(f.intakes) > 0 && f.intakes[0].parent != "" {
+		return f.intakes[0].position
+	}
+	return f.log.Mark().Position
+}
+
 // wanted reports whether anyone here would find the log's next batch in the cache. A reader that
 // has stalled, or has fallen far behind, would not, and must not keep a busy log's bytes coming.
 func (f *feed) wanted() bool {
 	return !f.log.Deleted && (slices.ContainsFunc(f.outlets, (*outlet).takesBatches) || slices.ContainsFunc(f.followers, (*Follower).near))
 }
 
-// chainChanged subscribes to a new segment at once, even if the readers have yet to finish the last one.
+// chainChanged subscribes to a new segment at once, unless this node is so far from the end of the last that the two would compete.
 func (f *feed) chainChanged() {
-	if len(f.intakes) > 0 && f.intake(f.log.Chain.Open().ID) == nil && f.wanted() {
-		f.startIntake(0)
+	if open := f.log.Chain.Open(); f.started > 0 && open.Number == f.started && f.wanted() && f.log.BytesAfter(f.head()) <= windowBytes {
+		f.startIntake(open, open.Beginning())
 	}
 	f.review()
 }
@@ -188,6 +208,9 @@ func (f *feed) busy() bool { return f.endpoint.Now().Before(f.busyUntil) }
 // review brings the feed in line with the chain, its consumers and what the other nodes report.
 func (f *feed) review() {
 	wanted := f.wanted()
+	if !wanted {
+		f.started = 0
+	}
 	for _, in := range slices.Clone(f.intakes) {
 		if !wanted || in.complete() {
 			in.stop()
@@ -222,7 +245,8 @@ func (fs *Feeds) reattach() {
 }
 
 // penalize avoids a node for a time that grows if it fails this one again.
-func (fs *Feeds) penalize(node string) {
+func (fs *Feeds) penalize(node string, why error) {
+	fs.logger.Debug("avoiding a node as the source of a feed", "source", node, "reason", why)
 	p := fs.penalties[node].renewed(fs.endpoint.Now(), firstAvoidance)
 	fs.penalties[node] = p
 	fs.endpoint.After(p.until.Sub(fs.endpoint.Now()), fs.avoid(node))

@@ -38,7 +38,7 @@ type intake struct {
 	// The subscription with that ID is to source, which is the parent or the sequencer. All are zero without one.
 	subscription   uint64
 	source, parent string
-	// next is the offset that the parent is to send next, and position is where that batch begins, if any has come.
+	// next is the offset that the parent is to send next, and position is about where that batch begins.
 	next     loglet.Offset
 	position batch.Position
 	changed  loop.Signal
@@ -58,10 +58,9 @@ func (f *feed) intake(segment uint64) *intake {
 	return nil
 }
 
-func (f *feed) startIntake(from loglet.Offset) {
-	open := f.log.Chain.Open()
-	in := &intake{feed: f, segment: open.ID, number: open.Number, next: from}
-	f.intakes = append(f.intakes, in)
+func (f *feed) startIntake(s *chain.Segment, from batch.Edge) {
+	in := &intake{feed: f, segment: s.ID, number: s.Number, next: from.Offset, position: from.Position}
+	f.intakes, f.started = append(f.intakes, in), s.Number+1
 	in.attach()
 }
 
@@ -124,7 +123,7 @@ func (in *intake) subscribe(source, parent string) {
 		case errors.Is(err, loop.ErrTimeout):
 			in.subscribe(source, parent)
 		default:
-			in.penalize(source)
+			in.penalize(source, err)
 		}
 	})
 }
@@ -248,7 +247,7 @@ func (in *intake) probeParent(t *loop.Task) {
 			return
 		}
 		if !t.Now().Before(stuckAt) {
-			in.penalize(parent)
+			in.penalize(parent, loop.ErrTimeout)
 			return
 		}
 	}

@@ -18,6 +18,9 @@ const (
 	enoughLosses = 4
 	// A client that has lost for staleLosses without its node being at fault is slow by itself.
 	staleLosses = 3 * enoughLosses
+	// After its penalty a node is remembered for having lagged, and is used only where no other will do. Without that,
+	// every roll would try it again as a replica, and all the readers would pay for each trial.
+	lagMemory = 10 * time.Minute
 	// A node first steps aside for firstPenalty. No penalty grows to more than maxGrowth times the first.
 	firstPenalty = 8 * time.Second
 	maxGrowth    = 64
@@ -26,7 +29,7 @@ const (
 // A trend follows the gap between a consumer and what there is for it.
 type trend struct {
 	position, head batch.Position
-	// losses is how many samples in a row have found it moving, well behind, and further behind than before.
+	// losses is how many samples in a row have found it moving, half a sample behind, and not gaining by a twentieth of the log's rate.
 	losses int
 }
 
@@ -35,7 +38,7 @@ func (t *trend) observe(position, head batch.Position) {
 	if taken == 0 && position < head {
 		return // It may have stalled, or be in the middle of a large chunk on a slow link.
 	}
-	if t.head > 0 && taken < grown && int64(head-position) > grown/4 {
+	if t.head > 0 && taken < grown+grown/20 && int64(head-position) > grown/2 {
 		t.losses++
 	} else {
 		t.losses = 0
@@ -61,14 +64,12 @@ func (f *feed) takeSample() {
 	}
 	s.begin(f)
 
-	head := s.position
-	if len(f.intakes) > 0 && f.intakes[0].parent != "" && f.intakes[0].position > 0 {
-		head = min(head, f.intakes[0].position)
-	}
+	head := f.head()
 	if s.intake.observe(head, s.position); s.intake.losses > 0 {
 		s.late = now
 	}
 	for _, r := range f.followers {
+		r.moving, r.sampled = r.position > r.sampled, r.position
 		if r.near() || r.trend.losses > 0 {
 			r.trend.observe(min(r.position, head), head)
 		} else {

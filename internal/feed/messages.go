@@ -9,7 +9,7 @@ import (
 var (
 	// A subscription is answered when it ends, so a child learns at once that its parent was killed.
 	subscribeMethod = rpc.Method[subscription, ending]{Name: "feed.subscribe"}
-	pushMethod      = rpc.Method[push, receipt]{Name: "feed.push", Lane: rpc.Feed}
+	pushMethod      = rpc.Method[push, receipt]{Name: "feed.push", Lane: rpc.Spread}
 	probeMethod     = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "feed.probe"}
 	complainMethod  = rpc.Method[complaint, excuse]{Name: "feed.complain"}
 )

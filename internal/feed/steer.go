@@ -7,6 +7,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 const (
@@ -23,14 +24,17 @@ type Follower struct {
 	feed *feed
 	// position is that of the first entry that the client has not taken.
 	position batch.Position
-	trend    trend
-	advice   []string
-	advised  time.Time
+	// It was at sampled at the last sample, and moving is set if it had moved since the one before.
+	sampled batch.Position
+	moving  bool
+	trend   trend
+	advice  []string
+	advised time.Time
 }
 
 // Follow has the log's new batches brought to this node for a reader at a position, until it leaves.
 func (fs *Feeds) Follow(log *virtuallog.Log, p batch.Position) *Follower {
-	r := &Follower{feed: fs.open(log), position: p}
+	r := &Follower{feed: fs.open(log), position: p, sampled: p}
 	r.feed.followers = append(r.feed.followers, r)
 	r.feed.countSoon()
 	return r
@@ -52,7 +56,12 @@ func (r *Follower) Leave() {
 }
 
 // near reports whether the cache would have the reader's next batch, had this node been fed all along.
-func (r *Follower) near() bool { return r.feed.log.BytesAfter(r.position) <= virtuallog.CacheBytes }
+func (r *Follower) near() bool {
+	return r.feed.log.BytesAfter(r.position) <= r.feed.log.BytesAfter(r.feed.head())+r.feed.logs.CacheBytes()
+}
+
+// counts reports whether the reader loads this node's link. One that has stalled does not.
+func (r *Follower) counts() bool { return r.moving || r.near() }
 
 // steering is what a feed remembers of the counts that it steers by.
 type steering struct {
@@ -76,7 +85,7 @@ func (f *feed) countSoon() {
 func (f *feed) count() {
 	n := 0
 	for _, r := range f.followers {
-		if f.busy() && r.near() {
+		if f.busy() && r.counts() {
 			n++
 		}
 	}
@@ -97,6 +106,18 @@ func (fs *Feeds) announce() {
 	}
 }
 
+// Drain gives the readers and children of busy logs a moment to leave a node that reports that it is stopping.
+// A reader that is cut off instead goes to any node, which may be the sequencer's.
+func (fs *Feeds) Drain(t *loop.Task, timeout time.Duration) {
+	feeding := func(f *feed) bool { return f.busy() && f.wanted() }
+	if slices.ContainsFunc(fs.feeds, feeding) {
+		fs.announce()
+	}
+	for began := t.Now(); t.Since(began) < min(timeout, adviceTime/2) && slices.ContainsFunc(fs.feeds, feeding); {
+		t.Sleep(reviewEvery / 5)
+	}
+}
+
 // steer advises this node's surplus readers to move.
 func (f *feed) steer() {
 	if len(f.followers) == 0 {
@@ -107,14 +128,14 @@ func (f *feed) steer() {
 		return
 	}
 	self := t.index(f.endpoint.Name)
-	// A node that should feed nobody sends away even the readers that are too far behind to be counted.
+	// A node that should feed nobody sends away even the readers that are not counted.
 	closed := t.places[self].closed
 	surplus, moving := t.places[self].readers-t.places[self].quota, 0
 	var readers []*Follower
 	for _, r := range f.followers {
 		if !r.advised.IsZero() && now.Sub(r.advised) < adviceTime {
 			moving++
-		} else if closed || r.near() {
+		} else if closed || r.counts() {
 			readers = append(readers, r)
 		}
 	}

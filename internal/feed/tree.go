@@ -25,8 +25,6 @@ type tree struct {
 	// places has the roots and then the other nodes, in that order.
 	places []place
 	roots  int
-	// limit is the fewest crossings of any one node with which all the readers can be fed.
-	limit int
 }
 
 // A place is one node's part in a tree. The place with no name is the loglet itself, which is the root if no replica can be.
@@ -36,11 +34,13 @@ type place struct {
 	base, readers int
 	// forwards is set for a replica that passes the appends on to another, so that commits wait for its link.
 	forwards bool
+	// lagged is set for a node that has lately failed to keep up.
+	lagged bool
 	// closed is set for a node that should feed nobody. It is still fed while it has readers.
 	closed bool
 
-	// quota is how many readers it should have.
-	quota int
+	// limit is the most crossings that it should have, and quota how many readers.
+	limit, quota int
 	// parent is the index of the place that feeds it, or -1.
 	parent   int
 	children int
@@ -55,40 +55,53 @@ func layOut(places []place, roots int, self string) *tree {
 	for _, p := range places {
 		readers += p.readers
 	}
-	t.limit = idealCrossings + sort.Search(readers, func(more int) bool { return t.capacity(idealCrossings+more) >= readers })
-	t.spareForwarders(readers)
+	t.setLimits(readers)
+	t.spare(readers, func(p *place) bool { return p.forwards })
+	t.spare(readers, func(p *place) bool { return p.lagged })
 	t.dealReaders(readers)
 	t.connect(self)
 	return t
 }
 
-// capacity is how many readers can be fed within a limit.
-func (t *tree) capacity(limit int) (readers int) {
+// setLimits gives every place the ideal limit. If that is not enough for the readers, one place after another takes one more crossing, the replicas last.
+func (t *tree) setLimits(readers int) {
+	fits := func(extra int) bool {
+		for i := range t.places {
+			t.places[i].limit = idealCrossings + (extra+i)/len(t.places)
+		}
+		return t.capacity() >= readers
+	}
+	fits(sort.Search(readers*len(t.places), fits))
+}
+
+// capacity is how many readers can be fed within the limits.
+func (t *tree) capacity() (readers int) {
 	for i := range t.places {
-		readers += t.gain(i, limit)
+		readers += t.gain(i)
 	}
 	return readers
 }
 
 // gain is how many more readers a tree can feed with a place than without. Any but a root takes up a reader's share itself.
-func (t *tree) gain(i, limit int) int {
+func (t *tree) gain(i int) int {
 	switch p := &t.places[i]; {
 	case p.closed:
 		return 0
 	case i < t.roots:
-		return max(0, limit-p.base)
+		return max(0, p.limit-p.base)
 	default:
-		return max(0, limit-p.base-1)
+		return max(0, p.limit-p.base-1)
 	}
 }
 
-// spareForwarders closes the replicas that commits wait for, if the others can do without them.
-func (t *tree) spareForwarders(readers int) {
-	if !slices.ContainsFunc(t.places[:t.roots], func(p place) bool { return !p.closed && !p.forwards }) {
-		return
-	}
-	for i := range t.roots {
-		if p := &t.places[i]; p.forwards && t.capacity(t.limit)-t.gain(i, t.limit) >= readers {
+// spare closes as many of some places as the others can do without.
+func (t *tree) spare(readers int, some func(*place) bool) {
+	capacity := t.capacity()
+	for i := range t.places {
+		p := &t.places[i]
+		needed := i < t.roots && !slices.ContainsFunc(t.places[:t.roots], func(other place) bool { return !other.closed && other.name != p.name })
+		if !needed && some(p) && capacity-t.gain(i) >= readers {
+			capacity -= t.gain(i)
 			p.closed = true
 		}
 	}
@@ -99,7 +112,7 @@ func (t *tree) spareForwarders(readers int) {
 func (t *tree) dealReaders(readers int) {
 	for i := len(t.places) - 1; i >= t.roots; i-- {
 		if p := &t.places[i]; !p.closed {
-			p.quota = min(readers, max(0, t.limit-p.base))
+			p.quota = min(readers, max(0, p.limit-p.base))
 			readers -= p.quota
 		}
 	}
@@ -124,7 +137,7 @@ func (t *tree) connect(self string) {
 	needy := func(i int) bool { return i >= t.roots && (t.places[i].readers > 0 || t.places[i].name == self) }
 	room := func(i int) int {
 		if p := &t.places[i]; !p.closed {
-			return max(0, t.limit-p.crossings())
+			return max(0, p.limit-p.crossings())
 		}
 		return 0
 	}
@@ -204,7 +217,7 @@ func (f *feed) tree(s *chain.Segment) *tree {
 			return
 		}
 		p.closed = p.name == s.Sequencer || p.name == f.log.Chain.Open().Sequencer || peer.Draining || node.State != metastore.Serving
-		if peer.Lagging && !p.closed && mayLag > 0 {
+		if p.lagged = peer.Lagged; peer.Lagging && !p.closed && mayLag > 0 {
 			p.closed = true
 			mayLag--
 		}

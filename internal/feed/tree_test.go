@@ -98,3 +98,20 @@ func TestAnOrphanGoesToItsNearestAncestor(t *testing.T) {
 	}
 	require.Equal(t, []string{"n5", "n1", "n0", ""}, sources)
 }
+
+func TestANodeThatHasLaggedIsUsedOnlyIfNoOtherWillDo(t *testing.T) {
+	for nodes, want := range map[int]int{13: 2, 14: 0} {
+		places := cluster(nodes)
+		places[0].readers, places[nodes-1].lagged = 12, true
+		require.Equal(t, want, settle(places).places[nodes-1].readers, "%d nodes", nodes)
+	}
+}
+
+func TestOneNodeTooFewCostsOneNodeOneCrossing(t *testing.T) {
+	places, over := cluster(11), 0
+	places[0].readers = 12
+	for _, p := range settle(places).places {
+		over += max(0, p.crossings()-idealCrossings)
+	}
+	require.Equal(t, 1, over)
+}

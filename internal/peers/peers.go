@@ -36,9 +36,10 @@ type Report struct {
 	FailedFor, Fsync time.Duration
 	// Strained is set if its sequencers have lately had more to send than it could.
 	Strained bool
-	// Followers is how many readers it feeds with each busy log, by the log's ID. Lagging is set if it has lately failed to keep up with that.
+	// Followers is how many readers it feeds with each busy log, by the log's ID.
 	Followers map[uint64]int `cbor:",omitempty"`
-	Lagging   bool           `cbor:",omitempty"`
+	// Lagging is set for a while after it has failed to keep up with those, and Lagged for much longer.
+	Lagging, Lagged bool `cbor:",omitempty"`
 	// Draining is set once it has been told to stop.
 	Draining bool
 	// Unreachable names the nodes that it takes to be down.

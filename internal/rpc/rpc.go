@@ -24,8 +24,6 @@ const (
 	Control Lane = iota
 	Stream
 	Bulk
-	// Feed carries committed batches to the nodes whose clients follow a log.
-	Feed
 	// Spread is for a stream that one connection may be too slow for. Its frames overtake each other.
 	Spread
 	Lanes = iota

@@ -142,6 +142,7 @@ func (m *machine) start() {
 	})
 	if w.plan.ReaderBytes > 0 {
 		n.engine.Logs.LimitReaders(w.plan.ReaderBytes)
+		n.engine.Logs.LimitCache(4 << 10)
 	}
 	if w.plan.Trees {
 		n.engine.Feeds.BusyRate = 0

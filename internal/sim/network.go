@@ -68,8 +68,12 @@ func (n *network) send(m *message) {
 			return
 		}
 	}
+	delay := n.w.around(n.w.plan.Latency)
+	if from := n.w.machine(m.from); len(m.frame.Blobs) > 0 && from != nil && from.link != nil {
+		delay += from.link.carry(n.w.now, m.frame.Size())
+	}
 	if n.overtakes(m) {
-		n.deliverAfter(n.w.around(n.w.plan.Latency), m)
+		n.deliverAfter(delay, m)
 		return
 	}
 	r := route{m.from, m.to, m.frame.Lane}
@@ -77,10 +81,6 @@ func (n *network) send(m *message) {
 	if last == nil {
 		last = new(time.Duration)
 		n.links[r] = last
-	}
-	delay := n.w.around(n.w.plan.Latency)
-	if from := n.w.machine(m.from); len(m.frame.Blobs) > 0 && from != nil && from.link != nil {
-		delay += from.link.carry(n.w.now, m.frame.Size())
 	}
 	*last = max(*last, n.w.now+delay)
 	n.deliverAfter(*last-n.w.now, m)

@@ -131,13 +131,13 @@ func (b *busyLog) parents() (parents []*machine) {
 
 func TestTwelveNodesFeedTwelveReadersWithThreeCrossings(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 12, trees: true, large: true}, func(s *story) {
+	tell(t, setting{nodes: 12, trees: true, relaying: true, large: true}, func(s *story) {
 		b := s.busy(12, largeEntries)
 		defer b.stop()
 		for name, crossings := range b.crossings(time.Second) {
 			limit := 3.2
 			if name == "n1" {
-				limit = 3.2
+				limit = 2.2
 			}
 			s.expect(crossings <= limit, "each byte crosses the link of %s %.2f times", name, crossings)
 		}
@@ -149,7 +149,7 @@ func TestTooFewNodesShareTheReadersEvenly(t *testing.T) {
 	t.Parallel()
 	// Every reader and every node that holds no copy adds one crossing to a node's two.
 	for nodes, limit := range map[int]float64{3: 8, 5: 5, 8: 4} {
-		tell(t, setting{nodes: nodes, trees: true, large: true}, func(s *story) {
+		tell(t, setting{nodes: nodes, trees: true, relaying: true, large: true}, func(s *story) {
 			b := s.busy(12, largeEntries)
 			defer b.stop()
 			s.expect(b.readersOn(s.n1) == 0, "of %d nodes, the sequencer's has readers", nodes)
@@ -162,7 +162,7 @@ func TestTooFewNodesShareTheReadersEvenly(t *testing.T) {
 
 func TestReadersHardlyFeelRollsAndSwaps(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 13, trees: true, large: true}, func(s *story) {
+	tell(t, setting{nodes: 13, trees: true, relaying: true, large: true}, func(s *story) {
 		b := s.busy(12, smallEntries)
 		defer b.stop()
 		swap := func(nodes ...string) {
@@ -189,7 +189,7 @@ func TestALostParentCostsItsReadersLessThan100ms(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 13, trees: true, large: true}, func(s *story) {
+			tell(t, setting{nodes: 13, trees: true, relaying: true, large: true}, func(s *story) {
 				b := s.busy(12, smallEntries)
 				defer b.stop()
 				for _, replica := range []bool{false, true} {
@@ -210,7 +210,7 @@ func TestALostParentCostsItsReadersLessThan100ms(t *testing.T) {
 
 func TestAParentThatAnswersButSendsNothingIsLeft(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 4, trees: true}, func(s *story) {
+	tell(t, setting{nodes: 4, trees: true, relaying: true}, func(s *story) {
 		follower := s.follow(s.n4)
 		defer follower.task.Cancel()
 		s.write(s.n2)
@@ -227,7 +227,7 @@ func TestReadersAndReplicasLeaveAWeakMachine(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 13, trees: true, large: true}, func(s *story) {
+			tell(t, setting{nodes: 13, trees: true, relaying: true, large: true}, func(s *story) {
 				b := s.busy(12, largeEntries)
 				defer b.stop()
 				weak := choose(b)
@@ -250,7 +250,7 @@ func TestReadersAndReplicasLeaveAWeakMachine(t *testing.T) {
 
 func TestReadersThatLagShareOneFetch(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 4, trees: true, large: true}, func(s *story) {
+	tell(t, setting{nodes: 4, trees: true, relaying: true, large: true}, func(s *story) {
 		const mebibytes = 8
 		for range 32 * mebibytes {
 			w := s.newWriter(true)
@@ -273,9 +273,52 @@ func TestReadersThatLagShareOneFetch(t *testing.T) {
 	})
 }
 
+// The tree falls some segments behind, and its nodes must not all turn to the replicas.
+func TestATreeThatLagsStaysOneStream(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 13, trees: true, relaying: true, large: true}, func(s *story) {
+		b := s.busy(12, largeEntries)
+		defer b.stop()
+		reads := 0
+		s.mending(s.net.addRule(func(m *message) bool {
+			if strings.HasPrefix(m.method, "quorum.") && strings.HasSuffix(m.method, "read.reply") {
+				reads += m.frame.Size()
+			}
+			return false
+		}))
+		for _, m := range s.machines[1:] {
+			m.node.engine.Logs.LimitCache(1 << 20)
+		}
+		before, root := b.bytes, b.parents()[0]
+		root.link = &link{rate: largeEntries * int(time.Second/busyGap)}
+		s.wait(700 * time.Millisecond)
+		s.swapTo("quorum", "n1")
+		s.swapTo("quorum", "n1")
+		s.expect(b.worstLag(10*time.Millisecond, nil) > 300*time.Millisecond, "the tree does not lag")
+		root.link = nil
+		s.wait(time.Second)
+		s.expect(b.worstLag(100*time.Millisecond, nil) < 15*time.Millisecond, "the tree has not caught up")
+		s.expect(reads < (b.bytes-before)/2, "of %d bytes, the replicas were asked for %d", b.bytes-before, reads)
+	})
+}
+
+func TestReadersLeaveANodeBeforeItStops(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 13, trees: true, relaying: true, large: true}, func(s *story) {
+		b := s.busy(12, smallEntries)
+		defer b.stop()
+		leaf := b.readers[0].machine
+		_, err := ask(s.task, leaf, forever, func(t *loop.Task, n *node) (any, error) {
+			n.engine.Drain(t, 5*time.Second)
+			return nil, nil
+		})
+		s.expect(err == nil && b.readersOn(leaf) == 0, "%s would stop with %d readers: %v", leaf.name, b.readersOn(leaf), err)
+	})
+}
+
 func TestANodeIsFedOnlyWhileItHasReaders(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 13, trees: true, large: true}, func(s *story) {
+	tell(t, setting{nodes: 13, trees: true, relaying: true, large: true}, func(s *story) {
 		b := s.busy(12, smallEntries)
 		defer b.stop()
 		for _, r := range b.readers {

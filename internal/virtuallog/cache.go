@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// CacheBytes is nearly a second of a log at 150 MB/s. A reader or another node that
+	// cacheBytes is nearly a second of a log at 150 MB/s. A reader or another node that
 	// falls behind by less than that, as when a link hiccups, catches up from memory.
-	CacheBytes = 128 << 20
+	cacheBytes = 128 << 20
+	// What is read for followers that are far behind has room of its own, or a fast replay would flush out the tail.
+	historyBytes = 32 << 20
 	// Beyond restingBytes, a batch is kept only for cacheTime.
-	restingBytes = 24 << 20
+	restingBytes = 16 << 20
 	cacheTime    = 2 * time.Second
 	// cacheOverhead is what a batch costs the cache beyond its bytes.
 	cacheOverhead = 256
@@ -25,9 +27,15 @@ const (
 
 // A cache lets all of a node's followers of a log share one read of each batch.
 type cache struct {
-	loop     *loop.Loop
-	segments map[uint64]*cachedSegment // by ID
-	order    []cacheEntry              // oldest first
+	room          int // for the tail
+	loop          *loop.Loop
+	segments      map[uint64]*cachedSegment // by ID
+	tail, history queue
+}
+
+// A queue is the batches that share some room, oldest first.
+type queue struct {
+	entries  []cacheEntry
 	bytes    int
 	expiring *loop.Task
 }
@@ -83,7 +91,7 @@ func (c *cache) load(t *loop.Task, segment uint64, r loglet.Range, share bool, r
 		own.done.Broadcast()
 	}()
 	batches, err := read(r)
-	c.add(segment, batches)
+	c.add(segment, batches, r.Class)
 	return batches, err
 }
 
@@ -137,35 +145,45 @@ func (c *cache) tidy(id uint64) {
 	}
 }
 
-func (c *cache) add(segment uint64, batches []batch.Batch) {
+func (c *cache) add(segment uint64, batches []batch.Batch, class loglet.Class) {
+	q, room := &c.tail, c.room
+	if class == loglet.History {
+		q, room = &c.history, historyBytes
+	}
 	for _, b := range batches {
 		s, offset := c.segment(segment), b.Start().Offset
 		if s.batches[offset] == nil {
 			s.batches[offset], s.top = b, max(s.top, offset+1)
-			c.order, c.bytes = append(c.order, cacheEntry{segment, offset, c.loop.Now()}), c.bytes+len(b)+cacheOverhead
+			q.entries, q.bytes = append(q.entries, cacheEntry{segment, offset, c.loop.Now()}), q.bytes+len(b)+cacheOverhead
 		}
 	}
-	for c.bytes > CacheBytes {
-		c.dropOldest()
+	for q.bytes > room {
+		c.dropOldest(q)
 	}
-	if c.bytes > restingBytes && !c.expiring.Running() {
-		c.expiring = c.loop.Go(c.expire)
+	if q.bytes > restingBytes && !q.expiring.Running() {
+		q.expiring = c.loop.Go(func(t *loop.Task) { c.expire(t, q) })
 	}
 }
 
-func (c *cache) expire(t *loop.Task) {
-	for c.bytes > restingBytes {
+func (c *cache) expire(t *loop.Task, q *queue) {
+	for q.bytes > restingBytes {
 		t.Sleep(cacheTime / 4)
-		for c.bytes > restingBytes && t.Since(c.order[0].added) > cacheTime {
-			c.dropOldest()
+		for q.bytes > restingBytes && t.Since(q.entries[0].added) > cacheTime {
+			c.dropOldest(q)
 		}
 	}
 }
 
-func (c *cache) dropOldest() {
-	oldest := c.order[0]
+func (c *cache) dropOldest(q *queue) {
+	oldest := q.entries[0]
 	s := c.segments[oldest.segment]
-	c.order, c.bytes = c.order[1:], c.bytes-len(s.batches[oldest.offset])-cacheOverhead
+	q.entries, q.bytes = q.entries[1:], q.bytes-len(s.batches[oldest.offset])-cacheOverhead
 	delete(s.batches, oldest.offset)
 	c.tidy(oldest.segment)
 }
+
+// CacheBytes is how far a follower may be behind what this node has of a log, and still find its batches in memory.
+func (ls *Logs) CacheBytes() uint64 { return uint64(ls.cache.room) }
+
+// LimitCache sets that, so that a simulation can overflow the cache with little data.
+func (ls *Logs) LimitCache(bytes int) { ls.cache.room = bytes }

@@ -89,7 +89,7 @@ func (l *Log) Publish(segment uint64, mark batch.Edge) {
 
 // Deliver takes consecutive batches of the segment with that ID, which are checked and committed.
 func (l *Log) Deliver(segment uint64, batches []batch.Batch) {
-	l.logs.cache.add(segment, batches)
+	l.logs.cache.add(segment, batches, loglet.Follow)
 	l.Publish(segment, batches[len(batches)-1].End())
 }
 

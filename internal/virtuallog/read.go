@@ -68,6 +68,7 @@ type span struct {
 	limit   int    // in bytes
 	entries uint64 // about how many it has
 	class   loglet.Class
+	follows bool // its reader does, however far behind it is
 	hold    *hold
 	batches *loop.Future[[]batch.Batch]
 }
@@ -229,7 +230,7 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 		if end := s.end(segment); s.next.Offset < end.Offset {
 			usual := s.shape(segment)
 			n := min(uint64(end.Offset-s.next.Offset), spanBatches, spanBytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
-			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries}
+			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries, follows: s.Follow}
 			if !s.critical {
 				sp.class = s.class(segment, at, s.Reading)
 			}
@@ -331,9 +332,8 @@ func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
 		if recent {
 			r.Class = min(r.Class, loglet.Follow) // Followers will be waiting for this read.
 		}
-		follows := want.class == loglet.Follow
-		batches, err := l.logs.cache.load(t, s.ID, r, recent || follows, func(r loglet.Range) ([]batch.Batch, error) {
-			if follows && l.logs.Feeder != nil {
+		batches, err := l.logs.cache.load(t, s.ID, r, recent || want.follows, func(r loglet.Range) ([]batch.Batch, error) {
+			if want.follows && l.logs.Feeder != nil {
 				return l.logs.Feeder.Read(t, l, s, r)
 			}
 			return l.logs.ReadSegment(t, s, r)

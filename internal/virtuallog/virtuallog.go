@@ -76,7 +76,7 @@ type Logs struct {
 // New follows the chains of store.
 func New(l *loop.Loop, store *metastore.Store, protocols Protocols, source Source) *Logs {
 	logs := &Logs{Loop: l, Store: store, Protocols: protocols, source: source, logs: map[string]*Log{}}
-	logs.cache.loop = l
+	logs.cache.loop, logs.cache.room = l, cacheBytes
 	for kind, size := range poolBytes {
 		logs.pools[kind].loop, logs.pools[kind].quota.Size = l, size
 	}

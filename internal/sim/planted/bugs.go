@@ -246,7 +246,10 @@ var bugs = []bug{
 		{"internal/controller/place.go", "followerWeight = 50", "followerWeight = 0"},
 	}},
 	{"lagging-readers-fetch-alone", "", []edit{
-		{"internal/virtuallog/read.go", "recent || follows", "recent"},
+		{"internal/virtuallog/read.go", "recent || want.follows", "recent"},
+	}},
+	{"lagging-tree-falls-apart", "", []edit{
+		{"internal/feed/steer.go", "r.feed.log.BytesAfter(r.feed.head())+", ""},
 	}},
 	{"one-tail-round-at-a-time", "", []edit{
 		{"internal/pipeline/pipeline.go", "p.out < MaxOut", "false"},
