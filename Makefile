@@ -49,6 +49,7 @@ unit:
 	go build -race ./...
 	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	go -C tools/diskrig mod download
+	@go -C tools/alerts tool -n alerts >/dev/null
 	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m $$(go list ./... | grep -v '/internal/sim$$')
 	go test -race ./internal/sim -run 'TestSeeds$$' -timeout 45m
 	go test ./internal/sim -timeout 45m

@@ -36,3 +36,11 @@ Problems stayed plain lines of text. A type with a kind and a remedy was conside
 
 A test cut three of seven nodes off as soon as a new cluster was healthy, and in 1 run of 50 they never served. Their witnesses were still those from before the last nodes had joined, and only one of those was in reach.
 A node takes up new witnesses at its next tick, a quarter of a second later at most. A survey now waits for that, and calls it a problem if it takes more than a second.
+
+## The alerts
+
+The rules had never been evaluated. `tools/alerts` gives Prometheus's rule engine two scrapes of a real cluster, and stretches the time between them, so a rule that waits for 30 minutes is tested in a second.
+`promtool test rules` was the other option, but its series are written by hand, and would have agreed with the rules whatever the nodes report. Each rule is raised by a real fault, except that the metadata store's quota is made up. Two things were wrong:
+
+- With every node down or unable to start, no node reported a problem, and the only alert was a warning after five minutes. `SwitchyardClusterDown` is new.
+- `SwitchyardAppendsFailing` stayed silent while every append without a token failed, since those fail before they reach the gateway, and were not counted.

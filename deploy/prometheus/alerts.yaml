@@ -24,6 +24,14 @@ groups:
         annotations:
           summary: Something will go wrong, such as an access token that expires. Run switchyard status.
 
+      # A node that is down or cannot start reports no problems, so those three say nothing once every node is.
+      - alert: SwitchyardClusterDown
+        expr: absent(switchyard_serving == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node serves, or Prometheus reaches none. Start the nodes, and run switchyard status.
+
       - alert: SwitchyardMetadataStoreFilling
         expr: switchyard_metadata_size_bytes / switchyard_metadata_quota_bytes > 0.5
         for: 10m

@@ -55,6 +55,14 @@ func (g *Gateway) count(log *virtuallog.Log, add func(*Traffic)) {
 	}
 }
 
+// CountUnsent counts an append that failed before it reached the gateway, as one without a token does if
+// no writer can be made for it. Its client has the same error as if the gateway had given up on it.
+func (g *Gateway) CountUnsent(log *virtuallog.Log, err error) {
+	if api.AsError(err).GetCode() == api.Error_UNKNOWN {
+		g.count(log, func(t *Traffic) { t.Unknown++ })
+	}
+}
+
 // countAppends takes no answers to mean that the outcome is unknown.
 func (o *outbox) countAppends(r *request, answers []writers.Answer, now time.Time) {
 	var acknowledged, entries, bytes uint64

@@ -48,6 +48,7 @@ func (s *Server) newOwnWriter(ctx context.Context, log *virtuallog.Log) (*writer
 	return call(ctx, s, func(t *loop.Task) (*writer, error) {
 		tail, err := s.Engine.Gateway.Tail(t, log)
 		if err != nil {
+			s.Engine.Gateway.CountUnsent(log, err)
 			return nil, err
 		}
 		return &writer{id: id, birth: tail.Birth, born: true, own: true, used: began, window: tail.Window}, nil
