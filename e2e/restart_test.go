@@ -199,7 +199,8 @@ func TestNoMemberIsPromotedBehindTheBackOfAWitness(t *testing.T) {
 	cl := startCuttable(t, 3, "--repair-after", "1h")
 	cl.Node("n3").Kill()
 	awaitProblem(t, at(t, cl.Node("n1")), "n3 has been down")
-	cl.Node("n1").Stop()
+	require.NoError(t, cl.Node("n1").Signal(syscall.SIGTERM)) // Stop would kill it, perhaps before n3 had been removed.
+	await(t, "n1 has stopped", func() bool { return !cl.Node("n1").Running() })
 	cl.revive(t, cl.Node("n1"))
 	var leader string
 	await(t, "the two have a leader", func() bool { leader = cl.status(t).MetadataLeader; return leader != "" })

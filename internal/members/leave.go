@@ -12,6 +12,10 @@ func (k Kind) hurryMethod() rpc.Method[[]uint64, rpc.Nothing] {
 	return rpc.Method[[]uint64, rpc.Nothing]{Name: "members." + k.name + ".hurry"}
 }
 
+// removalPatience is how long a node that is stopping waits for a live majority to remove a voter. Giving up
+// can leave the store waiting for an operator, so this is most of the time that a supervisor allows for a stop.
+const removalPatience = 20 * time.Second
+
 // Leave prepares for a clean stop. If a voter is down now and never returns, this node's
 // member could not be vouched for after its restart. So the node has the leader remove such
 // voters at once, and waits until it has saved the result. Then it gives up the lead.
@@ -23,10 +27,17 @@ func (h *Host) Leave(t *loop.Task, patience time.Duration) {
 		return
 	}
 	absent := h.votersDown()
-	for began := t.Now(); t.Since(began) < patience && h.member != nil; {
+	for began := t.Now(); h.member != nil; {
 		down := h.votersDown() // Those that have answered meanwhile keep their seats.
 		absent = slices.DeleteFunc(absent, func(id uint64) bool { return !slices.Contains(down, id) })
 		if len(absent) == 0 && !h.saving || h.majorityGone(patience) {
+			break
+		}
+		if len(absent) == 0 && t.Since(began) > patience {
+			break // Only its own disk is left to wait for.
+		}
+		if t.Since(began) > removalPatience {
+			h.Logger.Warn("a " + h.Kind.Member + " that is down could not be removed; if it does not return, this node may need 'switchyard node vouch' after its restart")
 			break
 		}
 		if leader := h.member.Leader(); leader != "" {
