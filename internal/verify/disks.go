@@ -67,7 +67,7 @@ func (w *workload) awaitWhole() bool {
 			return err
 		}
 		return retry(ctx, func() error {
-			all := w.status(atOnce)
+			all := w.status(surveyTime)
 			for _, g := range w.gateways {
 				if status := all[g.name]; !status.GetHealthy() || status.UnderReplicatedSegments > 0 {
 					return fmt.Errorf("%s reports %q", g.name, status.GetProblems())

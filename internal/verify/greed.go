@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -64,11 +65,19 @@ func (n *nemesis) stall(ctx context.Context, p *local.Process, request *api.Read
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() {
 		defer close(done)
+		// Each beginning waits for a tail check. One at a time, they would take minutes on a busy
+		// machine, and the node would have evicted the first few dozen before it saw the next.
+		var beginning errgroup.Group
+		beginning.SetLimit(100)
 		for range 2000 {
-			if stream, err := api.NewLogClient(conn).Read(ctx, request); err == nil {
-				_, _ = stream.Recv() // The first response has no entries.
-			}
+			beginning.Go(func() error {
+				if stream, err := api.NewLogClient(conn).Read(ctx, request); err == nil {
+					_, _ = stream.Recv() // The first response has no entries.
+				}
+				return nil
+			})
 		}
+		_ = beginning.Wait()
 	}()
 	return done
 }
@@ -133,13 +142,20 @@ func (n *nemesis) greedyNeighbour(rng *rand.Rand) (string, func()) {
 func (h neighbourhood) readBesideStalledReads(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	<-h.stall(ctx, h.door, &api.ReadRequest{Log: greedyLog})
-	var next uint64
-	return retry(ctx, func() error {
-		return h.gateway.readHere(ctx, &api.ReadRequest{Log: greedyLog, From: new(next)}, func(position uint64, entries [][]byte, _ []history.Span) {
-			next = position + uint64(len(entries))
+	stalling := h.stall(ctx, h.door, &api.ReadRequest{Log: greedyLog})
+	readAll := func() error {
+		var next uint64
+		return retry(ctx, func() error {
+			return h.gateway.readHere(ctx, &api.ReadRequest{Log: greedyLog, From: new(next)}, func(position uint64, entries [][]byte, _ []history.Span) {
+				next = position + uint64(len(entries))
+			})
 		})
-	})
+	}
+	if err := readAll(); err != nil {
+		return fmt.Errorf("while they were beginning: %w", err)
+	}
+	<-stalling
+	return readAll()
 }
 
 func (h neighbourhood) appendBesideAStuckLog(ctx context.Context) error {

@@ -111,7 +111,7 @@ func (w *workload) settle(rng *rand.Rand) bool {
 }
 
 func (w *workload) allUp() error {
-	all := w.status(atOnce)
+	all := w.status(surveyTime)
 	for _, g := range w.gateways {
 		if all[g.name] == nil {
 			return fmt.Errorf("%s does not answer", g.name)
