@@ -161,6 +161,11 @@ func expired(ctx context.Context) bool {
 // change makes a call that changes something, at one node at a time. Such a
 // call may rightly be slow, so the node's life is judged by probes beside it.
 func change[T any](ctx context.Context, c *Client, call func(context.Context, *conn) (T, error)) (T, error) {
+	return changeAfter(ctx, c, nil, call)
+}
+
+// changeAfter is [change] for a caller whom a node has just answered. That node needs no probe before the first attempt.
+func changeAfter[T any](ctx context.Context, c *Client, answered *conn, call func(context.Context, *conn) (T, error)) (T, error) {
 	var (
 		none  T
 		retry retrier
@@ -173,7 +178,7 @@ func change[T any](ctx context.Context, c *Client, call func(context.Context, *c
 			}
 			return none, err
 		}
-		value, err := changeAt(ctx, to, retry, call)
+		value, err := changeAt(ctx, to, retry, first && to == answered, call)
 		if err == nil || expired(ctx) || final(err) != nil {
 			to.release()
 			switch {
@@ -193,12 +198,14 @@ func change[T any](ctx context.Context, c *Client, call func(context.Context, *c
 	}
 }
 
-func changeAt[T any](ctx context.Context, to *conn, retry retrier, call func(context.Context, *conn) (T, error)) (value T, err error) {
+func changeAt[T any](ctx context.Context, to *conn, retry retrier, alive bool, call func(context.Context, *conn) (T, error)) (value T, err error) {
 	ns, timeouts := to.nodes, retry.timeouts
 	// A frozen node would act on the request whenever it woke, so look first. One that says that it is
 	// cut off gets the request only once all have been tried: the call may be the one that mends the cluster.
-	if err := to.probe(ctx, timeouts); err != nil && (err != errNotServing || retry.failures+timeouts < len(ns.all)-1) {
-		return value, err
+	if !alive {
+		if err := to.probe(ctx, timeouts); err != nil && (err != errNotServing || retry.failures+timeouts < len(ns.all)-1) {
+			return value, err
+		}
 	}
 	var probing sync.WaitGroup
 	defer probing.Wait()

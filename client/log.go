@@ -30,13 +30,18 @@ func (l *Log) Append(ctx context.Context, entries ...[]byte) (uint64, error) {
 
 // changeLog is [change] for a call that must reach only the log that has the name now.
 func changeLog[T any](ctx context.Context, l *Log, call func(ctx context.Context, to *conn, id uint64) (T, error)) (T, error) {
-	identity, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.IdentifyResponse, error) {
-		return api.NewLogClient(to).Identify(ctx, &api.IdentifyRequest{Log: l.name})
+	type identity struct {
+		id   uint64
+		from *conn
+	}
+	found, err := query(ctx, l.client, func(ctx context.Context, to *conn) (identity, error) {
+		response, err := api.NewLogClient(to).Identify(ctx, &api.IdentifyRequest{Log: l.name})
+		return identity{response.GetLogId(), to}, err
 	})
 	if err != nil {
 		return *new(T), err
 	}
-	return change(ctx, l.client, func(ctx context.Context, to *conn) (T, error) { return call(ctx, to, identity.LogId) })
+	return changeAfter(ctx, l.client, found.from, func(ctx context.Context, to *conn) (T, error) { return call(ctx, to, found.id) })
 }
 
 // Trim discards the entries before a position, and returns the trim point. That

@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	// A round takes at most roundCalls calls, and starts at least roundGap after the one before.
-	roundCalls = 1024
-	roundGap   = 5 * time.Millisecond
+	// A round takes at most roundCalls calls, and starts at least roundGap after the one before. Each
+	// asks the store, so while many callers share them the gap is longer by gapPerCall, up to maxRoundGap.
+	roundCalls  = 1024
+	roundGap    = 5 * time.Millisecond
+	gapPerCall  = 2 * time.Millisecond
+	maxRoundGap = 40 * time.Millisecond
 	// roundTimeout outlasts everything that a round waits for.
 	roundTimeout = 15 * time.Second
 	// maxRoundQueue is how many calls may wait, and maxCallsOfOne how many of those may be one caller's.
@@ -75,7 +78,9 @@ func (r *rounds[Request, Answer]) run() {
 	for calls := r.take(); len(calls) > 0; calls = r.take() {
 		began := time.Now()
 		r.round(calls)
-		time.Sleep(roundGap - time.Since(began))
+		if len(calls) < roundCalls {
+			time.Sleep(min(roundGap+time.Duration(len(calls)-1)*gapPerCall, maxRoundGap) - time.Since(began))
+		}
 	}
 }
 
