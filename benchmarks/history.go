@@ -115,7 +115,8 @@ func replays(r *rig) error {
 	return err
 }
 
-// lookups runs a second load, of lookups and a trickle of appends, beside the first.
+// lookups runs a second load, of lookups and a trickle of appends, beside the first. It has a process
+// of its own, or its goroutines and their garbage would count among the appends' latencies.
 func lookups(r *rig) error {
 	if _, err := r.fill("old", scaled(8)); err != nil {
 		return err
@@ -124,27 +125,29 @@ func lookups(r *rig) error {
 	config.Readers = 12
 	_, err := r.load(config, func(load *bench.Load) error {
 		beside := func(name string, rate float64) error {
-			from, cost, read := time.Now(), r.meter(), local.BytesRead(local.PIDs(r.cluster.Nodes()))
-			r.mark(name)
-			result, err := bench.Run(r.ctx, bench.Config{
-				Endpoints: r.cluster.Endpoints(), Options: r.clientOptions(), Log: "old", Rate: 1, LookupRate: rate, Duration: scaled(20 * time.Second),
-			})
+			f, err := r.startFleet(time.Second, []string{"--log", "old", "--rate", "1", "--lookup-rate", fmt.Sprint(rate)})
 			if err != nil {
 				return err
 			}
+			from, cost, read := time.Now(), r.meter(), local.BytesRead(local.PIDs(r.cluster.Nodes()))
+			r.mark(name)
+			figures := load.Window(from, from.Add(scaled(20*time.Second)))
+			read, seconds := local.BytesRead(local.PIDs(r.cluster.Nodes()))-read, time.Since(from).Seconds()
 			cores, _ := cost()
-			figures := load.Window(from, time.Now())
+			if err := f.stop(); err != nil {
+				return err
+			}
+			result := f.results[0]
 			r.add(name+"_append_p99", figures.Wait.P99)
 			r.add(name+"_lag_p99", figures.ReaderLag.P99)
 			r.add(name+"_cores", cores)
 			if rate > 0 {
-				read = local.BytesRead(local.PIDs(r.cluster.Nodes())) - read
 				r.add(name+"_per_second", result.LookupsPerSecond)
 				r.add(name+"_failed", float64(result.LookupsFailed))
 				r.add(name+"_p99", result.LookupLatency.P99)
-				r.add(name+"_kib_each", float64(read>>10)/(result.LookupsPerSecond*result.Seconds))
+				r.add(name+"_kib_each", float64(read>>10)/(result.LookupsPerSecond*seconds))
 			}
-			return judge(result)
+			return nil
 		}
 		return errors.Join(beside("calm", 0), beside("lookups", 10_000), beside("flood", 100_000), beside("after", 0))
 	})

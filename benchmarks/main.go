@@ -47,6 +47,12 @@ func main() {
 		}
 	}
 	flag.Parse()
+	if args := flag.Args(); len(args) > 3 && args[0] == cursorsRole {
+		if err := moveCursors(args[1], args[2], args[3:]); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	for _, name := range flag.Args() {
 		if !slices.ContainsFunc(cases, func(c benchmark) bool { return c.name == name }) {
 			log.Fatalf("there is no case %q", name)

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +16,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/bench"
 	"github.com/switchyard-log/switchyard/internal/local"
 	"github.com/switchyard-log/switchyard/internal/sleep"
@@ -28,8 +25,6 @@ const (
 	accessTokens     = 60_000
 	databaseReplicas = 12
 	databaseLog      = "config"
-	movingCursors    = 10_000
-	cursorClients    = 100
 )
 
 // metadataLoad measures the appends' p99 and the sequencer's failover three times on one cluster:
@@ -49,27 +44,18 @@ func metadataLoad(r *rig) error {
 		if err != nil {
 			return err
 		}
-		var moves atomic.Int64
-		stopCursors, err := r.moveCursors(&moves)
-		defer stopCursors()
+		stopCursors, err := r.startCursors()
 		if err != nil {
 			return err
 		}
-		r.sleep(2 * time.Second)
-		began, before := time.Now(), moves.Load()
-		err = r.latencyAndFailover(load, "cursors")
-		r.addSummary("moves_a_second", float64(int(float64(moves.Load()-before)/time.Since(began).Seconds())))
-		return err
+		r.sleep(cursorWarmup)
+		return errors.Join(r.latencyAndFailover(load, "cursors"), stopCursors())
 	})
 	return err
 }
 
 func (r *rig) latencyAndFailover(load *bench.Load, name string) error {
-	from, cost := time.Now(), r.meter()
 	r.mark(name)
-	r.addSummary(name+"_p99", load.Window(from, from.Add(scaled(30*time.Second))).Wait.P99)
-	cores, _ := cost()
-	r.add(name+"_cores", cores)
 	var worst []float64
 	for range scaled(20) {
 		open, err := r.openSegment()
@@ -89,6 +75,13 @@ func (r *rig) latencyAndFailover(load *bench.Load, name string) error {
 	}
 	r.addSummary(name+"_failover_median", median(worst))
 	r.addSummary(name+"_failover_max", slices.Max(worst))
+
+	// The p99 comes second, so that each is taken as long after a restart as the others.
+	r.sleep(2 * time.Second)
+	from, cost := time.Now(), r.meter()
+	r.addSummary(name+"_p99", load.Window(from, from.Add(scaled(30*time.Second))).Wait.P99)
+	cores, _ := cost()
+	r.add(name+"_cores", cores)
 	return nil
 }
 
@@ -154,39 +147,4 @@ func (r *rig) issueTokensToADatabase() (stop func(), _ error) {
 func listens(address string) bool {
 	conn, err := net.Dial("tcp", address)
 	return err == nil && conn.Close() == nil
-}
-
-// moveCursors moves each cursor to the tail once a second, so the load's trims follow them.
-func (r *rig) moveCursors(moves *atomic.Int64) (stop func(), _ error) {
-	var (
-		movers sync.WaitGroup
-		tail   atomic.Uint64
-	)
-	ctx, cancel := context.WithCancel(r.ctx)
-	stop = func() { cancel(); movers.Wait() }
-	movers.Go(func() {
-		for sleep.For(ctx, 100*time.Millisecond) {
-			if position, err := r.log.Tail(ctx); err == nil {
-				tail.Store(position)
-			}
-		}
-	})
-	for i := range cursorClients {
-		c, err := client.Dial(r.cluster.Endpoints(), r.clientOptions()...)
-		if err != nil {
-			return stop, err
-		}
-		context.AfterFunc(ctx, func() { c.Close() })
-		for n := i; n < movingCursors; n += cursorClients {
-			movers.Go(func() {
-				name, log := fmt.Sprint("reader.", n), c.Log(logName)
-				for due := time.Now().Add(time.Duration(n) * time.Second / movingCursors); sleep.For(ctx, time.Until(due)); due = due.Add(time.Second) {
-					if log.SetCursor(ctx, name, tail.Load()) == nil {
-						moves.Add(1)
-					}
-				}
-			})
-		}
-	}
-	return stop, nil
 }
