@@ -25,3 +25,6 @@ The record is never deleted, since a backup may outlive the log. The command ref
 
 Reading the record and deleting an object are two requests, so a deletion that is under way finishes after a takeover. It removes what the old cluster had already condemned.
 If the record has been lost, and a rehearsal touches the log before the live cluster's next scrub does, the rehearsal becomes the owner.
+
+A database's store of snapshots has no owner. It names the log, which a restore keeps, so a rehearsal's replicas must be given a copy of it. The same record would not do there as it is:
+after a real restore the replicas need the store at once, to cross a gap, and they do not know their cluster's ID.
