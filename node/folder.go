@@ -136,9 +136,10 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 		return nil, err
 	}
 	label, err := os.ReadFile(f.path(labelFile))
-	if m.Cluster == "" && cluster != "" {
+	switch older := m.Version < recorded.Parts[memoryFile][m.Disk]; {
+	case m.Cluster == "" && cluster != "" && !older:
 		err = nil // The folder is new, and the segments may be another cluster's. Their label stays until [folder.adoptSegments].
-	} else if errors.Is(err, fs.ErrNotExist) || err == nil && (!bytes.Equal(label, m.label()) || m.Version < recorded.Parts[memoryFile][m.Disk]) {
+	case errors.Is(err, fs.ErrNotExist), err == nil && (older || !bytes.Equal(label, m.label())):
 		err = f.renew()
 	}
 	if err != nil {

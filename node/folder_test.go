@@ -79,3 +79,22 @@ func TestAFolderWithAnOlderMemoryGetsANewIdentity(t *testing.T) {
 	require.NotEqual(t, first, second)
 	require.Equal(t, second, open(2))
 }
+
+// With no cluster in it, the file looks like that of a new folder which has been given an old volume.
+func TestAMemoryFromBeforeTheFolderHadAClusterIsAnOlderOneToo(t *testing.T) {
+	dir := t.TempDir()
+	f, err := openFolder(dir, "a", "")
+	require.NoError(t, err)
+	older, first := f.written, f.get().Disk
+	require.NoError(t, f.update(func(m *memory) { m.Cluster = "live" }))
+	require.NoError(t, f.adoptSegments())
+	_, save := f.counter()
+	require.NoError(t, save(vouch.Record{Parts: map[string]vouch.Extents{memoryFile: f.extents()}}.Encode()))
+	f.close()
+
+	require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), older, 0o600))
+	f, err = openFolder(dir, "a", "")
+	require.NoError(t, err)
+	defer f.close()
+	require.NotEqual(t, first, f.get().Disk)
+}
