@@ -118,7 +118,9 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		e.addCopies(t, name, found.copies)
 	}
 	for _, n := range store.Nodes() {
-		if n.Swept == 0 { // Only a backup has it so far.
+		// A node that has not joined is there by a backup's word, or an earlier round's. And
+		// while nobody who has answered remembers the old cluster, any other node may be of it.
+		if n.Swept == 0 || !e.remembers && e.answered[n.Name] == nil {
 			roster[n.Name] = NodeNote{Name: n.Name, Address: n.Address}
 		}
 	}

@@ -347,3 +347,19 @@ func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
 		s.expect(s.awaitRebuild(s.task), "the other log does not go on")
 	})
 }
+
+func TestANodeThatRemembersNothingDoesNotTakeItselfForTheWholeCluster(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.n1.cutPower()
+		s.n1.wipe()
+		mend := s.drop(func(m *message) bool { return across("n1")(m) && s.machine(m.from) != nil && s.machine(m.to) != nil })
+		s.restore(nil)
+		s.wait(20 * time.Second)
+		// Or else a log that the others have yet to store is said not to exist, and its name can be taken.
+		s.expect(s.audit.truth.Restoration().Stage < metastore.Complete, "the restore is complete, and no node has heard from all the others")
+		s.succeed(s.chain().Readable())
+		mend()
+		s.record.GaveUp(0)
+		s.over = true
+	})
+}

@@ -493,6 +493,9 @@ var bugs = []bug{
 	{"rebuilt-copies-test-the-seal", "", []edit{
 		{"internal/controller/audit.go", "len(members) > 0 &&", "false &&"},
 	}},
+	{"empty-node-is-the-whole-cluster", "", []edit{
+		{"internal/rebuild/evidence.go", " || !e.remembers && e.answered[n.Name] == nil", ""},
+	}},
 
 	// An operator's mix-ups, which only verify makes.
 	{"node-runs-on-anothers-segments", "", []edit{
