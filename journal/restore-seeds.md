@@ -17,13 +17,15 @@ Any change to the code changes what a seed does, so a seed that passes again pro
 | 110227 | The simulator did not tell the witness of the modelled etcd member's writes. The count stood at 3 through 417 of them | The simulator now does as `node` does |
 | 205781 | The rebuild left out a copy with flipped bits, and the auditor no longer counted that disk as the minority that may fail | The auditor remembers it |
 
-Further sweeps, half of them with `-restores 1`, found four more bugs. Each seed is of the commit at which it was drawn.
+Further sweeps, half of them with `-restores 1`, found six more. Each seed is of the commit at which it was drawn.
 
 | Seed | Cause |
 |---|---|
 | 1306631 | A rebuild that found a replaced copy beside its replacement gave a segment four members. Two were in one zone, so `status` could never be healthy again |
 | 1311385, 310968 | A standby whose successor was replaced during its replay began to follow the sequencer with the same table. Batches went in twice, and the node panicked. This needs no restore |
 | 305383 | The seal that follows every handover asked copies that a rebuild had named. An older disk answered as if it were sure, and `status` blamed the protocol |
+| 1318469 | A wiped node that heard from nobody had an empty list of the old cluster's nodes, so everyone on it had answered. It declared the restore complete, and a log was said not to exist |
+| 1318592 | A lookup that had waited for memory through a rebuild asked the wrong segment. It cost a search, and gave no wrong entry |
 | 308339 | A node that had not yet joined the restored store was placed with no disk, and then counted as damaged. One damaged disk elsewhere left the tail undecidable |
 
 They also found that the auditor objected to an uncommitted batch without entries at the trim point of a held log, which no reader can see.

@@ -78,7 +78,8 @@ func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading
 	h := pool.take(t, l.Chain.ID, lookupBytes, r)
 	defer h.release()
 	s, err := l.segment(s.Number) // It may have moved, or been sealed, meanwhile.
-	if err != nil {
+	// A rebuild or an accepted loss may even have given the position to another segment. The reader sees that, and seeks again.
+	if err != nil || p < s.Start || p >= l.end(s).Position {
 		return 0, err
 	}
 	q := loglet.Query{From: uint64(p), To: uint64(r.To), Length: l.end(s).Offset}
