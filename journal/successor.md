@@ -34,8 +34,12 @@ faster failover, but leaves a window at each change of members, and has no node 
 **The checkpoint follows the first appends.** It is as of the boundary. The table is frozen while another thread encodes it, and the sequencer's draft keeps deciding meanwhile. The parts are 64 KiB, one in flight at a time. A table written ahead
 of the boundary, or as a delta, was not built: this needs no second format, and the chain needs no new state, since an edge says whether a whole checkpoint lies before it.
 
-**Detection.** The standby pings a busy sequencer every 2 ms, and its timeout is three times the longest recent silence, from 8 ms up. It asks no second node. It does check that its successor's majority answers, and looks again after that round trip, so
+**Detection.** The standby pings a busy sequencer every 2 ms, and its timeout is three times the longest recent silence, from 8 ms up. It does check that its successor's majority answers, and looks again after that round trip, so
 a standby that was cut off or stalled does not act on an old silence. Heavy writers keep a call open at the standby, which says where to send. The store's leader is no longer moved away from a busy sequencer.
+
+**A second opinion.** At first the standby asked no second node. On separate machines with 1% of packets lost, it then failed over needlessly 2, 1, 3 and 0 times in a minute at 30,000 appends a second,
+against 1, 0 and 1 for `7b2e298`. I take the cause to be one lost packet on the standby's own connection, which costs the log nothing. So in the round trip that checks its successor, the standby now also asks the replicas whether they
+have heard the sequencer in the last 4 ms. One that has vetoes the failover, until the silence has lasted 100 ms.
 
 ## What the checks found
 

@@ -154,7 +154,10 @@ func (c *Controller) AbsentWriters(open *chain.Segment) []string {
 func (s *steward) assessOther() *cause {
 	open := s.log.Chain.Open()
 	if !s.peers.Lost(open.Sequencer, open.Run, s.log.Opened) {
-		s.lostSince = time.Time{}
+		if !s.lostSince.IsZero() {
+			s.lostSince = time.Time{}
+			s.backoff.Reset() // False alarms must not delay the answer to a true one.
+		}
 		if troubled := s.log.Troubled(); troubled > timeouts.Probe {
 			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
 		}

@@ -31,11 +31,14 @@ import (
 
 // attempt replaces the open segment, or has the next sequencer do so.
 func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
-	if cause := assess(); cause != nil && cause.Kind == chain.ForTakeover && s.standbyIsReady(t) {
-		if cause = assess(); cause == nil || !s.confirm(t, cause) {
-			return nil
+	if cause, open := assess(), s.log.Chain.Open(); cause != nil && cause.Kind == chain.ForTakeover {
+		stillHeard := s.peers.SecondOpinion(open.Sequencer, open.Placement.Nodes())
+		if s.standbyIsReady(t) {
+			if cause = assess(); cause == nil || stillHeard() || !s.confirm(t, cause) {
+				return nil
+			}
+			return s.handOver(t, cause, nil, true)
 		}
-		return s.handOver(t, cause, nil, true)
 	}
 	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
 		return err

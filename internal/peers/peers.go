@@ -132,6 +132,7 @@ func New(e *rpc.Endpoint, report func() Report) *Table {
 			t.ping(p)
 		}
 	})
+	t.serveOpinions()
 	e.Go(t.run)
 	return t
 }

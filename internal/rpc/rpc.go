@@ -91,6 +91,7 @@ type Endpoint struct {
 	handlers  map[string]func(from string, call uint64, body []byte, blobs [][]byte)
 	local     map[string]any // of Handler, by method
 	calls     map[uint64]pending
+	heard     map[string]time.Time
 	// lastCall starts at random, so that a reply to an earlier run matches nothing.
 	lastCall uint64
 }
@@ -107,6 +108,7 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 		handlers: map[string]func(string, uint64, []byte, [][]byte){},
 		local:    map[string]any{},
 		calls:    map[uint64]pending{},
+		heard:    map[string]time.Time{},
 		lastCall: l.NewID() >> 1,
 	}
 }
@@ -114,6 +116,7 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 // Receive takes a frame from the transport. It drops one that makes no sense.
 func (e *Endpoint) Receive(from string, f Frame) {
 	e.Received += uint64(f.Size())
+	e.heard[from] = e.Now()
 	kind, id, name, body := f.Parse()
 	if kind == kindForwarded && len(body) > 0 && len(body) > int(body[0]) {
 		kind, from, body = kindRequest, string(body[1:][:body[0]]), body[1:][body[0]:]
@@ -134,6 +137,9 @@ func (e *Endpoint) Receive(from string, f Frame) {
 		call.settle(nil, nil, errors.New(string(body)))
 	}
 }
+
+// LastHeard is when the last frame came from a node, on any lane.
+func (e *Endpoint) LastHeard(node string) time.Time { return e.heard[node] }
 
 // Broken fails the calls that are out to a node whose connection was lost.
 func (e *Endpoint) Broken(node string) {

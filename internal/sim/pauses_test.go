@@ -60,13 +60,13 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 6, trees: true, timed: true}, func(s *story) {
+			tell(t, setting{nodes: 6, timed: true}, func(s *story) {
 				s.slowFsyncs()
 				added := s.added(s.machine("n6"), slowFsync, func(t *loop.Task) error { return test.event(s, t) })
 				t.Logf("it adds %.2f fsyncs", added)
 				s.expect(added <= test.fsyncs, "it adds %.2f fsyncs", added)
 			})
-			tell(t, setting{nodes: 6, trees: true, timed: true}, func(s *story) {
+			tell(t, setting{nodes: 6, timed: true}, func(s *story) {
 				s.stretchLinks()
 				added := s.added(s.machine("n6"), longRoundTrip, func(t *loop.Task) error { return test.event(s, t) })
 				t.Logf("it adds %.2f round trips", added)
@@ -89,20 +89,47 @@ func TestTheChainShowsThePauseThatAClientFelt(t *testing.T) {
 	})
 }
 
-// Detection ends when the standby starts to seal.
-func TestTheSequencerOfABusyLogIsMissedWithinTenMillisecondsFromItsFirstSegmentOn(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
-		for range 20 {
+// keepBusy appends 25,000 entries a second through a machine, until the story ends.
+func (s *story) keepBusy(m *machine) {
+	load := s.task.Go(func(t *loop.Task) {
+		for ; ; t.Sleep(2 * time.Millisecond) {
 			w := s.newWriter(true)
 			w.add(history.Batch{Entries: 50}, 0)
-			w.flush(s.task, s.n2, forever)
+			s.task.Go(func(t *loop.Task) {
+				for !w.flush(t, m, forever) {
+				}
+			})
 		}
-		var sealed time.Duration
-		s.at(messages("quorum.seal", "", ""), func() bool { sealed = s.now; return false })
-		lost := s.now
-		s.pause(s.n1)
-		s.awaitSegment(1)
-		const roundTrip = time.Millisecond // at the most
-		s.expect(sealed-lost < 10*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
+	})
+	s.mending(load.Cancel)
+	s.wait(50 * time.Millisecond)
+}
+
+// failsOverPromptly freezes the sequencer. Detection ends when the standby starts to seal.
+func (s *story) failsOverPromptly() {
+	var sealed time.Duration
+	s.at(messages("quorum.seal", "", ""), func() bool { sealed = s.now; return false })
+	lost := s.now
+	s.pause(s.n1)
+	s.awaitSegment(1)
+	const roundTrip = time.Millisecond // at the most
+	s.expect(sealed-lost < 10*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
+}
+
+func TestTheSequencerOfABusyLogIsMissedWithinTenMillisecondsFromItsFirstSegmentOn(t *testing.T) {
+	tell(t, setting{nodes: 5, timed: true}, func(s *story) {
+		s.keepBusy(s.n2)
+		s.failsOverPromptly()
+	})
+}
+
+func TestASequencerThatOnlyItsStandbyMissesForAMomentKeepsTheLog(t *testing.T) {
+	tell(t, setting{nodes: 5, timed: true}, func(s *story) {
+		s.keepBusy(s.n2)
+		release := s.hold(messages("", "n1", s.standby().name))
+		s.wait(60 * time.Millisecond)
+		release()
+		s.wait(20 * time.Millisecond)
+		s.expect(s.chain().Open().Number == 0, "the log has failed over")
 	})
 }

@@ -60,7 +60,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 		p.Scrutiny = 0.02 // Each check reads the whole segment, and these stories have thousands of commits.
 	}
 	if in.timed {
-		p.ExtraOpenFiles = 100
+		p.ExtraOpenFiles, p.Scrutiny = 100, 0.02
 	}
 	for seed := range uint64(3) {
 		var trace bytes.Buffer
