@@ -111,7 +111,7 @@ func Start(ctx context.Context, config Config) (*DB, error) {
 	background, db.stop = context.WithCancel(context.Background())
 	db.running.Go(func() { every(background, upkeepInterval, db.prune) }) // A long replay needs it too.
 	var err error
-	if db.replica, err = replica.Start(ctx, &machine{store: db.store}, config.Replica); err != nil {
+	if db.replica, err = replica.Start(ctx, &machine{store: db.store, writes: db.store.NewRun()}, config.Replica); err != nil {
 		db.stop()
 		db.running.Wait()
 		return nil, err

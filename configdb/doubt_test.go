@@ -42,7 +42,9 @@ func TestAnOutvotedReplicaServesNothing(t *testing.T) {
 	watch := wrong.Watch(ctx, "other", clientv3.WithCreatedNotify())
 	<-watch
 
-	_, err := db.store.Put(&pb.PutRequest{Key: []byte("k"), Value: []byte("a flipped bit")}, false)
+	run := db.store.NewRun()
+	_, err := run.Put(&pb.PutRequest{Key: []byte("k"), Value: []byte("a flipped bit")}, false)
+	run.End()
 	require.NoError(t, err)
 	_, err = right.Put(ctx, "later", "v")
 	require.NoError(t, err)

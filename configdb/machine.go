@@ -53,6 +53,7 @@ var errMalformed = status.Error(codes.Internal, "the command is malformed")
 type machine struct {
 	store   *mvcc.Store
 	decoder decoder
+	writes  mvcc.Run
 }
 
 // digestVersion is raised whenever [mvcc.Store.Digest] changes.
@@ -81,6 +82,7 @@ func (m *machine) Apply(batch *replica.Batch[result]) error {
 	if batch.Correction != 0 {
 		m.store.Leap(1 + maxExpiries*int64(batch.Correction+1))
 	}
+	defer m.writes.End()
 	for c := range batch.Commands() {
 		if len(c.Data) > 0 && op(c.Data[0]) >= opUnknown {
 			return fmt.Errorf("its operation is number %d, which needs a newer version", c.Data[0])
@@ -94,13 +96,17 @@ func (m *machine) apply(c *replica.Command[result]) result {
 	if len(c.Data) == 0 {
 		return result{err: errMalformed}
 	}
-	switch body := c.Data[1:]; op(c.Data[0]) {
+	op, body := op(c.Data[0]), c.Data[1:]
+	if op != opPut && op != opDeleteRange && op != opTxn {
+		m.writes.End()
+	}
+	switch op {
 	case opPut:
-		return run(body, m.decoder.put, func(req *pb.PutRequest) (response, error) { return m.store.Put(req, c.Awaited) })
+		return run(body, m.decoder.put, func(req *pb.PutRequest) (response, error) { return m.writes.Put(req, c.Awaited) })
 	case opDeleteRange:
-		return run(body, decode, func(req *pb.DeleteRangeRequest) (response, error) { return m.store.DeleteRange(req, c.Awaited), nil })
+		return run(body, decode, func(req *pb.DeleteRangeRequest) (response, error) { return m.writes.DeleteRange(req, c.Awaited), nil })
 	case opTxn:
-		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.store.Txn(req, c.Awaited) })
+		return run(body, m.decoder.txn, func(req *pb.TxnRequest) (response, error) { return m.writes.Txn(req, c.Awaited) })
 	case opCompact:
 		return run(body, decode, func(req *pb.CompactionRequest) (response, error) { return m.store.Compact(req.Revision) })
 	case opGrant:

@@ -1,9 +1,9 @@
 package mvcc
 
 import (
-	"runtime"
 	"slices"
 	"sort"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -11,6 +11,11 @@ import (
 
 // step is how many versions a long job handles before it lets a write through.
 const step = 512
+
+// prunePause spreads pruning out. A compaction frees a tenth of history, under the lock that
+// writes need, and every replica would otherwise stop for that at the same moment. Writes
+// prune too, so that they cannot outrun it: see [Run.End].
+const prunePause = time.Millisecond
 
 // Compact puts the revisions before the given one out of reach. [Store.Prune] frees them.
 func (s *Store) Compact(revision int64) (*pb.CompactionResponse, error) {
@@ -66,18 +71,25 @@ func (s *Store) Prune(limit int64) {
 		before = min(before, max(s.watches.oldestUnsent(), s.oldestWithin(limit)))
 	}
 	s.mu.RUnlock()
-	for s.pruneSome(before) {
-		runtime.Gosched()
+	for s.pruneStep(before) {
+		time.Sleep(prunePause)
 	}
 }
 
-func (s *Store) pruneSome(before int64) (more bool) {
+func (s *Store) pruneStep(before int64) (more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.prunable = min(before, s.compacted) // The state may have been replaced meanwhile.
+	return s.prune(step)
+}
+
+// prune frees up to n versions. It needs the lock held for writing.
+func (s *Store) prune(n int) (more bool) {
+	before := s.prunable
 	if len(s.pins) > 0 {
 		before = min(before, slices.Min(s.pins))
 	}
-	for range step {
+	for range n {
 		if !s.history.startsBefore(before) {
 			return false
 		}

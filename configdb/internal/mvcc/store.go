@@ -44,6 +44,8 @@ type state struct {
 	// pruned is the newest revision of which history has lost anything. It trails
 	// compacted, so that a compaction costs nothing where it is applied.
 	pruned int64
+	// prunable is the revision before which history may be freed. It lies between the two.
+	prunable int64
 
 	// Every key is in both. A put to a key that exists touches only the map.
 	records map[string]*record

@@ -33,16 +33,6 @@ func (w write) change(v *version) {
 	w.watches.wake(v)
 }
 
-// Put applies a put. The response is nil unless answer is set.
-func (s *Store) Put(req *pb.PutRequest, answer bool) (*pb.PutResponse, error) {
-	w := s.begin(answer)
-	defer w.end()
-	if err := s.checkPut(req); err != nil {
-		return nil, err
-	}
-	return w.put(req), nil
-}
-
 func (s *state) checkPut(req *pb.PutRequest) error {
 	switch {
 	case req.Lease != 0 && s.leases.byID[req.Lease] == nil:
@@ -76,13 +66,6 @@ func (w write) put(req *pb.PutRequest) *pb.PutResponse {
 	return resp
 }
 
-// DeleteRange applies a delete. The response is nil unless answer is set.
-func (s *Store) DeleteRange(req *pb.DeleteRangeRequest, answer bool) *pb.DeleteRangeResponse {
-	w := s.begin(answer)
-	defer w.end()
-	return w.deleteRange(req)
-}
-
 func (w write) deleteRange(req *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	doomed := slices.Collect(w.scan(spanOf(req.Key, req.RangeEnd), w.revision))
 	for _, v := range doomed {
@@ -98,13 +81,6 @@ func (w write) deleteRange(req *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 		}
 	}
 	return resp
-}
-
-// Txn applies a transaction. The response is nil unless answer is set.
-func (s *Store) Txn(req *pb.TxnRequest, answer bool) (*pb.TxnResponse, error) {
-	w := s.begin(answer)
-	defer w.end()
-	return w.txn(req)
 }
 
 // ReadTxn answers a transaction whose operations are all ranges. Like [Store.Range], it
