@@ -79,16 +79,16 @@ func (db *DB) requireLeader(ctx context.Context) error {
 }
 
 // withLog runs a call that needs the log. Clients take their endpoints in turn, so a
-// replica that kept such calls while it is cut off would soon hold all of a client's
-// callers. It refuses new ones, and fails those under way with interrupted once they have
-// lasted for timeout.
+// replica that kept such calls while it is cut off, or restores a snapshot, would soon
+// hold all of a client's callers. It refuses new ones. When it is cut off, it fails those
+// under way with interrupted, once they have lasted for timeout.
 func (db *DB) withLog(ctx context.Context, timeout time.Duration, interrupted error, call func(context.Context) error) error {
 	contact := db.contact.Load()
-	if !contact.inTouch {
+	if !contact.inTouch || db.recovering() {
 		if !sleep.For(ctx, refusalDelay) {
 			return etcdError(ctx.Err())
 		}
-		if contact = db.contact.Load(); !contact.inTouch {
+		if contact = db.contact.Load(); !contact.inTouch || db.recovering() {
 			return errTryAnother
 		}
 	}
@@ -104,6 +104,10 @@ func (db *DB) withLog(ctx context.Context, timeout time.Duration, interrupted er
 		return interrupted
 	}
 	return etcdError(err)
+}
+
+func (db *DB) recovering() bool {
+	return errors.Is(context.Cause(db.replica.Trust()), replica.ErrRecovering)
 }
 
 // unhealthy says why clients should go to another replica, in words that anyone may

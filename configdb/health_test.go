@@ -16,8 +16,10 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -133,4 +135,36 @@ func TestCallsLeaveAReplicaThatIsCutOff(t *testing.T) {
 		return err == nil
 	}, patience, time.Millisecond)
 	require.EqualValues(t, puts, must(alone.Get(ctx, "k"))(t).Kvs[0].Version, "a refused put is never applied")
+}
+
+// A slowStore lists nothing while its cable is locked.
+type slowStore struct {
+	blob.Store
+	*cable
+}
+
+func (s slowStore) List(ctx context.Context, prefix string) ([]blob.Object, error) {
+	s.RLock()
+	defer s.RUnlock()
+	return s.Store.List(ctx, prefix)
+}
+
+// To restore 16 GB takes minutes, in which the replica does reach the log.
+func TestCallsLeaveAReplicaThatIsRestoring(t *testing.T) {
+	t.Parallel()
+	ctx, log, store := testContext(t), newLog(t, startCluster(t)), slowStore{blob.Folder(t.TempDir()), new(cable)}
+	endpoint := serve(t, log, configdb.Config{LogTimeout: patience, Replica: replica.Config{Snapshots: store}})
+	c := connect(t, endpoint)
+	must(c.Put(ctx, "skipped", "v"))(t)
+
+	store.Lock()
+	defer store.Unlock()
+	must(replica.Skip(ctx, log, 0, must(log.Tail(ctx))(t)))(t)
+	awaitHealth(t, c, grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	c.SetEndpoints(endpoint, serve(t, log, configdb.Config{LogTimeout: patience}))
+	for version := range int64(4) {
+		must(c.Put(ctx, "k", "v"))(t)
+		require.Equal(t, version+1, must(c.Get(ctx, "k"))(t).Kvs[0].Version)
+		must(c.Get(ctx, "k"))(t) // so that puts and gets both come to each endpoint
+	}
 }
