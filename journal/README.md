@@ -79,6 +79,9 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Corrections](corrections.md) | One kind of entry takes a database past a bad entry, and past a loss |
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
 | [Standing in for etcd](standing-in.md) | Large requests and imports go through the log in parts, and members are only a directory |
+| [Calls that leave](calls-that-leave.md) | A replica that is cut off refuses calls so that etcd's client takes them elsewhere |
+| [Sixteen gigabytes](sixteen-gigabytes.md) | A heap that grows by a quarter, and a snapshot that makes no fsync wait |
+| [Visible on all](visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
 | [Slips](slips.md) | The node refuses what would destroy entries, and says what would be lost |
 | [One survey](truth.md) | `status`, `/healthz` and the metrics show the same answers from every node |
