@@ -28,22 +28,26 @@ const (
 
 // A trend follows the gap between a consumer and what there is for it.
 type trend struct {
-	position, head batch.Position
+	// On a slow link a consumer takes a large chunk in one sample and next to nothing in the next, so it is judged by two.
+	last, before gap
 	// losses is how many samples in a row have found it moving, half a sample behind, and not gaining by a twentieth of the log's rate.
 	losses int
 }
 
+// A gap runs from a consumer's position to the end of what there is for it.
+type gap struct{ position, head batch.Position }
+
 func (t *trend) observe(position, head batch.Position) {
-	grown, taken := int64(head-t.head), int64(position-t.position)
-	if taken == 0 && position < head {
-		return // It may have stalled, or be in the middle of a large chunk on a slow link.
+	if position == t.last.position && position < head {
+		return // It may have stalled, or be in the middle of a large chunk.
 	}
-	if t.head > 0 && taken < grown+grown/20 && int64(head-position) > grown/2 {
+	grown, taken := int64(head-t.before.head), int64(position-t.before.position)
+	if t.before.head > 0 && taken < grown+grown/20 && int64(head-position) > grown/4 {
 		t.losses++
 	} else {
 		t.losses = 0
 	}
-	t.position, t.head = position, head
+	t.before, t.last = t.last, gap{position, head}
 }
 
 // A sample is the last look at a feed's rate and lag.
