@@ -584,6 +584,11 @@ type AppendStreamResponse struct {
 	// Where it is likely to be next if that node is lost; sent with it, and when
 	// this alone changes. A writer that loses the sequencer's node does best there.
 	StandbyEndpoint string `protobuf:"bytes,3,opt,name=standby_endpoint,json=standbyEndpoint,proto3" json:"standby_endpoint,omitempty"`
+	// Set in an empty response if the log is overloaded, and the stream's batches wait
+	// behind others that are being served. That is no stall: to leave and send
+	// everything again would only add to the load. The node gives REFUSED if the queue
+	// stops moving for a second, or after half a minute.
+	Queued bool `protobuf:"varint,4,opt,name=queued,proto3" json:"queued,omitempty"`
 	// Sent in the first response, and when it changes.
 	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -639,6 +644,13 @@ func (x *AppendStreamResponse) GetStandbyEndpoint() string {
 		return x.StandbyEndpoint
 	}
 	return ""
+}
+
+func (x *AppendStreamResponse) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 func (x *AppendStreamResponse) GetRouting() *Routing {
@@ -1954,11 +1966,12 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\apatient\x18\x05 \x01(\bR\apatient\x12%\n" +
 	"\x0epipeline_start\x18\x06 \x01(\x04R\rpipelineStart\x12 \n" +
 	"\vindependent\x18\a \x01(\bR\vindependent\x12#\n" +
-	"\rwaited_micros\x18\b \x01(\x04R\fwaitedMicros\"\xd6\x01\n" +
+	"\rwaited_micros\x18\b \x01(\x04R\fwaitedMicros\"\xee\x01\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
-	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x120\n" +
+	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x12\x16\n" +
+	"\x06queued\x18\x04 \x01(\bR\x06queued\x120\n" +
 	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\arouting\"=\n" +
 	"\aRouting\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +

@@ -66,6 +66,8 @@ type fakeAnswer struct {
 }
 
 type fakeNode struct {
+	queueing atomic.Bool // Its heartbeats say that the stream waits for its turn.
+
 	api.UnimplementedLogServer
 	api.UnimplementedAdminServer
 	health.UnimplementedHealthServer
@@ -348,7 +350,7 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 		if !owing {
 			continue
 		}
-		response := &api.AppendStreamResponse{Routing: n.routing(&told)}
+		response := &api.AppendStreamResponse{Routing: n.routing(&told), Queued: n.queueing.Load()}
 		f.locked(func() { response.SequencerEndpoint, response.StandbyEndpoint = f.sequencer, f.standby })
 		for ; len(waiting) > 0 && n.holding.opened.Load() == nil; waiting = waiting[1:] {
 			if n.onRequest != nil {

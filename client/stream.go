@@ -231,6 +231,8 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 			s.leaving = s.repeats == 0
 			return errMoving
 		}
+	} else if response.Queued {
+		s.waitingSince = time.Time{}
 	} else if err == nil && w.queue.sent > 0 {
 		err = s.checkStall()
 	}

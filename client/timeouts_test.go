@@ -425,3 +425,12 @@ func TestWatchdogCountsAPauseAsOneTick(t *testing.T) {
 		wantError(t, context.Cause(ctx), errOvertaken)
 	})
 }
+
+func TestAWriterThatIsQueuedStays(t *testing.T) {
+	virtually(t, 2, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.nodes[0].holding.shut()
+		f.nodes[0].queueing.Store(true)
+		time.AfterFunc(20*time.Second, f.nodes[0].holding.open)
+		takes(t, 20*time.Second, 20*time.Second+10*ms, func() { appendOne(t, log) })
+	})
+}

@@ -54,6 +54,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [After the pause](backlog.md) | Half of a swap's wait was the backlog, and the seal's repair |
 | [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |
 | [Crowds](crowds.md) | What is harmless for twelve clients and ruins 60,000 |
+| [Streams that wait their turn](queued-streams.md) | Under an overload requests stay in their sockets, and nothing is sent twice |
 | [Append streams without goroutines](parked-lines.md) | A few epoll loops serve a node's thousands of writers |
 | [The baseline](baseline.md) | The first whole version, and its figures |
 | [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |

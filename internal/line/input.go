@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A line reads small messages through a buffer of this size, which is not its own.
-	turnBuffer = firstCredit
+	// A line reads small messages through a buffer of this size, which is not its own. A line that is paused keeps no more than this.
+	turnBuffer = 4 << 10
 	// After it has read turnBytes, the other lines have their turn.
 	turnBytes = 2 * api.StepBytes
 )
@@ -22,6 +22,8 @@ type input struct {
 	// arriving is the start of a message that is to have size bytes, and is nil between messages.
 	arriving []byte
 	size     int
+	// expected is set if the session has waited for the first message in unparsed.
+	expected bool
 	// credit is as in [line].
 	credit int
 	// turn is how much more may be read before the other lines are served.
@@ -67,6 +69,13 @@ func (p *Parked) parse(data []byte, r *round) (rest []byte, wait func(context.Co
 	}
 	for wait == nil && !p.discarding && len(data) >= headerSize {
 		kind, size := parseHeader(data)
+		if kind == kindMessage && size <= api.MaxMessageBytes && headerSize+size > len(data) && !p.expected {
+			if wait = p.session.Expect(size); wait != nil {
+				p.expected = true
+				return data, wait
+			}
+		}
+		p.expected = false
 		switch data = data[headerSize:]; {
 		case size > api.MaxMessageBytes:
 			p.discardAfter(tooLarge(api.MaxMessageBytes))

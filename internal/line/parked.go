@@ -11,6 +11,8 @@ import (
 
 // A Session is what serves a call whose line has been parked. None of its methods may block.
 type Session interface {
+	// Expect is told the size of a message that has only begun to arrive. It may return something to wait for before the rest is read.
+	Expect(size int) (wait func(context.Context))
 	// Receive is given each message, to keep. It may return work for [Server.Post], which gets that of many
 	// lines at once. Or it may return something to wait for, and nothing more is read until that has returned.
 	Receive(message []byte) (work func(), wait func(context.Context))

@@ -49,6 +49,13 @@ func (e *echo) Receive(message []byte) (work func(), wait func(context.Context))
 	return reply, nil
 }
 
+func (e *echo) Expect(size int) (wait func(context.Context)) {
+	if size%2 == 0 {
+		return nil
+	}
+	return func(context.Context) { runtime.Gosched() }
+}
+
 func (e *echo) ReceiveEnd(why error) { e.update(func() { e.why = why }) }
 
 func (e *echo) update(f func()) {

@@ -20,6 +20,9 @@ const (
 	// Beyond that, appends wait their turn: up to maxWaiting of them, shared in the same way, for up to maxWait.
 	maxWaiting = 96 << 20
 	maxWait    = time.Second
+	// To refuse a stream is to end it, and its writer then sends everything again. So a stream
+	// goes on waiting for as long as others of the log are being let in, up to maxStreamWait.
+	maxStreamWait = 30 * time.Second
 	// requestOverhead is what an append costs beyond its bytes.
 	requestOverhead = 256
 )
@@ -43,11 +46,21 @@ type budget struct {
 type budgetQueue struct {
 	log     logKey
 	waiters quota.Line[*waiter]
+	moved   time.Time // when one was last let in
 }
 
 type waiter struct {
 	bytes   int
 	granted chan struct{}
+	// An unread request takes no memory while it waits. See [turn].
+	unread, stream bool
+}
+
+func (w *waiter) memory() int {
+	if w.unread {
+		return 0
+	}
+	return w.bytes
 }
 
 // A logKey stands for a log's name, which is all that is known of a request when it first takes memory.
@@ -65,44 +78,52 @@ func newBudget(kind string, held, waiting int, patience time.Duration) *budget {
 	}
 }
 
-// tryAcquire is acquire for a caller that cannot wait.
+// tryAcquire is acquireAs for a caller that cannot wait.
 func (b *budget) tryAcquire(log logKey, bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return !slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }) && b.held.Take(log, bytes)
 }
 
-func (b *budget) acquire(ctx context.Context, log logKey, bytes int) error {
-	return b.acquireAs(ctx, log, "", bytes)
+func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client, bytes int) error {
+	return b.await(ctx, log, client, &waiter{bytes: bytes})
 }
 
-func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client, bytes int) error {
+func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *waiter) error {
 	b.mu.Lock()
 	i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
-	if i < 0 && b.held.Take(log, bytes) {
+	if i < 0 && b.held.Take(log, w.bytes) {
 		b.mu.Unlock()
 		return nil
 	}
-	if !b.waiting.Allows(log, bytes) && (i < 0 || !b.queues[i].waiters.Welcomes(client)) {
+	if !w.unread && !b.waiting.Allows(log, w.bytes) && (i < 0 || !b.queues[i].waiters.Welcomes(client)) {
 		b.mu.Unlock()
 		return b.refuse()
 	}
-	b.waiting.Add(log, bytes)
+	b.waiting.Add(log, w.memory())
 	if i < 0 {
 		i, b.queues = len(b.queues), append(b.queues, &budgetQueue{log: log})
 	}
-	q, w := b.queues[i], &waiter{bytes, make(chan struct{})}
+	q, began := b.queues[i], time.Now()
+	w.granted = make(chan struct{})
 	place := q.waiters.Join(client, w)
 	b.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, b.patience)
-	defer cancel()
-	select {
-	case <-w.granted:
-		return nil
-	case <-ctx.Done():
+	for timeout := time.NewTimer(b.patience); ; {
+		select {
+		case <-w.granted:
+			return nil
+		case <-timeout.C:
+		case <-ctx.Done():
+		}
+		b.mu.Lock()
+		left := b.patience - time.Since(q.moved)
+		if !w.stream || left <= 0 || time.Since(began) >= maxStreamWait || ctx.Err() != nil {
+			break
+		}
+		b.mu.Unlock()
+		timeout.Reset(left)
 	}
-	b.mu.Lock()
 	defer b.mu.Unlock()
 	select {
 	case <-w.granted:
@@ -116,7 +137,7 @@ func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client,
 }
 
 func (b *budget) left(q *budgetQueue, w *waiter) {
-	b.waiting.Add(q.log, -w.bytes)
+	b.waiting.Add(q.log, -w.memory())
 	if q.waiters.Len() == 0 {
 		b.queues = slices.DeleteFunc(b.queues, func(other *budgetQueue) bool { return other == q })
 	}
@@ -129,6 +150,7 @@ func (b *budget) grant() {
 		b.queues = append(b.queues[1:], q)
 		if w := q.waiters.Next().Request; b.held.Take(q.log, w.bytes) {
 			q.waiters.Serve(q.waiters.Next())
+			q.moved = time.Now()
 			b.left(q, w)
 			close(w.granted)
 			passed = -1
@@ -156,7 +178,7 @@ type share struct {
 	holders atomic.Int32
 }
 
-// share is acquire for memory that may have several holders. The caller is the first.
+// share is acquireAs for memory that may have several holders. The caller is the first.
 func (b *budget) share(ctx context.Context, log string, bytes int) (*share, error) {
 	return b.shareAs(ctx, log, "", bytes)
 }

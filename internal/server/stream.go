@@ -191,7 +191,7 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	if err != nil {
 		return err
 	}
-	if err := a.budget.acquire(ctx, a.logKey, req.cost()); err != nil {
+	if err := a.budget.await(ctx, a.logKey, "", &waiter{bytes: req.cost(), stream: true}); err != nil {
 		return err
 	}
 	a.Loop.Post(a.accept(req, held))
@@ -199,10 +199,14 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 }
 
 // trySubmit is [appendStream.receive] for the usual request, which has nothing to wait for.
-// It returns the work for the loop, or nil if it has done nothing.
-func (a *appendStream) trySubmit(req *appendRequest) (work func()) {
+// It returns the work for the loop, or nil if it has done nothing. It ends the request's turn, if it has one.
+func (a *appendStream) trySubmit(req *appendRequest, t *turn) (work func()) {
 	held, full := a.holding(len(req.records))
-	if full != nil || len(req.records) == 0 || req.invalid != nil || a.needsOwnWriter(req, held) || !a.budget.tryAcquire(a.logKey, req.cost()) {
+	if full != nil || len(req.records) == 0 || req.invalid != nil || a.needsOwnWriter(req, held) {
+		t.use(0)
+		return nil
+	}
+	if !t.use(req.cost()) && !a.budget.tryAcquire(a.logKey, req.cost()) {
 		return nil
 	}
 	return a.accept(req, held)
@@ -333,7 +337,7 @@ func (a *appendStream) take() (response *api.AppendStreamResponse, end error) {
 		end = a.closing
 	}
 	if response == nil && a.beatDue {
-		response = new(api.AppendStreamResponse)
+		response = &api.AppendStreamResponse{Queued: a.budget.isMoving(keyOf(a.logName))}
 	}
 	if response != nil {
 		if a.beats++; len(response.Outcomes) > 0 {

@@ -68,6 +68,7 @@ type parkedStream struct {
 	stopWatching func() bool // for the lapse
 	// refusing is set once a request has failed. It belongs to whoever lets requests in.
 	refusing bool
+	turn     *turn // of the request that is being read, likewise
 }
 
 func (s *Server) serveParked(call context.Context, parked *line.Parked, first *appendRequest) {
@@ -82,9 +83,28 @@ func (s *Server) serveParked(call context.Context, parked *line.Parked, first *a
 	parked.Wake()
 }
 
+// Expect implements [line.Session].
+func (p *parkedStream) Expect(size int) (wait func(context.Context)) {
+	if p.refusing || !p.budget.hasQueue(p.logKey) {
+		return nil
+	}
+	return func(ctx context.Context) {
+		p.mu.Lock()
+		p.receiving = true // The heartbeat has the interval of the last request.
+		p.pace(false)
+		p.mu.Unlock()
+		defer p.setReceiving(nil)
+		var err error
+		if p.turn, err = p.budget.awaitTurn(ctx, p.logKey, size); err != nil {
+			p.ReceiveEnd(err)
+		}
+	}
+}
+
 // Receive implements [line.Session].
 func (p *parkedStream) Receive(message []byte) (work func(), wait func(context.Context)) {
-	if p.refusing || p.hasEnded() {
+	turn := p.turn // If it is not used, it expires.
+	if p.turn = nil; p.refusing || p.hasEnded() {
 		return nil, nil
 	}
 	req := new(appendRequest)
@@ -92,7 +112,7 @@ func (p *parkedStream) Receive(message []byte) (work func(), wait func(context.C
 		p.ReceiveEnd(api.Errorf(api.Error_INVALID, "the message is malformed: %v", err))
 	} else if err := p.caller.Require(access.Known, ""); err != nil {
 		p.ReceiveEnd(err)
-	} else if work = p.trySubmit(req); work == nil {
+	} else if work = p.trySubmit(req, turn); work == nil {
 		wait = p.await(req)
 	}
 	return work, wait

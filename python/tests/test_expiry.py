@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from typing import Any
 
 import grpc
 import pytest
@@ -35,10 +36,10 @@ class Node(log_pb2_grpc.LogServicer):
             yield log_pb2.AppendStreamResponse(outcomes=[outcome])
 
 
-async def append(script: list[log_pb2.Outcome], monkeypatch: pytest.MonkeyPatch) -> int:
+async def append(script: list[log_pb2.Outcome], monkeypatch: pytest.MonkeyPatch, node: Any = Node) -> int:
     monkeypatch.setattr("switchyard._timeouts.MARGIN", 60)  # Only the script makes the writer send again.
     server = grpc.aio.server()
-    log_pb2_grpc.add_LogServicer_to_server(Node(script), server)  # type: ignore[abstract]
+    log_pb2_grpc.add_LogServicer_to_server(node(script), server)
     port = server.add_insecure_port("127.0.0.1:0")
     await server.start()
     try:
@@ -56,3 +57,17 @@ def test_a_batch_in_doubt_never_takes_a_new_token(monkeypatch: pytest.MonkeyPatc
     with pytest.raises(errors.Expired) as expired:
         asyncio.run(append([UNKNOWN, EXPIRED], monkeypatch))
     assert expired.value.value == 0
+
+
+def test_a_writer_that_is_queued_stays(monkeypatch: pytest.MonkeyPatch) -> None:
+    class Overloaded(Node):
+        async def AppendStream(
+            self, requests: AsyncIterator[log_pb2.AppendStreamRequest], context: object
+        ) -> AsyncIterator[log_pb2.AppendStreamResponse]:
+            await anext(aiter(requests))
+            for _ in range(3):
+                yield log_pb2.AppendStreamResponse(queued=True)
+            yield log_pb2.AppendStreamResponse(outcomes=[self.script.pop(0)])
+
+    monkeypatch.setattr("switchyard._stream.STALL", -1)  # Any other empty response would be a stall.
+    assert asyncio.run(append([log_pb2.Outcome(position=3)], monkeypatch, Overloaded)) == 3

@@ -73,6 +73,8 @@ class Stream:
                     self._match(response.outcomes)
                     retry.succeeded()
                     progress = time.monotonic()
+                elif response.queued:
+                    progress = time.monotonic()
                 elif queue.sent and time.monotonic() - progress > STALL:
                     retry.reset()  # The node was heard, so silence needs no more patience.
                     raise Stalled("the node is alive but makes no progress")

@@ -257,6 +257,7 @@ class AppendStreamResponse(_message.Message):
     OUTCOMES_FIELD_NUMBER: _builtins.int
     SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
     STANDBY_ENDPOINT_FIELD_NUMBER: _builtins.int
+    QUEUED_FIELD_NUMBER: _builtins.int
     ROUTING_FIELD_NUMBER: _builtins.int
     sequencer_endpoint: _builtins.str
     """Where the log's sequencer is, sent when that changes. A heavy writer saves a
@@ -265,6 +266,12 @@ class AppendStreamResponse(_message.Message):
     standby_endpoint: _builtins.str
     """Where it is likely to be next if that node is lost; sent with it, and when
     this alone changes. A writer that loses the sequencer's node does best there.
+    """
+    queued: _builtins.bool
+    """Set in an empty response if the log is overloaded, and the stream's batches wait
+    behind others that are being served. That is no stall: to leave and send
+    everything again would only add to the load. The node gives REFUSED if the queue
+    stops moving for a second, or after half a minute.
     """
     @_builtins.property
     def outcomes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Outcome]:
@@ -284,11 +291,12 @@ class AppendStreamResponse(_message.Message):
         outcomes: _abc.Iterable[Global___Outcome] | None = ...,
         sequencer_endpoint: _builtins.str = ...,
         standby_endpoint: _builtins.str = ...,
+        queued: _builtins.bool = ...,
         routing: Global___Routing | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["routing", b"routing"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "queued", b"queued", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
