@@ -53,6 +53,8 @@ type outgoing struct {
 	// endBytes is the size of the segment up to and including this batch.
 	endBytes int64
 	appended time.Time
+	// relayed is set if the load was heavy then.
+	relayed bool
 	// direct are the members that it has been sent to from here, and chains the ways that it has been sent through relays.
 	direct []*stream
 	chains [][]*stream
@@ -94,26 +96,31 @@ func (a *appender) Append(batch []byte, done func(error)) {
 	b := &outgoing{blobs: [][]byte{batch}, offset: a.next, commit: a.commit, endBytes: a.appendedBytes, appended: a.endpoint.Now()}
 	a.kept = append(a.kept, b)
 	a.next++
-	var ready []*stream
+	b.relayed = a.heavy(len(batch))
 	for _, s := range a.streams {
 		if s.synced < a.commit && a.appendedBytes-s.syncedBytes > maxLagBytes {
 			a.drop(s, errLagging)
 		}
-		if s.err != nil {
-			continue
-		}
-		a.peers.Watch(s.member.Node)
-		if s.sent == b.offset {
-			ready = append(ready, s)
+		if s.err == nil {
+			a.peers.Watch(s.member.Node)
 		}
 	}
-	a.route(b, ready)
+	a.flush()
 }
 
-// catchUp sends a member, directly, as much of what it has not been sent as may be out.
-func (a *appender) catchUp(s *stream) {
-	for s.sent < a.next && s.err == nil && !a.closed && s.hasRoom() {
-		a.send(a.from(s.sent)[0], s)
+// flush sends as much as may be out. It goes batch by batch, so that members which have been waiting together stay in one chain.
+func (a *appender) flush() {
+	for !a.closed {
+		oldest := a.next
+		for _, s := range a.streams {
+			if s.err == nil && s.hasRoom() {
+				oldest = min(oldest, s.sent)
+			}
+		}
+		if oldest == a.next {
+			return
+		}
+		a.route(a.from(oldest)[0])
 	}
 }
 
@@ -163,7 +170,7 @@ func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
 			a.release(s, offset+1)
 			s.synced, s.syncedBytes, s.progress = offset+1, endBytes, a.endpoint.Now()
 			a.acknowledged(s, appended)
-			a.catchUp(s)
+			a.flush()
 		default:
 			a.drop(s, err)
 		}

@@ -52,21 +52,21 @@ type standing struct {
 	directUntil time.Time
 }
 
-// route sends a new batch to the members that have been sent all before it.
+// route sends a batch to the members whose next it is.
 //
 // Only the first of a chain needs room on this node's link. If a member that is far behind left the chain,
 // it would be sent its batches directly just when that link is fullest, and would never catch up.
-func (a *appender) route(b *outgoing, members []*stream) {
+func (a *appender) route(b *outgoing) {
 	var chain []*stream
-	relaying := a.heavy(len(b.blobs[0]))
-	for _, s := range members {
-		if relaying && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil) {
-			chain = append(chain, s)
-			if a.peers.Get(s.member.Node).Down {
-				s.demoted = b.appended
+	for _, s := range a.streams {
+		switch {
+		case s.err != nil || s.sent != b.offset:
+		case b.relayed && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil):
+			if chain = append(chain, s); a.peers.Get(s.member.Node).Down {
+				s.demoted = a.endpoint.Now()
 			}
-		} else {
-			a.catchUp(s)
+		case s.hasRoom():
+			a.send(b, s)
 		}
 	}
 	// With nobody demoted the order is the placement's. Readers are fed from its end, which relays nothing.

@@ -206,6 +206,19 @@ func TestAMemberThatIsFarBehindCostsTheAppendersLinkNothing(t *testing.T) {
 	})
 }
 
+func TestBatchesThatWaitedForRoomAreRelayedToo(t *testing.T) {
+	relayScenario(t, 3, func(s *relayStage) {
+		const batches = 2*maxOutBytes>>20 + 8
+		clear(s.batches)
+		for range batches {
+			s.append(1 << 20)
+		}
+		s.Sleep(100 * time.Millisecond)
+		assert.Equal(t, batches, s.sentBy("a"))
+		assert.Empty(t, s.appender.kept)
+	})
+}
+
 // Its disk is hung, so it goes on relaying, and nothing else would move it from the head of the chain.
 func TestOnlyAWindowIsOutToARelayThatIsBehind(t *testing.T) {
 	relayScenario(t, 3, func(s *relayStage) {
