@@ -170,7 +170,8 @@ func (r *run) startEngine() error {
 	}
 
 	transport := mesh.New(mesh.Config{
-		Cluster: self.Cluster, Name: c.Name, Address: shift(c.Advertise, meshPort), Logger: c.Logger,
+		Preconnect: true,
+		Cluster:    self.Cluster, Name: c.Name, Address: shift(c.Advertise, meshPort), Logger: c.Logger,
 		Listener: r.identity.ForNodes(listener), Dial: r.identity.DialNode,
 		Receive: func(from string, f rpc.Frame) { r.loop.Post(func() { r.engine.Receive(from, f) }) },
 		Greeted: func(node, address string) { r.loop.Post(func() { r.sighted(node, shift(address, -meshPort)) }) },

@@ -56,6 +56,11 @@ func (l *link) send(f rpc.Frame) {
 	if full {
 		l.reset()
 	}
+	l.rouse()
+}
+
+// rouse has the link's goroutine write what is queued, and first connect if need be.
+func (l *link) rouse() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -104,12 +109,18 @@ func (l *link) take(e *encoder, conn syscall.RawConn) bool {
 
 func (l *link) run() {
 	for l.await(l.mesh.ctx) {
-		l.connect()
+		connected := l.connect()
 		l.mu.Lock()
+		lost := connected || len(l.queue) > 0
 		l.queue, l.queued, l.unwritten, l.idle = nil, 0, nil, nil
 		l.backlog.Store(0)
 		l.mu.Unlock()
-		l.mesh.config.Broken(l.peer.name)
+		if connected && l.leads() {
+			l.peer.forAppendLinks((*link).reset)
+		}
+		if lost {
+			l.mesh.config.Broken(l.peer.name)
+		}
 		time.Sleep(redialPause)
 	}
 }
@@ -123,8 +134,8 @@ func (l *link) await(ctx context.Context) bool {
 	}
 }
 
-// connect dials, and writes the queue until the connection fails.
-func (l *link) connect() {
+// connect dials, and writes the queue until the connection fails. It reports whether there was one.
+func (l *link) connect() bool {
 	config := &l.mesh.config
 	ctx, hangUp := context.WithCancel(l.mesh.ctx)
 	defer hangUp()
@@ -134,14 +145,14 @@ func (l *link) connect() {
 
 	address := l.peer.address.Load()
 	if address == nil {
-		return
+		return false
 	}
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	conn, err := config.Dial(dialing, *address)
 	cancel()
 	if err != nil {
 		config.Logger.Debug("cannot reach a peer", "peer", l.peer.name, "error", err)
-		return
+		return false
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	l.mesh.workers.Go(func() {
@@ -151,7 +162,10 @@ func (l *link) connect() {
 	})
 	greeting := hello{config.Cluster, config.Name, l.peer.name, config.Address, epoch{l.mesh.process, l.peer.silences.Load()}}
 	if certs.Confirm(conn, l.peer.name) != nil || writeHello(conn, greeting) != nil {
-		return
+		return true
+	}
+	if l.leads() {
+		l.peer.forAppendLinks((*link).rouse)
 	}
 	var (
 		e   encoder
@@ -163,8 +177,22 @@ func (l *link) connect() {
 	for ok := true; ok; ok = l.await(ctx) {
 		for l.take(&e, raw) {
 			if e.flush(conn) != nil {
-				return
+				return true
 			}
 		}
+	}
+	return true
+}
+
+// The first batch after a failover often goes to a peer that has had none from this node. If its connection
+// were made only then, the handshake would add a round trip to the pause, or a second if a packet of it were
+// lost. So with Preconnect the links that carry appends connect when the Control link does, and end when it ends.
+func (l *link) leads() bool { return l.mesh.config.Preconnect && l == l.peer.links[rpc.Control] }
+
+func (p *peer) forAppendLinks(do func(*link)) {
+	do(p.links[rpc.Stream])
+	do(p.links[rpc.Spread])
+	for _, l := range p.links[rpc.Lanes:] {
+		do(l)
 	}
 }

@@ -32,6 +32,8 @@ type Config struct {
 	Listener net.Listener
 	Dial     func(ctx context.Context, address string) (net.Conn, error)
 	Logger   *slog.Logger
+	// Preconnect makes the connections that carry appends before they are first used.
+	Preconnect bool
 
 	// Receive and Broken are called from the mesh's goroutines. Broken means that
 	// frames to or from the node may have been lost.
@@ -115,7 +117,7 @@ func (m *Mesh) Send(to string, f rpc.Frame) {
 
 // One TCP connection has one congestion window, one send buffer (4 MiB on Linux, whatever the round trip),
 // and in a cloud or a tunnel often one core or a rate limit of its own. So a lane that does not need
-// order deals its large frames over several. They are made when first used, and a light load uses only one.
+// order deals its large frames over several. A light load uses only one.
 const (
 	spreadLinks = 4
 	minSpread   = 16 << 10

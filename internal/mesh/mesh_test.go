@@ -239,6 +239,21 @@ func TestLargeFramesOfTheSpreadLaneTakeSeveralConnections(t *testing.T) {
 	}
 }
 
+func TestTheConnectionsForAppendsAreMadeBeforeTheyAreNeeded(t *testing.T) {
+	a, listener := start(t, "c", "a"), listen(t)
+	a.config.Preconnect = true
+	a.SetAddress("b", listener.Addr().String())
+	a.Send("b", rpc.Frame{Head: []byte("ping")})
+	_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(patience))
+	for range 3 + spreadLinks {
+		conn, err := listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+	}
+}
+
 // The peer keeps talking, so only the bound on the queue can end this.
 func TestAPeerThatReadsNothingIsCutOff(t *testing.T) {
 	t.Parallel()

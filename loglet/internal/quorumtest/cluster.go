@@ -109,7 +109,8 @@ func (c *Cluster) start(n *node) {
 		names    []string
 	)
 	transport := mesh.New(mesh.Config{
-		Name: n.name, Address: n.name, Listener: listener, Dial: c.dial, Logger: slog.New(slog.DiscardHandler),
+		Preconnect: true,
+		Name:       n.name, Address: n.name, Listener: listener, Dial: c.dial, Logger: slog.New(slog.DiscardHandler),
 		Receive: func(from string, f rpc.Frame) {
 			n.frozen.RLock()
 			defer n.frozen.RUnlock()
