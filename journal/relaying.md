@@ -49,5 +49,34 @@ We suspected false alarms of the bypass, but a count showed that those were unde
 | A chain ignores that limit | 2.12, 2.49 | 0, 5 |
 | And a replica that is behind may lead the chain | 2.12, 2.08 | 0, 0 |
 
-The last row is what remains, but that the limit still holds for what the sequencer itself sends to a replica. When commits queue, the two followers take turns to lead, so each relays half and neither falls far behind. The same rule
+The last row is what remains, except that the limit still holds for what the sequencer itself sends to a replica. When commits queue, the two followers take turns to lead, so each relays half and neither falls far behind. The same rule
 finds a relay whose link is slow: the other one leads, the queue goes, and the order stays. Throughput in these runs was 193,000 to 300,000/s with no order among the rows.
+
+The same trap had a second door. With a larger window both followers' limits filled, and each was later sent its backlog directly: 2.99 crossings in two runs of two.
+Batches that have waited now go down the chain like any others.
+
+## One log without readers
+
+Seven servers, 12 writing connections on two other machines, a closed loop, 6 s after 4 s of warm-up, and everything read back. The log was pinned to three servers.
+The bare relay dealt chains over six replicas, in the same minutes. Figures are thousands of appends a second.
+
+| Bare relay | `7b2e298` | Relaying, window of 12 MiB | Window of 32 MiB | The same, with a pinned machine down |
+|---|---|---|---|---|
+| 390, 421 | | 309 | 388 | |
+| 451, 329, 330 | | 285, 234 | 352, 293 | |
+| 271, 310, 327 | | | 277, 188, 198, 180 | |
+| 364, 370, 293 | 159, 171, 98 | | 123, 311, 215 | 187, 230, 184 |
+
+The rows are in order of time, over 15 minutes. In the first two rows and in half of the third, a replica's own limit was raised to 40 MiB too.
+`striped`, with two stripes, gave 303 and 347 beside the first row, so it is no help where the sequencer's link is the limit.
+
+**The aim was 90% of the bare relay, and that was met only in the good runs.** The first two rows reached 89 to 96% of the mean of the bare runs on either side. The last reached 34 to 84%, and 51 to 63% with a machine down. What stood in the way:
+
+1. **The window.** A commit takes 30 to 50 ms on a loaded link, so 12 MiB allowed 240 to 400 MB/s. A window of 32 MiB gave a quarter more in three pairs of three.
+   But at 200 MB/s it outlasts the 100 ms for which a roll drains. So the window now opens beyond 12 MiB only to what was answered in the last 100 ms.
+2. **A saturated sequencer is taken for a weak one.** Two seconds into every run the log moved to the next machine, so its figure is not of the machine that the bare relay used.
+   In the runs at 187 and 215 the chain was intact (2.1 to 2.2 crossings) and that machine carried no more.
+3. **A replica that is a little slower than the sequencer drops out**, where the bare relay slows down for it. In the runs at 180 to 198 in the third row that happened about once a second,
+   and each time cost a handover and a repair.
+
+None of these is the number of crossings, which is 2.03 to 2.06 at 150,000/s. The design in which payloads bypass the sequencer was not built.

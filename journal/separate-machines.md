@@ -191,3 +191,24 @@ medians of 146–210 ms and p99s of 0.6–3.9 s.
 Saturated links do cause handovers. In two of the runs before the fixes the causes were counted: of 118, 95 were a replica that answered
 pings but had dropped out of the segment, 19 a replica that missed its pings, and 4 a sequencer that did. The chain now
 tells the first kind ("dropped out") from the second ("was lost").
+
+## Round trips, with the prepared successor
+
+Five nodes and one writer's machine, with the round trip between all of them raised to 20 and to 40 ms. The load was 1,000 appends/s through gateways, so an append takes three round trips.
+
+    switchyard sizing ROLE --rate 1000 --clients 2 --swap-every 4s ...
+    switchyard sizing ROLE --rate 1000 --clients 2 --nodes n1,n2,n3 --pin --kill n1 --kill-every 8s --freeze ...
+
+Each figure is the median of the worst latency in the second after an event, less the same for calm seconds, in milliseconds.
+
+| Event | At 20 ms | At 40 ms | In round trips | `7b2e298` |
+|---|---|---|---|---|
+| A swap that moves the sequencer, 10 times | 46 | 123 | 2.3 to 3.1 | 84 and 172: 4.2 |
+| The sequencer frozen, 5 times (`7b2e298`: twice) | 319 | 530 | 13 to 16, detection included | 366 and 785: 18 to 20 |
+| The sequencer killed, 3 times | 233 | 502 | 12 | |
+
+The aim was one for a swap, and five after detection for a failover. The standby's own steps took 2 to 3 round trips to end the segment, 1 to 2 to replay, and 1 to 3 to begin.
+The mesh then made a lane's connection at its first use, which would explain the threes. It now makes those that carry appends in advance. These figures are from before that.
+
+At 1% loss and 30,000/s, in runs of 60 s, there were 2, 1, 3 and 0 failovers that nobody asked for, against 1, 0 and 1 for `7b2e298`. The worst latency of a run was 73 to 183 ms, and 99 to 188 for `7b2e298`.
+In the same runs a replica was replaced three times, and never with `7b2e298`. A lost handshake of one of the four connections that [relaying](relaying.md) uses would do that, and was the other reason to make them in advance.

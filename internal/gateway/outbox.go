@@ -19,6 +19,7 @@ const (
 	// These are the settings of the stream's flow window.
 	submissionSpacing = 300 * time.Microsecond
 	windowBytes       = 16 << 20
+	fastWindowBytes   = 36 << 20
 
 	watchEvery = 250 * time.Millisecond
 )
@@ -65,7 +66,7 @@ type request struct {
 func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	return outbox{
 		Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()},
-		window: window.Window{Spacing: submissionSpacing, MaxBytes: windowBytes},
+		window: window.Window{Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
 	}
 }
 

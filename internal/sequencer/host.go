@@ -148,7 +148,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
 	return &Sequencer{
 		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]Step{}},
-		mark: s.Beginning(), next: s.Beginning(), window: window.Window{Spacing: batchSpacing, MaxBytes: windowBytes},
+		mark: s.Beginning(), next: s.Beginning(), window: window.Window{Spacing: batchSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
 	}
 }
 

@@ -23,10 +23,11 @@ import (
 )
 
 // Group commit: appends that arrive within batchSpacing of the last batch collect in the next, so
-// batches grow with the load. windowBytes bounds those in flight, and so what a seal must repair.
+// batches grow with the load. The window bounds those in flight, and so what a seal must repair.
 const (
-	batchSpacing = 300 * time.Microsecond
-	windowBytes  = 12 << 20
+	batchSpacing    = 300 * time.Microsecond
+	windowBytes     = 12 << 20
+	fastWindowBytes = 32 << 20
 )
 
 // ErrClosed means that the sequencer was asked to stop at its mark. See [Host.Close].

@@ -9,7 +9,9 @@
 // And it bounds the bytes in flight. What a dead stream had in flight is still queued on the
 // link, ahead of the stream that replaces it. If each began with a full window, a slow link
 // would never reach the newest one, and every timeout would add to the queue. So a window
-// starts small, and opens by as much as is answered.
+// starts small, and opens by as much as is answered. It goes beyond its usual size only for a
+// stream so fast that the excess drains in a moment: on a loaded link an answer takes 40 ms, and a
+// window of 12 MiB would then hold any link to 300 MB/s.
 package window
 
 import (
@@ -33,17 +35,25 @@ const (
 	initialBytes = 2 << 20
 	// A window stops opening once an answer takes half as long as a call may.
 	slowAnswer = timeouts.Write / 2
+
+	// drainTime is how long a window that has gone beyond MaxBytes would take to be answered.
+	drainTime = 100 * time.Millisecond
 )
 
 // A Window follows one stream's messages, which are answered in order.
 type Window struct {
-	// Spacing is the least time between two small messages, and MaxBytes the most that the window opens to.
+	// Spacing is the least time between two small messages, and MaxBytes what the window opens to however slow the stream is.
 	Spacing  time.Duration
 	MaxBytes int
+	// FastBytes, if larger, is the most that it opens to for a stream that answers so much within drainTime.
+	FastBytes int
 
 	flights []flight // oldest first
 	bytes   int      // of the flights
 	opened  int
+	// recent is the bytes answered, each counting less with its age as of lastAnswer.
+	recent     float64
+	lastAnswer time.Time
 }
 
 type flight struct {
@@ -54,7 +64,7 @@ type flight struct {
 // Delay is how long a queue of so many bytes must wait before its next message is sent. It is zero if that may go now.
 func (w *Window) Delay(now time.Time, queued int) time.Duration {
 	switch {
-	case w.bytes >= min(initialBytes+w.opened, w.MaxBytes):
+	case w.bytes >= min(initialBytes+w.opened, max(w.MaxBytes, min(int(w.recent), w.FastBytes))):
 		return UntilAnswered
 	case len(w.flights) < unspaced || queued >= api.StepBytes:
 		return 0
@@ -81,6 +91,8 @@ func (w *Window) Answered(now time.Time) time.Duration {
 	if latency < slowAnswer {
 		w.opened += f.bytes
 	}
+	w.recent = w.recent*math.Exp(-float64(max(now.Sub(w.lastAnswer), 0))/float64(drainTime)) + float64(f.bytes)
+	w.lastAnswer = now
 	return latency
 }
 

@@ -62,3 +62,19 @@ func TestTheWindowOpensByWhatIsAnsweredPromptly(t *testing.T) {
 	w.Reset()
 	require.Equal(t, 2, fill(0))
 }
+
+func TestOnlyAFastStreamGoesBeyondTheUsualWindow(t *testing.T) {
+	const usual, fast, message = 12 << 20, 32 << 20, 1 << 20
+	for gap, want := range map[time.Duration]int{20 * time.Millisecond: usual, 5 * time.Millisecond: 21 << 20, time.Millisecond: fast} {
+		w, now := &Window{MaxBytes: usual, FastBytes: fast}, start
+		for range 200 {
+			w.Sent(now, message)
+			now = now.Add(gap)
+			w.Answered(now)
+		}
+		for w.Delay(now, message) == 0 {
+			w.Sent(now, message)
+		}
+		require.Equal(t, want, w.Bytes(), "with a MiB answered every %v", gap)
+	}
+}

@@ -12,7 +12,7 @@ import (
 // A member drops out when it is this far behind the majority. Waiting for it
 // would let one slow disk pause the log, and queueing for it has no bound.
 const (
-	maxLagBytes = 48 << 20
+	maxLagBytes = 40 << 20
 )
 
 // Once a member has this much unacknowledged that it was sent directly, its batches wait here and not on the link.
@@ -98,7 +98,7 @@ func (a *appender) Append(batch []byte, done func(error)) {
 	a.next++
 	b.relayed = a.heavy(len(batch))
 	for _, s := range a.streams {
-		if s.synced < a.commit && a.appendedBytes-s.syncedBytes > maxLagBytes {
+		if a.committedBytes-s.syncedBytes > maxLagBytes {
 			a.drop(s, errLagging)
 		}
 		if s.err == nil {

@@ -148,7 +148,7 @@ func (r *Replica) take(c *copyState, req *writeRequest, reply func(*openReply, e
 
 // keepEarly holds a batch that has overtaken another, on another connection or by a shorter way. It is not
 // written yet, because an acknowledgement stands for all the batches before it too. The appender's
-// maxLagBytes bounds how much waits here.
+// maxLagBytes and its window bound how much waits here.
 func (r *Replica) keepEarly(c *copyState, req *writeRequest, reply func(*openReply, error)) {
 	if c.early[req.From] != nil {
 		return
