@@ -41,3 +41,30 @@ Speaking as soon as the sequencer is lost would make every slow failover a stamp
 - At first a late tail check raised the margin. But a tail check also waits out a pause of the log, and on a busy machine three lost followers in a row took a tail check's hedge from 220 to 700 ms. Only heartbeats, answers on streams and health checks count now.
 - `verify` had no fault in which only clients lose a node. It has `cut-clients` now, and `strand`, which requires the advice. The first form of that check followed the log and accepted a failed read as advice, so it missed the planted bug.
 - `verify` is unlikely to notice a hedge that forgets its first attempt, since that takes a hedge and an expiry at once. A test in virtual time does.
+
+## Measurements
+
+Five nodes and the load shared one 32-core machine. There were three runs of `c96942f`, and every run is listed. The host was contended in the second and third. A figure is the worst latency of an event in
+milliseconds, as `make bench` [defines it](../docs/performance.md). The build before this work was not run beside it.
+
+| Case | The median event | The worst | Aim |
+|---|---|---|---|
+| `readers-frozen`, 4 times at 150,000/s with 12 readers: their lag | 72, 77, 75 | 73, 80, 75 | 100 |
+| Tail checks | 66, 68, 66 | 67, 69, 97 | 100 |
+| `readers-unreachable`, likewise: lag | 73, 70, 74 | 94, **119**, 99 | 100 |
+| Tail checks | 66, 88, 69 | 86, **110**, 91 | 100 |
+| `quiet-clients`: a fifth of 60,000 on a frozen node, at 60,000/s, once a run | | 125, **321**, 125 | 150 |
+| `isolated`, 3 times under 200 quiet writers: appends | 472, 499, 429 | 491, 506, 432 | |
+| Tail checks | 63, 64, 66 | 64, 68, 88 | |
+| `sequencer-killed`, 5 times, with one heavy writer on that node | 23, **28**, **27** | **30**, **70**, **30** | calm and 20 |
+| Calm | 5.3, 7.2, 6.7 | 7.2, 17, 8.6 | |
+| `sequencer-frozen`, likewise | 23, **36**, **34** | 24, **83**, **58** | calm and 20 |
+| Calm | 5.1, 6.7, 7.0 | 6.9, 42, 8.8 | |
+
+There was no false failover in any of them.
+
+**Where a failover's 23 ms go,** in the first run: the standby's own pause was 16 ms, of which ending the segment, replaying and committing the begin took 3.5, and so noticing about 12. Telling the writer, its sending
+the backlog again and the answers took the other 6, which is one more than a calm append. A kill is no quicker than a freeze. So what is left to gain is in noticing, and not in the client.
+
+**A node that is cut off takes nearly half a second to say so.** It needs one timeout to lose the sequencer and another to lose the rest, and a quiet writer's third heartbeat then comes at 420 ms.
+Sending the advice as soon as it changes would save up to 250 ms, but needs a list of the waiting streams. It was not built.
