@@ -53,4 +53,24 @@ A log's admin could name one node a million times in a swap, which was stored, o
 300,000 segments, no log is created, and those with more than half the average are not swapped on request and roll only at 512 MiB. Failovers are never held back. The tombstone of a
 deleted log's name still stays for ever.
 
-**Not measured.** The machine was too busy for latencies, so the appends' p99 and a failover's pause under these loads are yet to be compared with calm runs.
+## Beside peak appends
+
+`benchmarks metadata-load` runs 150,000 appends a second with 12 readers and TLS, on five nodes of one 32-core machine. It measures one cluster calm, then with 60,000 access tokens and 12 database replicas,
+and then with 10,000 moving cursors as well. Three runs, in milliseconds, with four kills of the sequencer in each part:
+
+| | p99 of the appends | Median failover | Cores of the nodes |
+|---|---|---|---|
+| Calm | 11.9, 5.3, 6.6 | 46, 29, 62 | 8.1 to 9.1 |
+| Access tokens and replicas | 14.4, 8.2, 10.2 | 47, 31, 61 | 10.9 to 11.5 |
+| Cursors too | **147, 71, 80** | 73, 68, 82 | 15.6 to 15.8 |
+
+The access tokens added about 3 ms to the p99 in every run, which is less than the calm runs differ, and nothing to a failover. **The cursors missed the target.** All 10,000 moves a second were made, but the machine was near its limit,
+and their clients shared a process with the load that was being timed. Three causes have been dealt with since:
+
+- A move was three calls: one to identify the log, a probe, and the change. The probe is gone. Each node also asked the store up to 600 times a second, and now spaces out rounds that many callers share.
+  At 1,000 appends a second on a busy machine, the nodes had used 8.7 and 8.8 cores with the cursors, and then used 4.2 to 5.4.
+- The access tokens keep 85 MB alive, which left a node at peak 60 MB for garbage. It collected every 200 ms, for 30 to 60 ms. The heap's bounds now grow by 3 KiB for each token. At 30,000 appends a second that about halved
+  the collections, and the largest node went from 464 to 579 MiB.
+- The cursors have a process of their own.
+
+**The target has not been shown to hold.** The one repeat, before the change to the heap, fell on a contended host, where even the calm p99 was 10 to 2,146 ms.

@@ -42,6 +42,11 @@ Three nodes on one machine that was busy with other work, so the CPU times are h
 
 The worst case that the disk's test finds is 36 KiB, for batches of one entry. `benchmarks lookups` measures 10,000 a second beside peak appends.
 
+On a quiet 32-core machine, beside 150,000 appends a second and 12 readers, all 10,000 lookups a second were served, at 23 KiB each and a p99 of 21 ms, and the followers' lag had a p99 of 17 ms.
+**The appends' p99 went from 4.6 to 10.7 ms and from 4.5 to 10.6, which is more than the double that was asked for.** A third run was on a contended host, where the calm p99 was 260 ms. The nodes used 6 cores more, or 0.6 ms for each lookup.
+A profile showed no one large cost: a quarter was system calls, and the rest was spread over waking threads, new coroutines and each read's tail check. Reads that begin together now share that check, and the lookups come from a process of their own.
+The repeat was on a contended host too, with calm p99s of 9 to 20 ms and 33 to 225 beside the lookups, so the target is still missed as far as anyone has measured.
+
 ## What went wrong
 
 The first version trusted the cache of recent writes to hold the copy's highest batches. After a restart it may hold a repaired hole, and a lookup beyond that was told that the batch was absent.
