@@ -36,8 +36,9 @@ type Gateway struct {
 
 // A door is the gateway's state for one log.
 type door struct {
-	outbox outbox
-	tails  tails
+	confirmations confirmations
+	outbox        outbox
+	tails         tails
 
 	traffic     Traffic
 	looks       []look // oldest first, and never none

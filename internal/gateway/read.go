@@ -5,12 +5,10 @@ import (
 	"errors"
 	"iter"
 	"math"
-	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/quota"
-	"github.com/switchyard-log/switchyard/internal/sequencer"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -50,9 +48,6 @@ const chunkBytes = 1 << 20
 
 // spanBytes is about the most that a span adds to a message.
 const spanBytes = 64
-
-// confirmPatience outlasts a swap, so that readers do not then all turn to the store.
-const confirmPatience = 100 * time.Millisecond
 
 // Read yields a range of a log without gaps, after one empty chunk that says
 // where it starts. It ends after any error.
@@ -206,26 +201,6 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 		return 0, 0, PastTail(log, from, tail)
 	}
 	return from, min(to, tail), nil
-}
-
-// confirm fails if the log was deleted before now, which this node may not have
-// heard. A deletion seals first, so a tail check shows that it was not. So does the
-// store, and history stays readable while either answers.
-func (g *Gateway) confirm(t *loop.Task, log *virtuallog.Log) error {
-	checking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return g.Tail(t, log) })
-	defer checking.Cancel()
-	if checking.DoneWithin(t, confirmPatience) {
-		if _, err := checking.Wait(t); err == nil {
-			return nil
-		}
-	}
-	asking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return nil, log.Refresh(t) })
-	defer asking.Cancel()
-	_, err := loop.First(t, checking, asking)
-	if log.Deleted {
-		return log.Gone()
-	}
-	return err
 }
 
 // PastTail is the error for a position that the log has not reached.
