@@ -107,6 +107,20 @@ func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
 	})
 }
 
+// The store still answers reads. A roll that took that for enough would end the standby's successor, and could record no other.
+func TestARollThatTheStoreCannotRecordLeavesTheLogItsFailover(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
+		s.awaitSegment(1)
+		s.soon(time.Second, "the standby has recorded its successor", func() bool { return s.chain().Successor != nil })
+		s.mending(s.store.fill())
+		s.flood(s.n1, 2)
+		s.wait(3 * time.Second)
+		s.n1.kill()
+		s.soon(time.Second, "the append has its answer", s.send(s.n2).answered)
+	})
+}
+
 // With no successor to replace, a handover makes no trial write, and its own write is retried without end.
 func TestStatusSaysThatAHandoverWaitsForAStoreThatTakesNoWrites(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
