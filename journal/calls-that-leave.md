@@ -31,6 +31,9 @@ One run of `make kubernetes` on a machine with a load average of about 50, befor
 | Sequencer killed; leader killed | 0 | 337 | 5 ms; 11 ms |
 | Each server cut off for 15 s | 517, 429, 186 | 4,056, 3,844, 4,056 | 3.2 s; 14.2 s |
 
+Two later runs, on a busier machine, again had no failure at the swap or the kill, where etcd had 159 and 161 at the kill. A cut cost 311 to 758 requests against 3,815 to 4,210, and a watch lagged by at most 4.4 s against 7.0.
+The check can fail: with `--log-timeout 1h` a cut cost 3,691 to 4,346 requests, and the watches went stale for all 15 s of one.
+
 ## What etcd's own tests found
 
 They take quorums away by stopping members, which would mean nothing to replicas. So in their harness a member reaches the log only while it reaches a majority of the members. They found that the quota ignored the size of

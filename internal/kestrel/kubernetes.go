@@ -122,7 +122,8 @@ func (s *secureSite) exercise(ctx context.Context, binary string, faults []fault
 	for _, f := range faults {
 		log.Print(f.title)
 		load.record.begin(f.title)
-		if err = f.inject(ctx); err != nil {
+		// A request counts under the fault during which it was sent, so the last one's must be answered first.
+		if err = errors.Join(pause(ctx, time.Second), f.inject(ctx)); err != nil {
 			err = fmt.Errorf("%s: %w", f.title, err)
 			break
 		}
