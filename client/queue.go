@@ -252,8 +252,11 @@ func (q *queue) abandon(err error) (failed []*batch) {
 	return failed
 }
 
-// rewind makes everything due again, for a new stream.
-func (q *queue) rewind() {
-	q.sent, q.sentBytes = 0, 0
-	q.window.Reset()
+// rewind makes everything due again, for a new stream: one to the sequencer's node, or in place of one that has failed.
+func (q *queue) rewind(moving bool) {
+	if q.sent, q.sentBytes = 0, 0; moving {
+		q.window.Redirect(time.Now())
+	} else {
+		q.window.Reset()
+	}
 }

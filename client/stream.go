@@ -101,7 +101,7 @@ func (s *appendStream) run() (why error) {
 			s.left.owed, s.left.identity, s.left.sequence = w.queue.sent, w.identity, w.queue.sequence
 		}
 		s.discount(why)
-		w.queue.rewind()
+		w.queue.rewind(errors.Is(why, errMoving))
 	}()
 
 	w.mu.Lock()

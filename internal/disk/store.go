@@ -189,6 +189,9 @@ func (s *Store) Prepare(id uint64, busy bool, done func(error)) {
 		done(c.refusal)
 		return
 	}
+	if busy && s.buffers.made == 0 && s.opts.GroupBytes > smallGroup {
+		s.makeLarge() // The segment's first writes are the backlog of a handover.
+	}
 	c.withFile(done)
 }
 

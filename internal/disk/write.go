@@ -142,7 +142,7 @@ func (c *copyFile) writeGroup() {
 // groups start small, and grow only if the backlog lasts or a sync is slow.
 const (
 	minStride         = 320 << 10
-	strideBytesPerSec = 250 << 20
+	strideBytesPerSec = 500 << 20
 )
 
 // pace sets how large the next group may be, from the last one.

@@ -92,14 +92,21 @@ func (o *outbox) chainChanged() {
 	} else if was, to := o.target, o.log.Target(); was == nil || was.ID != to.ID {
 		// A sequencer that hands over to its own node passes its streams on, so what is out need not go again.
 		if o.target = to; was == nil || was.Run != to.Run || o.sent == 0 {
-			o.restart()
+			o.window.Redirect(o.endpoint.Now())
+			o.rewind()
 		}
 		o.sendSoon()
 	}
 }
 
-// restart makes every request due again, on a new stream.
+// restart begins a new stream in place of one that has failed.
 func (o *outbox) restart() {
+	o.window.Reset()
+	o.rewind()
+}
+
+// rewind makes every request due again, on a new stream.
+func (o *outbox) rewind() {
 	if o.endPause != nil {
 		o.endPause()
 		o.endPause = nil
@@ -109,7 +116,6 @@ func (o *outbox) restart() {
 		r.answers, o.unsentBytes = nil, o.unsentBytes+r.bytes
 	}
 	o.sent = 0
-	o.window.Reset()
 }
 
 func (o *outbox) sendDelay() time.Duration {

@@ -28,6 +28,8 @@ const (
 	batchSpacing    = 300 * time.Microsecond
 	windowBytes     = 12 << 20
 	fastWindowBytes = 32 << 20
+	// backlogBytes is what a handover leaves behind at peak when an fsync takes 10 ms.
+	backlogBytes = 4 << 20
 )
 
 // ErrClosed means that the sequencer was asked to stop at its mark. See [Host.Close].
@@ -145,6 +147,9 @@ func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	s.draft.OnFull = func() { s.TableFull = s.host.Now() }
 	s.Replayed, s.lastTick = t.Now(), t.Now()
 	s.protocol, s.appender = protocol, protocol.Open(s.Segment.Placement)
+	if origin := s.Segment.Origin; !origin.Retry && origin.Kind != chain.ForSlow && origin.Kind != chain.ForFailure {
+		s.window.Open(backlogBytes) // Nothing suggests that the links are saturated.
+	}
 	s.sendBegin(log.Chain.Describe(s.Segment).Encode())
 	s.cutSoon()
 	return nil

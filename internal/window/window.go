@@ -89,7 +89,7 @@ func (w *Window) Answered(now time.Time) time.Duration {
 	w.flights, w.bytes = w.flights[:copy(w.flights, w.flights[1:])], w.bytes-f.bytes
 	latency := now.Sub(f.sent)
 	if latency < slowAnswer {
-		w.opened += f.bytes
+		w.Open(f.bytes)
 	}
 	w.recent = w.recent*math.Exp(-float64(max(now.Sub(w.lastAnswer), 0))/float64(drainTime)) + float64(f.bytes)
 	w.lastAnswer = now
@@ -108,5 +108,17 @@ func (w *Window) Age(now time.Time) time.Duration {
 	return now.Sub(w.flights[0].sent)
 }
 
-// Reset begins a new stream, with nothing in flight.
+// Reset begins a new stream, with nothing in flight, in place of one that has failed.
 func (w *Window) Reset() { w.flights, w.bytes, w.opened = w.flights[:0], 0, 0 }
+
+// Redirect begins a new stream to another node, as in a handover. If the last stream was being answered promptly,
+// little of it is queued, and the window stays open. With slow fsyncs, opening it again would take longer than the handover.
+func (w *Window) Redirect(now time.Time) {
+	opened, prompt := w.opened, w.Age(now) < timeouts.Silence
+	if w.Reset(); prompt {
+		w.opened = opened
+	}
+}
+
+// Open opens the window as an answer to so many bytes would.
+func (w *Window) Open(bytes int) { w.opened += bytes }

@@ -59,6 +59,11 @@ func TestTheWindowOpensByWhatIsAnsweredPromptly(t *testing.T) {
 		return mebibytes
 	}
 	require.Equal(t, []int{2, 2, 4, 8, 12, 12}, []int{fill(slowAnswer), fill(0), fill(0), fill(0), fill(0), fill(0)})
+	w.Redirect(start)
+	require.Equal(t, 12, fill(0))
+	w.Sent(start, 1)
+	w.Redirect(start.Add(time.Second))
+	require.Equal(t, []int{2, 4}, []int{fill(0), fill(0)})
 	w.Reset()
 	require.Equal(t, 2, fill(0))
 }
