@@ -105,6 +105,10 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 		if s.broken() {
 			heir = nil
 		}
+		// A standby has just heard from the replicas that it is about to seal, so this is unlikely to fail.
+		if next.Origin = origin; recorded && s.stuck == nil {
+			s.sequencers.Invite(s.log, &next)
+		}
 		if err := endOpen(t, heir); err != nil {
 			return err
 		}

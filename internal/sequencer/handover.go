@@ -33,8 +33,8 @@ type closeRequest struct {
 	After virtuallog.Bookmark
 }
 
-// An announcement tells every node of a handover, twice: when the begin is sent, so that
-// appends can follow right behind it, and when it has committed, which decides the handover.
+// An announcement tells every node of a handover. Until it is committed, it only says where to send
+// appends. When the begin has committed, the handover is decided, and the announcement says so.
 type announcement struct {
 	Log       string
 	Handover  *chain.Handover
@@ -75,7 +75,7 @@ func (s *Sequencer) close(heir *chain.Successor, done func()) {
 		return
 	}
 	if s.drainingFor = heir.ID; heir.Run != s.host.run {
-		s.host.announce(s.log, &chain.Handover{From: s.Segment.ID, Next: *heir}, false)
+		s.host.Invite(s.log, heir)
 	}
 	s.host.After(timeouts.Drain, func() { s.stop(ErrClosed) })
 	s.closeIfDrained()
@@ -136,6 +136,12 @@ func (s *Sequencer) decided() {
 	handover.Next.Origin.Pause = s.Started.Sub(s.since)
 	s.handover, s.Segment, s.ledger.undecided = &handover, &handover.Next.Segment, false
 	s.host.announce(s.log, s.handover, true)
+}
+
+// Invite sends appends to the open segment's successor while that segment is still being
+// ended. They wait there, and share the begin's fsync.
+func (h *Host) Invite(log *virtuallog.Log, next *chain.Successor) {
+	h.announce(log, &chain.Handover{From: log.Chain.Open().ID, Next: *next}, false)
 }
 
 func (h *Host) announce(log *virtuallog.Log, handover *chain.Handover, committed bool) {

@@ -57,6 +57,8 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 	}{
 		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1},
 		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6},
+		// This log is not busy, so detection takes 100 ms and a tick, which is up to three units.
+		{"a failover", func(s *story, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

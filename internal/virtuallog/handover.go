@@ -6,8 +6,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// Hear takes note of a successor's begin. Appends go to the successor from when that is
-// sent, but readers and tail checks see nothing of the handover until it has committed.
+// Hear takes note of a handover. Appends go to the successor as soon as the open segment is being
+// ended, but readers and tail checks see nothing of the handover until its begin has committed.
 func (l *Log) Hear(h *chain.Handover, committed bool) {
 	switch {
 	case l.Deleted:
@@ -22,7 +22,7 @@ func (l *Log) Hear(h *chain.Handover, committed bool) {
 }
 
 // Target is the segment that appends should be sent to: the open one, or a
-// successor that has sent its begin, and is not known to have failed or been replaced.
+// successor that is taking over, and is not known to have failed or been replaced.
 func (l *Log) Target() *chain.Segment {
 	if l.heir != nil && l.heir.Attempt >= l.Chain.Attempts {
 		return l.heir

@@ -32,7 +32,7 @@ type Log struct {
 	mark     batch.Edge
 	advanced loop.Signal
 	poll     *loop.Task
-	// heir is a successor that has sent its begin, which is not known to have committed.
+	// heir is a successor that is taking over, and whose begin is not known to have committed.
 	heir *chain.Segment
 	// asking is the question whether the successor has taken over.
 	asking *loop.Task
