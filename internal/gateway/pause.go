@@ -30,9 +30,11 @@ func (p *pause) understatedIn(c *chain.Chain) bool {
 // notePause takes note of the answer to an append that was first sent at some time.
 func (o *outbox) notePause(sent, answered time.Time) {
 	open := o.log.Chain.Open()
-	// One that was sent long before or after the handover was held up by something else.
-	if sent.After(o.log.Opened) || sent.Sub(open.Origin.Time).Abs() > open.Origin.Pause+timeouts.Hold {
-		return
+	if sent.After(o.log.Opened) || o.log.Opened.Sub(sent) > open.Origin.Pause+timeouts.Hold {
+		return // It came after the handover, or had been held up by something else long before.
+	}
+	if o.log.Opened.Sub(open.Origin.Time) > open.Origin.Pause+timeouts.Silence {
+		return // This node was frozen or cut off. Its clients have gone elsewhere, and said there how long they waited.
 	}
 	if o.pause == nil || o.pause.segment.ID != open.ID {
 		o.pause = &pause{segment: open}
