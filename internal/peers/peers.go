@@ -100,6 +100,7 @@ type Peer struct {
 	// did while it was starting or idle, measured in long ticks, says little of it as a busy sequencer.
 	estimator, closeEstimator silence.Estimator
 	roundTrip                 time.Duration // of the last ping
+	observed                  time.Duration // for how long it has been watched closely, in all
 }
 
 // A Table is a node's opinion of every node, itself included.
@@ -299,6 +300,8 @@ func (p *Peer) pace() (every, timeout time.Duration) {
 	switch {
 	case p.Down:
 		return downEvery, timeout
+	case p.close() && p.observed < closeTrial:
+		return closeTick, timeout
 	case p.close():
 		return closeTick, min(timeout, p.closeEstimator.Timeout(max(minCloseTimeout, p.roundTrip+2*closeTick)))
 	}
@@ -309,7 +312,9 @@ func (t *Table) tick(length time.Duration) {
 	last := t.beat
 	t.beat = t.endpoint.Now().Truncate(idleEvery)
 	for _, p := range t.peers {
-		p.quiet += length
+		if p.quiet += length; p.close() {
+			p.observed += length
+		}
 		p.watched, p.watchedClosely = max(0, p.watched-length), max(0, p.watchedClosely-length)
 		if p.waiting {
 			p.silent += length

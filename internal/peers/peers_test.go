@@ -143,10 +143,23 @@ func TestAHiccupBeforeANodeWasBusyDoesNotSlowItsCloseWatch(t *testing.T) {
 		p.watch()
 		p.hiccup(70 * time.Millisecond)
 		p.Every(tick, func() { p.a.WatchClosely("b") })
-		p.Sleep(3 * tick)
+		p.Sleep(closeTrial + 3*tick)
 		p.Isolate("b")
 		if took := p.until(true); took > minCloseTimeout+2*closeTick {
 			t.Errorf("silence was noticed after %v", took)
+		}
+	})
+}
+
+func TestANodeThatIsLateFromTheStartOfACloseWatchRaisesNoAlarm(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(closeTrial / 2)
+		for range 5 {
+			p.hiccup(3 * minCloseTimeout)
+		}
+		if p.changes != 0 {
+			t.Errorf("the hiccups made %d changes", p.changes)
 		}
 	})
 }

@@ -16,4 +16,6 @@ const (
 	// A standby watches a busy sequencer closely. A false alarm costs that log about as much as the silence did.
 	closeTick       = 2 * time.Millisecond
 	minCloseTimeout = 8 * time.Millisecond
+	// A node on a starved machine could not keep to that. So it is first observed for a while, and earns its timeout with no alarm.
+	closeTrial = 500 * time.Millisecond
 )

@@ -112,7 +112,7 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 const (
 	busyPeriod  = 100 * time.Millisecond
 	busyBytes   = 400 << 10
-	busyEntries = 500
+	busyEntries = 2500
 )
 
 // A gauge is a commit point from which a log's progress is measured, and when that was seen.

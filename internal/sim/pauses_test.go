@@ -80,6 +80,7 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 
 func TestTheChainShowsThePauseThatAClientFelt(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *story) {
+		s.n5.node.skew = s.n2.node.skew
 		release := s.hold(messages("sequencer.submit", "n5", ""))
 		a := s.send(s.n5)
 		s.swapTo("", "n2")
@@ -91,12 +92,12 @@ func TestTheChainShowsThePauseThatAClientFelt(t *testing.T) {
 	})
 }
 
-// keepBusy appends 25,000 entries a second through a machine, until the story ends.
+// keepBusy appends 30,000 entries a second through a machine, until the story ends.
 func (s *story) keepBusy(m *machine) {
 	load := s.task.Go(func(t *loop.Task) {
 		for ; ; t.Sleep(2 * time.Millisecond) {
 			w := s.newWriter(true)
-			w.add(history.Batch{Entries: 50}, 0)
+			w.add(history.Batch{Entries: 60}, 0)
 			s.task.Go(func(t *loop.Task) {
 				for !w.flush(t, m, forever) {
 				}
@@ -104,7 +105,7 @@ func (s *story) keepBusy(m *machine) {
 		}
 	})
 	s.mending(load.Cancel)
-	s.wait(50 * time.Millisecond)
+	s.wait(700 * time.Millisecond)
 }
 
 // failsOverPromptly freezes the sequencer. Detection ends when the standby starts to seal.
@@ -118,7 +119,7 @@ func (s *story) failsOverPromptly() {
 	s.expect(sealed-lost < 10*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
 }
 
-func TestTheSequencerOfABusyLogIsMissedWithinTenMillisecondsFromItsFirstSegmentOn(t *testing.T) {
+func TestTheSequencerOfABusyLogIsMissedWithinTenMillisecondsFromItsFirstSecondOn(t *testing.T) {
 	tell(t, setting{nodes: 5, timed: true}, func(s *story) {
 		s.keepBusy(s.n2)
 		s.failsOverPromptly()
@@ -133,5 +134,21 @@ func TestASequencerThatOnlyItsStandbyMissesForAMomentKeepsTheLog(t *testing.T) {
 		release()
 		s.wait(20 * time.Millisecond)
 		s.expect(s.chain().Open().Number == 0, "the log has failed over")
+	})
+}
+
+func TestAppendsThatAFrozenGatewayKeptDoNotCountTowardsThePause(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.n4.node.skew = s.n2.node.skew
+		release := s.hold(messages("sequencer.submit", "n4", ""))
+		a := s.send(s.n4)
+		resume := s.pause(s.n4)
+		s.swapTo("", "n2")
+		s.wait(time.Second)
+		resume()
+		release()
+		s.awaitAnswer(a)
+		s.wait(time.Second)
+		s.expect(s.chain().Segment(1).Origin.Pause < time.Second/2, "the chain shows a pause of %v", s.chain().Segment(1).Origin.Pause)
 	})
 }
