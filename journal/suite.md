@@ -26,5 +26,5 @@ On two cores the whole of `.ci/run` passed in 56 minutes, shortly before `6732ec
 | Test | Cause | |
 |---|---|---|
 | `TestAGreedyNeighbourStopsNobody` | Its 2,000 stalled reads began one at a time, each after a tail check of 60 ms, which used up the reader's two minutes | They begin a hundred at a time, and the reader must also finish while they do |
-| `TestNoMemberIsPromotedBehindTheBackOfAWitness` | With five clusters on one core, 2 of 15 runs stopped a node before a dead voter had been removed. The node gave up after 4 s and said nothing | It waits 20 s, and warns if that is not enough |
+| `TestNoMemberIsPromotedBehindTheBackOfAWitness` | With five clusters on one core, 2 of 15 runs stopped a node before a dead voter had been removed. The node gave up after 4 s and said nothing | It waits 20 s, and warns if that is not enough. That did not cure the test at this load: 2 of 15 runs failed again, one after that warning and one with no learner added in a minute |
 | `TestHTTP` | Not reproduced in 24 runs, with seven clusters on two cores. With six on one core the metadata store stopped answering for up to a minute | Not fixed. Reads that time out are asked of every member, which may keep a starved store starved |
