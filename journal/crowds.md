@@ -42,4 +42,4 @@ These runs had 24 of the cores, for the nodes and the clients together.
   Keeping the writers in blocks took the encoding from 22 ms to between 14 and 17 (`BenchmarkCrowd`, with cold caches). Larger blocks did no better.
 
 On all 32 cores of a quiet machine 150,000/s is now carried, with a p99 of 31 to 57 ms and [little to spare](../docs/performance.md#the-targets).
-A p99 of 15 ms would need both gone: pooled buffers, so that collections are rare, and a checkpoint that is mostly made before the seal. Neither was built.
+A p99 of 15 ms would need both gone: pooled buffers, so that collections are rare, and a checkpoint that is mostly made before the seal. Neither was built. [The goroutines went later](parked-lines.md).
