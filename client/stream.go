@@ -47,16 +47,17 @@ type appendStream struct {
 	greeting []byte // for the first request
 
 	// Guarded by the writer's lock.
-	sending    bool
-	timeouts   int
-	patient    bool      // what the node was last told
-	delivering bool      // the receiver is in the caller's callbacks
-	beats      int       // the empty responses since the last answer
-	told       bool      // the standby will say if it takes over from this node
-	spent      bool      // the log takes nothing more from this identity
-	scouting   bool      // the sequencer's node is being tried
-	better     *conn     // where to go next, acquired
-	scouted    time.Time // when that answered
+	sending      bool
+	reconnecting bool // the last stream failed, and this one has had no answer yet
+	timeouts     int
+	patient      bool      // what the node was last told
+	delivering   bool      // the receiver is in the caller's callbacks
+	beats        int       // the empty responses since the last answer
+	told         bool      // the standby will say if it takes over from this node
+	spent        bool      // the log takes nothing more from this identity
+	scouting     bool      // the sequencer's node is being tried
+	better       *conn     // where to go next, acquired
+	scouted      time.Time // when that answered
 
 	// The receiver's own.
 	heard        bool
@@ -106,7 +107,7 @@ func (s *appendStream) run() (why error) {
 
 	w.mu.Lock()
 	s.timeouts = s.retry.timeouts
-	s.patient = w.queue.quiet
+	s.patient, s.reconnecting = w.queue.quiet, s.retry.failures > 0
 	s.watch()
 	w.mu.Unlock()
 	stream, err := api.NewLogClient(s.conn).AppendStream(call)
@@ -159,7 +160,13 @@ func (s *appendStream) watch() {
 	} else if s.patient {
 		first = api.FirstPatientHeartbeat
 	}
-	s.dog.start(api.NextHeartbeat(first, s.beats), s.timeouts)
+	owed := api.NextHeartbeat(first, s.beats)
+	// A quiet writer that has lost its connection has usually lost it together with thousands of others, and every node
+	// is slow while it accepts them all. If each hedged as well, there would be three times the connections to accept.
+	if s.patient && s.reconnecting {
+		owed = s.conn.nodes.silence
+	}
+	s.dog.start(owed, s.timeouts)
 }
 
 // send returns when nothing is ready, or for good at the first failure, whose cause the receiver learns.
@@ -226,7 +233,7 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	if len(s.answered) > 0 {
 		s.handOut()
 		s.retry.succeeded(&s.w.log.appendRetries)
-		s.timeouts, s.waitingSince = 0, time.Time{}
+		s.timeouts, s.waitingSince, s.reconnecting = 0, time.Time{}, false
 		if s.followSequencer(); err == nil && s.shouldMove() {
 			s.leaving = s.repeats == 0
 			return errMoving

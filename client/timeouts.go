@@ -20,6 +20,7 @@ import (
 //	a writer that the standby will tell  80 ms        120 ms
 //	another query                        80 ms        120 ms
 //	anything on a new connection         80 ms        120 ms
+//	a quiet writer that reconnects       1 s          the silence timeout
 //	the first response of a read         250 ms       290 ms
 //
 // A hedge leaves a node only for one that answers first (see hedge.go), so a wrong guess is cheap.

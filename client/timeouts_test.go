@@ -434,3 +434,16 @@ func TestAWriterThatIsQueuedStays(t *testing.T) {
 		takes(t, 20*time.Second, 20*time.Second+10*ms, func() { appendOne(t, log) })
 	})
 }
+
+func TestAQuietWriterThatReconnectsDoesNotHedgeAsWell(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		appendOne(t, log)
+		f.nodes[1].frozen.shut() // It is accepting thousands of others.
+		time.AfterFunc(500*ms, f.nodes[1].frozen.open)
+		f.nodes[0].stop()
+		appendOne(t, log)
+		if accepted := f.nodes[2].accepted.Load(); accepted != 0 {
+			t.Errorf("the third node has had %d connections", accepted)
+		}
+	})
+}

@@ -68,9 +68,19 @@ So a client that has been quiet sends records of 2 KiB, several to a system call
 - **The kernel.** To send one answer takes about 25 µs on loopback, and sockets are about half of the CPU at both ends. The load generator takes nearly as many cores as the nodes. It was itself late by 1.2 ms at p99 in the best run, whose p99 was 32.
 - **Collections.** A sequencer allocates about 400 MB a second, and marks for 20 ms about every 0.7 s. That alone is more than 1% of the time. Each parked line lets the heap grow by 32 KiB, as its stack used to. The buffers of the mesh and of batches are not pooled.
 - **TLS with 60,000 tokens is not carried on this machine.** The nodes took 19 cores, 15% of them to collect. Their heaps had 220 to 350 MiB live and little room beyond that under the memory limit. Handshakes were in the profile, so clients were reconnecting.
-- **A slow spell may feed itself.** In the contended runs latency stayed at seconds while the sequencer's loop was 46% busy. Beyond 60 ms each waiting request draws heartbeats, which cost as much as answers, and clients begin to hedge. That is a guess, and was not tested.
+- **A slow spell may feed itself.** In the contended runs latency stayed at seconds while the sequencer's loop was 46% busy. Beyond 60 ms each waiting request draws heartbeats, which cost as much as answers, and clients begin to hedge. For a mass reconnection the hedges were shown to do that (see below). Elsewhere it is a guess.
 - **A swap** has nothing in its pause that was seen to grow with the table: the replay took 0.1 ms. The pause is the drain, which is one commit under that load, and the begin. So a checkpoint that is written ahead, or as a delta, was not built.
 - **A light load** of 3,000 appends and 2,000 tail checks a second costs as much as it did. A third of that is Go's scheduler, and the connections are a small part. Nearly every append is a batch of its own, with three fsyncs, and every tail check a round.
+
+**Hedges had broken the mass reconnection.** 12,000 connections at 15,000/s were cut twice, on six cores of a busy machine, which takes 36,000 connections in all. One run each:
+
+| | Connections opened | All back after, at worst |
+|---|--:|--:|
+| Before clients hedged (`dbd0287`) | 37,353 | 1.6 s |
+| With hedges (`0aa7e8c`) | 117,437 | 9.3 s |
+| A quiet writer that is reconnecting does not hedge | 39,368 | 1.7 s |
+
+The price is paid at a second fault: a quiet writer that loses its connection and then meets a frozen node waits for its silence timeout, 1 to 1.5 s, where it waited 120 ms.
 
 Two pollers with gaps of 0.8 ms were tried in place of four with 0.4, and eight threads for each load process in place of four. The host's noise was far larger than any difference, so the pollers' number and gap are reasoned and not tuned.
 The named writers' run on `dbd0287` is one of those with two pollers.
