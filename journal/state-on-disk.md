@@ -2,12 +2,12 @@
 
 **The question:** what does a database that keeps its state on disk need from `replica`?
 **The answer:** batches, an opaque bookmark to save with each, and snapshots that refer to files. A snapshot shares unchanged pieces with the one before last.
-**The commits:** "replica: snapshots of files, incremental and due by size", "examples, raftfsm: a database on Pebble, and hashicorp/raft's FSM".
+**The commits:** "replica: snapshots of files, incremental and due by size", "examples, raftfsm: a database on Pebble, and hashicorp/raft's FSM", "replica: a large state can be fetched while the others go on".
 
 ## The problem
 
 A trial with SQLite found that every start overwrote an up-to-date file from the snapshot, or without a store applied everything twice. Each command was a transaction, and
-each snapshot a full copy, due after every GiB of commands however large the state was. Nothing below was measured at scale: the tests count pieces and commands.
+each snapshot a full copy, due after every GiB of commands however large the state was.
 
 ## A bookmark, not a position
 
@@ -47,3 +47,18 @@ Read again with 20 GB in mind, it had five faults. Each has a test in `replica/l
 - **`Status` and `ReadStale` waited for a restore,** which holds the lock, so a health check would hang for as long as the fetch took.
 
 The envelope's description left out when a correction is void, which a reader needs. I noticed while writing the reader in Python from the document alone.
+
+## Twenty gigabytes
+
+This is one run of `go test -run '^$' -bench Restart -gigabytes 20` in `examples/pebblekv`, on a quiet machine with 32 cores, whose one disk had the replica, the snapshots and the log. The state was 20 million rows of
+1,000 random bytes, written straight into Pebble and not through the log. Then 64 clients overwrote rows at random, 4,500 a second, while the log was swapped and the one replica was killed with SIGKILL, ten times.
+
+| | |
+|---|---|
+| From the start of the process to a linearizable read | 0.44 s at the median, from 0.34 to 1.21 s |
+| The most memory resident, through the restarts | 105 MiB |
+| The same, with a first snapshot and a restore | 178 MiB |
+| That snapshot, into a folder and under the load | 41 s |
+| A replica with no state, until its first read | 57 s |
+
+The page cache was warm, and is not counted in the memory. A restart after a reboot was not measured. Separately, three replicas with small states were killed 150 times under load and swaps (`-run Kills -kills 150`), and all their rows agreed.

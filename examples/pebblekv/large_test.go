@@ -26,7 +26,7 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-var gigabytes = flag.Float64("gigabytes", 1, "the size of the state in BenchmarkRestart, which needs over twice that of free disk")
+var gigabytes = flag.Float64("gigabytes", 1, "the size of the state in BenchmarkRestart, which needs about three times that of free disk")
 
 const valueBytes = 1000
 
