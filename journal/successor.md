@@ -56,6 +56,12 @@ A review then compared the code with the model, and found four faults in what th
 - A reader of that successor likewise went on at its old offset in the replacement, and its node panicked. It now finds its place again, and is told of the gap.
 - A node that clears its folder of unnamed copies took a successor's copy for one, and deleted acknowledged entries of a handover that was not yet recorded.
 
+A second review found two faults in the standby's invitation, which sends appends to the successor while the open segment may still go on. The model has no gateways, and the sweep had found neither.
+
+- A standby whose seal failed kept the invited appends. The gateway had them answered by the open segment, and they landed again at the next real takeover if the log had forgotten their tokens by then.
+  A successor now holds appends only while a takeover is under way.
+- A gateway that lost the standby went back to the open segment, and passed on its `REFUSED` for an append that the successor then landed. Such a refusal is now `UNKNOWN`.
+
 On [separate machines](promises-on-separate-machines.md), 3 of 11 calm rolls failed once and paused for 33 to 43 ms. A standby whose successor had been closed prepared another at once, and so raced the handover that had closed it.
 It now waits as long as it would for any other node's successor. A story reproduces the race; the rolls have not been measured again.
 

@@ -61,7 +61,15 @@ type request struct {
 	done     func([]writers.Answer, error)
 	// answers wait here until the requests before this one have theirs.
 	answers []writers.Answer
+	// latest is the highest Attempt of the segments that it has been sent to.
+	latest uint64
+	// inDoubt is set if its answers have a refusal that a later segment may overrule.
+	inDoubt bool
 }
+
+// A standby invites appends before it has ended the open segment. If the gateway then loses the standby, it
+// goes back to that segment, whose refusal says nothing of the copy that the successor holds and may yet land.
+var errHeldBySuccessor = api.Errorf(api.Error_UNKNOWN, "the append was turned down during a takeover, and the next sequencer may yet take it")
 
 func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	return outbox{
@@ -147,7 +155,7 @@ func (o *outbox) send() {
 	from, bytes := o.sent, 0
 	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.StepBytes); o.sent++ {
 		r := o.queue[o.sent]
-		r.attempts++
+		r.attempts, r.latest = r.attempts+1, max(r.latest, o.target.Attempt)
 		records, bytes = append(records, r.records...), bytes+r.bytes
 	}
 	o.window.Sent(o.endpoint.Now(), bytes)
@@ -159,9 +167,9 @@ func (o *outbox) send() {
 		switch current := stream == o.step.Stream; {
 		case err == nil && current:
 			o.window.Answered(o.endpoint.Now())
-			o.deliver(requests, answers)
+			o.deliver(to, requests, answers)
 		case err == nil && !slices.ContainsFunc(answers, writers.Answer.Failed):
-			o.deliver(requests, answers) // A refusal would say nothing of the attempt on the current stream.
+			o.deliver(to, requests, answers) // A refusal would say nothing of the attempt on the current stream.
 		case !current:
 		case to.ID != o.target.ID: // The stream was not passed on after all.
 			o.restart()
@@ -185,10 +193,11 @@ func (o *outbox) retry(err error) {
 }
 
 // deliver takes the answers to a submission, and hands out those that have no unanswered append before them.
-func (o *outbox) deliver(requests []*request, answers []writers.Answer) {
+func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []writers.Answer) {
 	for _, r := range requests {
 		if r.answers == nil {
 			r.answers = answers[:len(r.records)]
+			r.inDoubt = from.Attempt < r.latest && slices.ContainsFunc(r.answers, writers.Answer.Temporary)
 		}
 		answers = answers[len(r.records):]
 	}
@@ -207,8 +216,13 @@ func (o *outbox) deliver(requests []*request, answers []writers.Answer) {
 		o.progress = now
 		o.log.Progress()
 		o.notePause(r.arrived.Add(-r.waited), now)
-		o.countAppends(r, r.answers, now)
-		r.done(r.answers, nil)
+		if r.inDoubt {
+			o.countAppends(r, nil, now)
+			r.done(nil, errHeldBySuccessor)
+		} else {
+			o.countAppends(r, r.answers, now)
+			r.done(r.answers, nil)
+		}
 	}
 	o.sendSoon()
 }

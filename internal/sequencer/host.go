@@ -159,7 +159,17 @@ func (s *Sequencer) retire() {
 	}
 }
 
-var errNotHere = errors.New("this process does not sequence that segment")
+var (
+	errNotHere    = errors.New("this process does not sequence that segment")
+	errNoTakeover = errors.New("the successor is not taking over")
+)
+
+// idleSuccessor reports whether the role has a successor that no takeover is about to begin. Such a one
+// holds no appends, even invited ones. They would land when it next took over, perhaps hours after
+// the open segment had answered them, and when the log had forgotten their tokens.
+func (r *role) idleSuccessor() bool {
+	return r.takeovers == 0 && r.successor != nil && r.successor.Waiting()
+}
 
 func (h *Host) find(a *address) (*Sequencer, error) {
 	if r := h.roles[h.logs.Get(a.Log)]; r != nil {
@@ -178,8 +188,14 @@ func (h *Host) findInbox(a *address) (*Sequencer, error) {
 		a = &address{a.Log, s.Segment.ID}
 	}
 	s, err := h.find(a)
-	if err == nil && s.heir != nil {
-		return s.heir, nil
+	if err != nil {
+		return nil, err
 	}
-	return s, err
+	if s.heir != nil {
+		s = s.heir
+	}
+	if r := h.roles[s.log]; s == r.successor && r.idleSuccessor() {
+		return nil, errNoTakeover
+	}
+	return s, nil
 }

@@ -151,7 +151,10 @@ func (h *Host) Keep(log *virtuallog.Log) (release func()) {
 	r.takeovers++
 	h.arrange(log)
 	return func() {
-		r.takeovers--
+		if r.takeovers--; r.idleSuccessor() {
+			r.successor.abandon(func(*submission) bool { return true }, errNoTakeover)
+			clear(r.successor.streams)
+		}
 		h.arrange(log)
 	}
 }

@@ -136,6 +136,9 @@ func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batc
 		})
 		select {
 		case r := <-done:
+			if r.err == nil && attempt > 0 && r.answers[0].Code == api.Error_REFUSED {
+				r.err = r.answers[0].Err()
+			}
 			if worthWaiting(ctx, r.err) {
 				continue
 			} else if e := api.AsError(r.err); attempt > 0 && e.GetCode() == api.Error_REFUSED {

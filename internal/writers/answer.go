@@ -50,3 +50,8 @@ func (a Answer) Err() *api.Error {
 
 // Failed reports whether the answer is anything but a position.
 func (a Answer) Failed() bool { return a.Code != api.Error_CODE_UNSPECIFIED }
+
+// Temporary reports whether the append was turned down for now, so that the same record may land later.
+func (a Answer) Temporary() bool {
+	return a.Code == api.Error_REFUSED || a.Code == api.Error_OUT_OF_SEQUENCE || a.Code == api.Error_INVALID
+}

@@ -60,6 +60,20 @@ var bugs = []bug{
 		{"internal/batch/span.go", "first - (first-a.BatchStart)%Position(a.BatchSize)", "first"},
 	}},
 
+	// Appends that are sent to a successor before its begin.
+	{"refusal-from-the-old-stream", "", []edit{
+		{"internal/gateway/outbox.go", "case err == nil && !slices.ContainsFunc(answers, writers.Answer.Failed):", "case err == nil:"},
+	}},
+	{"refusal-of-what-a-successor-holds", "", []edit{
+		{"internal/gateway/outbox.go", "from.Attempt < r.latest", "false"},
+	}},
+	{"failed-takeover-keeps-its-appends", "", []edit{
+		{"internal/sequencer/standby.go", "r.takeovers--; r.idleSuccessor()", "r.takeovers--; false"},
+	}},
+	{"idle-successor-takes-appends", "", []edit{
+		{"internal/sequencer/host.go", "s == r.successor && r.idleSuccessor()", "s == r.successor && false"},
+	}},
+
 	// Relays.
 	{"relay-answers-for-the-chain", "", []edit{
 		{"loglet/quorum/append.go", "timeouts.Write, a.onAnswer(chain[0], b))", "timeouts.Write, func(r *openReply, err error) { for _, s := range chain { a.onAnswer(s, b)(r, err) } })"},
