@@ -23,7 +23,7 @@ reply to the appender's own call, which a relay only delivers (`rpc.Forward`). A
 | After a seal, a deletion or a restart | Answers that it is sealed |
 
 The model already lets writes be lost, late and repeated, so it needed no change. Half of the simulator's seeds relay every batch and deliver them out of order, and a fault
-cuts only the relays' links. There are four planted bugs. The conformance suite runs both ways, with three replicas and with five.
+cuts only the relays' links. There are four planted bugs: a hundred seeds caught two, and the other two needed scenarios of their own. The conformance suite runs both ways, with three replicas and with five.
 
 ## Options
 
@@ -36,6 +36,17 @@ cuts only the relays' links. There are four planted bugs. The conformance suite 
 
 Several connections are also how the buffers grow with the round trip. Linux caps a send buffer at 4 MiB, and a process without privileges that asks for more gets less, since that ends the autotuning.
 Acknowledgements and pings have a connection of their own, as before.
+
+## A frozen relay
+
+On one quiet machine at 150,000/s with 12 readers (`benchmarks follower-frozen`), three runs of five freezes each, by turns. The benchmark does not choose between the relay and the last replica.
+
+| Worst latency of a freeze, in ms | Median of each run | Worst of each run | Calm, median |
+|---|---|---|---|
+| `7b2e298` | 11.9, 5.9, 5.5 | 35, 8.0, 8.0 | 14.8, 5.2, 5.3 |
+| `cbd2f5a` | 10.5, 10.0, 7.7 | 13.7, 10.4, 11.5 | 6.3, 5.4, 6.1 |
+
+So a freeze stays within 15 ms, but now costs 2 to 5 ms over calm, where in a star it cost almost nothing. That is the bypass's timeout.
 
 ## What failed
 
@@ -70,10 +81,10 @@ The bare relay dealt chains over six replicas, in the same minutes. Figures are 
 The rows are in order of time, over 15 minutes. In the first two rows and in half of the third, a replica's own limit was raised to 40 MiB too.
 `striped`, with two stripes, gave 303 and 347 beside the first row, so it is no help where the sequencer's link is the limit.
 
-**The aim was 90% of the bare relay, and that was met only in the good runs.** The first two rows reached 89 to 96% of the mean of the bare runs on either side. The last reached 34 to 84%, and 51 to 63% with a machine down. What stood in the way:
+**The aim was 90% of the bare relay, and that was met only in the good runs.** The first two rows reached 89 to 96% of the mean of the bare runs on either side, and the third 57 to 95%. The last reached 34 to 84%, and 51 to 63% with a machine down. What stood in the way:
 
 1. **The window.** A commit takes 30 to 50 ms on a loaded link, so 12 MiB allowed 240 to 400 MB/s. A window of 32 MiB gave a quarter more in three pairs of three.
-   But at 200 MB/s it outlasts the 100 ms for which a roll drains. So the window now opens beyond 12 MiB only to what was answered in the last 100 ms.
+   But at 200 MB/s it outlasts the 100 ms for which a roll drains. So the window now opens beyond 12 MiB only to what was answered in the last 100 ms. That form has not been run on separate machines.
 2. **A saturated sequencer is taken for a weak one.** Two seconds into every run the log moved to the next machine, so its figure is not of the machine that the bare relay used.
    In the runs at 187 and 215 the chain was intact (2.1 to 2.2 crossings) and that machine carried no more.
 3. **A replica that is a little slower than the sequencer drops out**, where the bare relay slows down for it. In the runs at 180 to 198 in the third row that happened about once a second,
