@@ -1257,6 +1257,8 @@ type TailResponse struct {
 	// How long the log remembers an idle writer. One that has been idle for half of
 	// this takes a new birth before it sends more, so that it is never told EXPIRED.
 	DedupWindowMs uint64 `protobuf:"varint,7,opt,name=dedup_window_ms,json=dedupWindowMs,proto3" json:"dedup_window_ms,omitempty"`
+	// A log keeps its ID when the metadata is restored, but its cluster gets a new one.
+	ClusterId     string `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1338,6 +1340,13 @@ func (x *TailResponse) GetDedupWindowMs() uint64 {
 		return x.DedupWindowMs
 	}
 	return 0
+}
+
+func (x *TailResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type ResetFenceRequest struct {
@@ -2021,7 +2030,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\xcc\x01\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\xeb\x01\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
@@ -2032,7 +2041,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05birth\x18\x05 \x01(\x04R\x05birth\x12\x15\n" +
 	"\x06log_id\x18\x06 \x01(\x04R\x05logId\x12&\n" +
-	"\x0fdedup_window_ms\x18\a \x01(\x04R\rdedupWindowMs\"r\n" +
+	"\x0fdedup_window_ms\x18\a \x01(\x04R\rdedupWindowMs\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\b \x01(\tR\tclusterId\"r\n" +
 	"\x11ResetFenceRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1e\n" +
 	"\n" +

@@ -26,5 +26,8 @@ The record is never deleted, since a backup may outlive the log. The command ref
 Reading the record and deleting an object are two requests, so a deletion that is under way finishes after a takeover. It removes what the old cluster had already condemned.
 If the record has been lost, and a rehearsal touches the log before the live cluster's next scrub does, the rehearsal becomes the owner.
 
-A database's store of snapshots has no owner. It names the log, which a restore keeps, so a rehearsal's replicas must be given a copy of it. The same record would not do there as it is:
-after a real restore the replicas need the store at once, to cross a gap, and they do not know their cluster's ID.
+## A database's snapshots
+
+A snapshot names its log, which a restore keeps, so a rehearsal that was given the live store replaced the live snapshots. An owner record would not do there: after a real restore the replicas must write to
+the store at once, to cross a gap. So each snapshot names its cluster instead. A replica may restore from any, its own cluster's first, and deletes, trims behind and builds on only those of its own.
+The price is that the old cluster's two snapshots stay until an operator deletes them, and that no files are collected until then.

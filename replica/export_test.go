@@ -6,3 +6,10 @@ func (r *Replica[R]) Supporters() int {
 	defer r.mu.RUnlock()
 	return r.Checks[len(r.Checks)-1].For
 }
+
+// PretendRestored makes the replica take its log for one whose cluster has been restored from a backup.
+func (r *Replica[R]) PretendRestored() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cluster++
+}

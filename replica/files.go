@@ -139,8 +139,9 @@ type hashedFiles struct {
 	files map[string]hashedFile
 }
 
-func (r *Replica[R]) findReusable(ctx context.Context, u *upload) (err error) {
-	if u.before, err = r.snapshots(ctx); err != nil || len(u.before) < kept {
+func (r *Replica[R]) findReusable(ctx context.Context, u *upload) error {
+	held, err := r.survey(ctx)
+	if u.before = held.own; err != nil || len(u.before) < kept {
 		return err
 	}
 	replaced, err := r.piecesOf(ctx, u.before[kept-1])
@@ -186,8 +187,8 @@ func (r *Replica[R]) stillWhole(ctx context.Context, u *upload) error {
 	if len(u.reusable) == 0 {
 		return nil
 	}
-	now, err := r.snapshots(ctx)
-	if err == nil && !slices.Equal(now[:min(kept, len(now))], u.before[:kept]) {
+	held, err := r.survey(ctx)
+	if now := held.own; err == nil && !slices.Equal(now[:min(kept, len(now))], u.before[:kept]) {
 		return errors.New("another replica has written one meanwhile")
 	}
 	return err

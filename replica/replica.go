@@ -24,6 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
@@ -89,8 +91,9 @@ type Replica[R any] struct {
 	progress         progress
 	trust            atomic.Pointer[trust]
 	// born is the log's tail when the replica started.
-	born  uint64
-	logID uint64
+	born    uint64
+	logID   uint64
+	cluster uint64 // as in a snapshot's header
 	// saved is the position of the newest snapshot that the replica knows its store to
 	// have, or that it is writing.
 	saved atomic.Uint64
@@ -178,6 +181,7 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 
 func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) error {
 	r.born, r.logID, r.LogID = bounds.Tail, bounds.LogId, bounds.LogId
+	r.cluster = xxhash.Sum64String(bounds.ClusterId)
 	r.catchingUp.Add(1)
 	defer r.catchingUp.Add(-1)
 	if r.config.Snapshots != nil {

@@ -32,6 +32,7 @@ const patience = time.Minute
 type tally struct {
 	count              uint64
 	onApply, onWriting func()
+	restored           uint64 // the count in the last snapshot that it was given
 	// refuse, if set, fails the commands for which it returns an error.
 	refuse func(command string) error
 	// version is the digest's, and scales its sum.
@@ -74,7 +75,9 @@ func (m *tally) Snapshot() (replica.Image, error) {
 }
 
 func (m *tally) Restore(s *replica.Source) error {
-	return binary.Read(s, binary.LittleEndian, &m.count)
+	err := binary.Read(s, binary.LittleEndian, &m.count)
+	m.restored = m.count
+	return err
 }
 
 func (m *tally) Reset() error {

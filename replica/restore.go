@@ -51,9 +51,13 @@ const storeTimeout = 5 * time.Second
 
 // guardSnapshots sets the cursor behind the store's snapshots and this replica.
 func (r *Replica[R]) guardSnapshots(ctx context.Context) error {
-	positions, err := r.snapshots(ctx)
+	held, err := r.survey(ctx)
 	if err != nil {
 		return err
+	}
+	positions := held.own
+	if len(positions) == 0 {
+		positions = held.foreign
 	}
 	if len(positions) > 0 {
 		r.saved.Store(positions[0])
@@ -104,10 +108,11 @@ func (r *Replica[R]) restoreOrReset(ctx context.Context, least uint64) error {
 
 // restore restores the newest snapshot that it can, of those at or after least that fit the plan.
 func (r *Replica[R]) restore(ctx context.Context, least uint64) error {
-	positions, err := r.snapshots(ctx)
+	held, err := r.survey(ctx)
 	if err != nil {
 		return err
 	}
+	positions := slices.Concat(held.own, held.foreign)
 	err = fmt.Errorf("%w, %d: give this replica the snapshots that the log was trimmed behind", ErrNoSnapshot, least)
 	for _, position := range positions {
 		if position < least || !r.Plan.fits(position) {
@@ -119,11 +124,11 @@ func (r *Replica[R]) restore(ctx context.Context, least uint64) error {
 			return nil
 		}
 		if errors.Is(err, blob.ErrNotFound) {
-			if now, _ := r.snapshots(ctx); !slices.Equal(now, positions) { // Newer ones have replaced it.
+			if now, _ := r.snapshots(ctx); !slices.Contains(now, position) { // Newer ones have replaced it.
 				return r.restore(ctx, least)
 			}
 		}
-		if err = fmt.Errorf("restore %s: %w", name, err); errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) {
+		if err = fmt.Errorf("restore %s: %w", name, err); errors.Is(err, ErrWrongSnapshot) && !errors.Is(err, errWrongDigest) && !slices.Contains(held.foreign, position) {
 			break
 		}
 		r.config.Logger.Warn("cannot use a snapshot", "error", err)

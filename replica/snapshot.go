@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -21,14 +22,16 @@ var errNotMyTurn = errors.New("another replica is taking the snapshot")
 // beyond the ReportInterval that it may have to wait in any case.
 const confirmTimeout = 10 * time.Second
 
-const snapshotFormat = 4
+const snapshotFormat = 5
 
 // A snapshot is a header, the list of its files in JSON, and then the state machine's
 // bytes, all in frames.
 type header struct {
 	Format uint64
-	Point  point
-	Digest Digest
+	// Cluster is a hash of the ID of the cluster whose log it is of. See [holdings].
+	Cluster uint64
+	Point   point
+	Digest  Digest
 	// ListBytes is the length of the list.
 	ListBytes uint64
 }
@@ -43,7 +46,7 @@ type capture struct {
 // capture needs the lock held for writing.
 func (r *Replica[R]) capture() capture {
 	image, err := r.machine.Snapshot()
-	return capture{header{Format: snapshotFormat, Point: r.point, Digest: r.digest}, image, err}
+	return capture{header{Format: snapshotFormat, Cluster: r.cluster, Point: r.point, Digest: r.digest}, image, err}
 }
 
 // An attempt is filled in when the replica comes to its own claim, and that has won.
@@ -176,8 +179,10 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 	if c.err != nil {
 		return c.err
 	}
-	if _, err := r.ownSnapshots(ctx); err != nil {
+	if held, err := r.ownSnapshots(ctx); err != nil {
 		return err
+	} else if slices.Contains(held.foreign, c.Point.Position) {
+		return fmt.Errorf("another cluster has a snapshot at position %d in the same store", c.Point.Position)
 	}
 	began := time.Now()
 	u, err := r.upload(ctx, c.image.Dir, c.Point.Position)

@@ -279,6 +279,41 @@ func TestTwoDatabasesThatAreGivenOneStoreLoseNothing(t *testing.T) {
 	require.Zero(t, second.trimAll())
 }
 
+func TestARehearsalThatIsGivenTheLiveStoreLeavesItsSnapshotsAlone(t *testing.T) {
+	t.Parallel()
+	store := blob.Folder(t.TempDir())
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, SingleReplica: true})
+	names := func() (names []string) {
+		objects, err := store.List(db.ctx, "snapshot-")
+		require.NoError(t, err)
+		for _, object := range objects {
+			names = append(names, object.Name)
+		}
+		return names
+	}
+	live := db.start(new(tally))
+	for range 2 {
+		live.add(3)
+		live.snapshot()
+	}
+	live.Close()
+	before := names()
+
+	rehearsal := db.start(new(tally))
+	rehearsal.PretendRestored()
+	for range 4 {
+		rehearsal.add(3)
+		rehearsal.snapshot()
+	}
+	rehearsal.Close()
+	require.Len(t, names(), 4, "each cluster keeps two")
+	require.Equal(t, before, names()[:2])
+
+	machine := new(tally)
+	require.Equal(t, 18, db.start(machine).count())
+	require.EqualValues(t, 6, machine.restored, "the live database did not start from its own snapshot")
+}
+
 func TestSnapshotOfAnotherLogIsRefusedWhereTheLogIsTrimmedToIt(t *testing.T) {
 	t.Parallel()
 	cluster, config := switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Folder(t.TempDir()), SingleReplica: true}

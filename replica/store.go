@@ -22,10 +22,11 @@ const (
 
 // release lets go of the snapshots, and of the log, before the oldest snapshot kept.
 func (r *Replica[R]) release(ctx context.Context) error {
-	positions, err := r.ownSnapshots(ctx)
+	held, err := r.ownSnapshots(ctx)
 	if err != nil {
 		return err
 	}
+	positions := held.own
 	oldest := oldestKept(positions)
 	if err := r.setCursor(ctx, oldest); err != nil {
 		return err
@@ -38,6 +39,11 @@ func (r *Replica[R]) release(ctx context.Context) error {
 	}
 	for _, position := range positions[kept:] {
 		err = errors.Join(err, r.config.Snapshots.Delete(ctx, fmt.Sprintf(snapshotName, position)))
+	}
+	if len(held.foreign) > 0 { // Their cluster may be in the middle of writing another.
+		r.config.Logger.Warn("the store has snapshots of another cluster, so no files are deleted from it; if that cluster is gone, delete its snapshots",
+			"positions", held.foreign)
+		return err
 	}
 	return errors.Join(err, r.collect(ctx, positions[:kept]))
 }
@@ -58,27 +64,52 @@ func oldestKept(positions []uint64) uint64 {
 	return positions[min(len(positions), kept)-1]
 }
 
-// ownSnapshots is snapshots for a replica that is about to change the store, or to trim.
+// holdings are the positions of a store's snapshots, newest first.
 //
-// Two databases that are given one empty store both start. Each would then delete the
-// other's snapshots, and trim its log behind snapshots that it cannot restore. So a
-// store that has any snapshot of another log is left alone.
-func (r *Replica[R]) ownSnapshots(ctx context.Context) ([]uint64, error) {
+// A restore of the metadata keeps a log's ID, so the restored database starts from the snapshots of the
+// cluster before. But the restore may be a rehearsal, beside a live cluster that needs them. So a replica
+// deletes, trims behind and builds on only its own cluster's snapshots, and restores from those first.
+type holdings struct {
+	own, foreign []uint64
+	// stranger is the name of a snapshot of another log, if there is one.
+	stranger string
+}
+
+func (r *Replica[R]) survey(ctx context.Context) (held holdings, _ error) {
 	positions, err := r.snapshots(ctx)
 	for _, position := range positions {
 		name := fmt.Sprintf(snapshotName, position)
 		h, source, err := r.open(ctx, name)
 		switch {
 		case errors.Is(err, errDamaged), errors.Is(err, blob.ErrNotFound), errors.Is(err, ErrWrongSnapshot):
-			continue // No database can restore it.
+			held.own = append(held.own, position) // No database can restore it.
+			continue
 		case err != nil:
-			return nil, fmt.Errorf("look at %s: %w", name, err)
+			return held, fmt.Errorf("look at %s: %w", name, err)
 		}
 		if source.body.Close(); h.Point.LogID != r.logID {
-			return nil, fmt.Errorf("%w: %s comes from another log: give each database a store of its own", ErrWrongSnapshot, name)
+			held.stranger = name
+		}
+		if h.Cluster == r.cluster {
+			held.own = append(held.own, position)
+		} else {
+			held.foreign = append(held.foreign, position)
 		}
 	}
-	return positions, err
+	return held, err
+}
+
+// ownSnapshots is survey for a replica that is about to change the store, or to trim.
+//
+// Two databases that are given one empty store both start. Each would then delete the
+// other's snapshots, and trim its log behind snapshots that it cannot restore. So a
+// store that has any snapshot of another log is left alone.
+func (r *Replica[R]) ownSnapshots(ctx context.Context) (holdings, error) {
+	held, err := r.survey(ctx)
+	if err == nil && held.stranger != "" {
+		err = fmt.Errorf("%w: %s comes from another log: give each database a store of its own", ErrWrongSnapshot, held.stranger)
+	}
+	return held, err
 }
 
 // snapshots lists the positions of the snapshots, newest first.

@@ -174,7 +174,7 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 			trim := min(log.Chain.Trim, tail.Mark.Position)
 			return &api.TailResponse{
 				Tail: uint64(tail.Mark.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
-				Birth: tail.Birth, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()),
+				Birth: tail.Birth, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
 			}, nil
 		}
 	})

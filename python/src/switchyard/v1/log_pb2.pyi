@@ -623,6 +623,7 @@ class TailResponse(_message.Message):
     BIRTH_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
     DEDUP_WINDOW_MS_FIELD_NUMBER: _builtins.int
+    CLUSTER_ID_FIELD_NUMBER: _builtins.int
     tail: _builtins.int
     trim_point: _builtins.int
     """The first readable position, as far as this node has heard."""
@@ -637,6 +638,8 @@ class TailResponse(_message.Message):
     """How long the log remembers an idle writer. One that has been idle for half of
     this takes a new birth before it sends more, so that it is never told EXPIRED.
     """
+    cluster_id: _builtins.str
+    """A log keeps its ID when the metadata is restored, but its cluster gets a new one."""
     def __init__(
         self,
         *,
@@ -647,10 +650,11 @@ class TailResponse(_message.Message):
         birth: _builtins.int = ...,
         log_id: _builtins.int = ...,
         dedup_window_ms: _builtins.int = ...,
+        cluster_id: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["birth", b"birth", "dedup_window_ms", b"dedup_window_ms", "fence", b"fence", "generation", b"generation", "log_id", b"log_id", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["birth", b"birth", "cluster_id", b"cluster_id", "dedup_window_ms", b"dedup_window_ms", "fence", b"fence", "generation", b"generation", "log_id", b"log_id", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
