@@ -1616,7 +1616,7 @@ type MoveSegmentsRequest struct {
 	Mirror string `protobuf:"bytes,5,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// Only segments that lie wholly before this position move. By default, the tail.
 	Before *uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
-	// Migrating a log that has one replica needs this, and so does archiving without a mirror. See Error.UNCONFIRMED.
+	// Migrating a log that has one replica needs this, and so does archiving that drops a mirror. See Error.UNCONFIRMED.
 	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2058,7 +2058,7 @@ type SetPolicyRequest struct {
 	Policy *Policy                `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// See Log.Identify.
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// A policy whose limits the log is already beyond needs this, and so does a new archive without a mirror. See Error.UNCONFIRMED.
+	// A policy whose limits the log is already beyond needs this, and so does one that drops its archive's mirror. See Error.UNCONFIRMED.
 	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -57,16 +57,14 @@ func TestASlipSaysWhatWouldBeLostAndChangesNothing(t *testing.T) {
 	require.Empty(t, must(c.client.ListLogs(bounded(t)))(t))
 }
 
-func TestArchivingWithoutAMirrorNeedsAConfirmation(t *testing.T) {
+func TestDroppingAnArchivesMirrorNeedsAConfirmation(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
 	cmd, first, mirror, second := c.command(t), blobtest.Folder(t), blobtest.Folder(t), blobtest.Folder(t)
 	log := c.createLog(t, "orders", on())
 	want := grow(t, log, nil, on())
 
-	require.Regexp(t, "will hold the only copy.*--yes", cmd.fails("archive", "orders", "--to", first))
-	require.Regexp(t, "will hold the only copy.*--yes", cmd.fails("log", "policy", "orders", "--archive-to", first))
-	require.Empty(t, objects(t, first))
+	require.Contains(t, cmd.finishes("archive", "orders", "--to", first), "holds the only copy")
 	cmd.finishes("archive", "orders", "--to", first, "--mirror", mirror)
 	cmd.ok("log", "policy", "orders", "--archive-to", first, "--archive-mirror", mirror)
 

@@ -40,18 +40,18 @@ disks that held them. Readers do not notice. To archive by age, see 'log policy'
 Every node must be able to reach the URL: a folder has to be shared, and nodes take
 credentials for S3 from where the AWS SDK looks for them.
 
-Without --mirror the archive holds the only copy, which needs --yes. With it, a read
+Without --mirror the archive holds the only copy. With it, a read
 takes either copy, and damage to one is repaired from the other. Segments that are
 archived already are copied again, so this also adds a mirror to them, or replaces one.`,
-		Example: `  switchyard archive orders --before 1000000 --to s3://bucket/orders --yes
-  switchyard archive orders --to 's3://bucket/orders?endpoint=http://minio:9000' --yes
+		Example: `  switchyard archive orders --before 1000000 --to s3://bucket/orders
+  switchyard archive orders --to 's3://bucket/orders?endpoint=http://minio:9000'
   switchyard archive orders --to file:///mnt/shared/archive --mirror s3://bucket/orders`,
 		Args: takes("LOG"),
 	}
 	to := cmd.Flags().String("to", "", "the s3:// or file:// `URL` of the archive")
 	mirror := cmd.Flags().String("mirror", "", "a second `URL`, for another copy")
 	before := cmd.Flags().Uint64("before", 0, "the first `position` that must stay (default the tail)")
-	confirm := addConfirmation(cmd, "without --mirror, accept that the archive holds the only copy")
+	confirm := addConfirmation(cmd, "without --mirror, accept that segments which have a mirror lose it")
 	runMove(cmd, func(ctx context.Context, log *client.Log) (_ string, err error) {
 		if !cmd.Flags().Changed("before") {
 			if *before, err = log.Tail(ctx); err != nil {
@@ -62,6 +62,9 @@ archived already are copied again, so this also adds a mirror to them, or replac
 		done := fmt.Sprintf("%s is archived before %d", log.Name(), end)
 		if end < *before {
 			done += ", where the last whole segment ends"
+		}
+		if *mirror == "" {
+			done += "; the archive holds the only copy, and --mirror would keep a second"
 		}
 		return done, explainUnconfirmed(err)
 	})

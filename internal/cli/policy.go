@@ -65,7 +65,7 @@ has held back meanwhile.`,
 	mirror := cmd.Flags().String("archive-mirror", "", "a second `URL`, for another copy of what is archived from now on; empty for none")
 	given("archive-mirror", func(p *api.Policy) { p.ArchiveMirror = *mirror })
 
-	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits, or an archive without a mirror")
+	confirm := addConfirmation(cmd, "accept the trimming of entries that are already beyond the new limits, or an archive that loses its mirror")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {

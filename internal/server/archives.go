@@ -13,7 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// warnOfArchive fails if a destination would hold the only copy of a log's segments.
+// warnOfArchive fails if a destination would leave segments that have a mirror with one copy.
 func (s *Server) warnOfArchive(t *loop.Task, name string, to chain.Destination) error {
 	if to.Protocol != api.ArchiveProtocol || to.Mirror != "" {
 		return nil
@@ -31,7 +31,10 @@ func (s *Server) warnOfArchive(t *loop.Task, name string, to chain.Destination) 
 			return unconfirmed("%s; segments that move there from %s also lose their mirror in %s", risk, p.Location, p.Mirror)
 		}
 	}
-	return unconfirmed("%s", risk)
+	if old := log.Chain.Policy.Archive; old.Mirror != "" {
+		return unconfirmed("%s; its policy has had a mirror in %s", risk, old.Mirror)
+	}
+	return nil
 }
 
 // warnOfArchivePolicy is warnOfArchive for a policy, which is not asked about a destination that it has already.

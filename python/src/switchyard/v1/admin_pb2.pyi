@@ -798,7 +798,7 @@ class MoveSegmentsRequest(_message.Message):
     before: _builtins.int
     """Only segments that lie wholly before this position move. By default, the tail."""
     confirmed: _builtins.bool
-    """Migrating a log that has one replica needs this, and so does archiving without a mirror. See Error.UNCONFIRMED."""
+    """Migrating a log that has one replica needs this, and so does archiving that drops a mirror. See Error.UNCONFIRMED."""
     def __init__(
         self,
         *,
@@ -985,7 +985,7 @@ class SetPolicyRequest(_message.Message):
     log_id: _builtins.int
     """See Log.Identify."""
     confirmed: _builtins.bool
-    """A policy whose limits the log is already beyond needs this, and so does a new archive without a mirror. See Error.UNCONFIRMED."""
+    """A policy whose limits the log is already beyond needs this, and so does one that drops its archive's mirror. See Error.UNCONFIRMED."""
     @_builtins.property
     def policy(self) -> Global___Policy: ...
     def __init__(
