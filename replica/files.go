@@ -140,7 +140,7 @@ type hashedFiles struct {
 }
 
 func (r *Replica[R]) findReusable(ctx context.Context, u *upload) error {
-	held, err := r.survey(ctx)
+	held, err := r.takeStock(ctx)
 	if u.before = held.own; err != nil || len(u.before) < kept {
 		return err
 	}
@@ -187,7 +187,7 @@ func (r *Replica[R]) stillWhole(ctx context.Context, u *upload) error {
 	if len(u.reusable) == 0 {
 		return nil
 	}
-	held, err := r.survey(ctx)
+	held, err := r.takeStock(ctx)
 	if now := held.own; err == nil && !slices.Equal(now[:min(kept, len(now))], u.before[:kept]) {
 		return errors.New("another replica has written one meanwhile")
 	}

@@ -51,7 +51,7 @@ const storeTimeout = 5 * time.Second
 
 // guardSnapshots sets the cursor behind the store's snapshots and this replica.
 func (r *Replica[R]) guardSnapshots(ctx context.Context) error {
-	held, err := r.survey(ctx)
+	held, err := r.takeStock(ctx)
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func (r *Replica[R]) restoreOrReset(ctx context.Context, least uint64) error {
 
 // restore restores the newest snapshot that it can, of those at or after least that fit the plan.
 func (r *Replica[R]) restore(ctx context.Context, least uint64) error {
-	held, err := r.survey(ctx)
+	held, err := r.takeStock(ctx)
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ type holdings struct {
 	stranger string
 }
 
-func (r *Replica[R]) survey(ctx context.Context) (held holdings, _ error) {
+func (r *Replica[R]) takeStock(ctx context.Context) (held holdings, _ error) {
 	positions, err := r.snapshots(ctx)
 	for _, position := range positions {
 		name := fmt.Sprintf(snapshotName, position)
@@ -99,13 +99,13 @@ func (r *Replica[R]) survey(ctx context.Context) (held holdings, _ error) {
 	return held, err
 }
 
-// ownSnapshots is survey for a replica that is about to change the store, or to trim.
+// ownSnapshots is takeStock for a replica that is about to change the store, or to trim.
 //
 // Two databases that are given one empty store both start. Each would then delete the
 // other's snapshots, and trim its log behind snapshots that it cannot restore. So a
 // store that has any snapshot of another log is left alone.
 func (r *Replica[R]) ownSnapshots(ctx context.Context) (holdings, error) {
-	held, err := r.survey(ctx)
+	held, err := r.takeStock(ctx)
 	if err == nil && held.stranger != "" {
 		err = fmt.Errorf("%w: %s comes from another log: give each database a store of its own", ErrWrongSnapshot, held.stranger)
 	}
