@@ -209,7 +209,9 @@ func (t *Table) WatchClosely(name string) {
 // was known to be going at the given time, so older reports say nothing of it.
 func (t *Table) Lost(name string, run uint64, known time.Time) bool {
 	p := t.Get(name)
-	if p.Up && p.Run != run && p.Asked.Before(known) {
+	// A node that was taken for down before that run began, as while a cluster starts, has a ping's time to answer.
+	unheard := p.Down && t.find(name) != nil && t.endpoint.Since(known) < downEvery+minTimeout
+	if p.Run != run && (unheard || p.Up && p.Asked.Before(known)) {
 		t.Watch(name)
 		return false
 	}

@@ -219,6 +219,21 @@ func TestARunIsLostOnlyOnNewsThatIsFresherThanTheRun(t *testing.T) {
 	})
 }
 
+func TestANewRunIsNotLostBecauseTheOneBeforeItWas(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Isolate("b")
+		p.until(true)
+		p.restartB()
+		heardOfRun2 := p.Now()
+		if p.a.Lost("b", 2, heardOfRun2) || !p.a.Lost("b", 1, heardOfRun2) {
+			t.Error("the silence of run 1 condemned run 2, or did not condemn run 1")
+		}
+		if p.Sleep(downEvery + minTimeout); !p.a.Lost("b", 2, heardOfRun2) {
+			t.Error("a run that never answers is not lost")
+		}
+	})
+}
+
 func TestALateReportDoesNotUndoANewerOne(t *testing.T) {
 	story(t, func(p *pair) {
 		p.watch()
