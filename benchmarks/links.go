@@ -15,10 +15,10 @@ import (
 // A silent cut needs real packets to be lost, and a proxy would add its own latency to every figure.
 // So each node gets a network namespace, and a router in another drops what a case tells it to:
 //
-//	clients 10.78.0.2 ── router ── n1 10.77.1.2, n2 10.77.2.2, ...
+//	clients 10.232.0.2 ── router ── n1 10.231.1.2, n2 10.231.2.2, ...
 const (
-	nodeNetworks  = "10.77.0.0/16"
-	clientNetwork = "10.78.0.0/24"
+	nodeNetworks  = "10.231.0.0/16"
+	clientNetwork = "10.232.0.0/24"
 	// isolatedMark is set in the environment once this process has a namespace of its own.
 	isolatedMark = "SWITCHYARD_BENCHMARKS_ISOLATED"
 )
@@ -86,7 +86,7 @@ func newLinks(nodes int) (_ *links, err error) {
 	if l.router, err = newNamespace(); err != nil {
 		return nil, err
 	}
-	err = l.plug("clients", os.Getpid(), "10.78.0")
+	err = l.plug("clients", os.Getpid(), "10.232.0")
 	for i := 1; i <= nodes && err == nil; i++ {
 		name := fmt.Sprint("n", i)
 		var n *namespace
@@ -102,7 +102,7 @@ func newLinks(nodes int) (_ *links, err error) {
 	return l, nil
 }
 
-func subnet(node string) string { return "10.77." + strings.TrimPrefix(node, "n") }
+func subnet(node string) string { return "10.231." + strings.TrimPrefix(node, "n") }
 
 // plug connects a namespace to the router, with packets as large as loopback's.
 func (l *links) plug(name string, pid int, subnet string) error {
