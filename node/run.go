@@ -14,6 +14,10 @@ import (
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/keeper"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
+	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
+	"github.com/switchyard-log/switchyard/internal/loglets/striped"
 	"github.com/switchyard-log/switchyard/internal/members"
 	"github.com/switchyard-log/switchyard/internal/mesh"
 	"github.com/switchyard-log/switchyard/internal/metastore"
@@ -25,10 +29,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/vouch"
 	"github.com/switchyard-log/switchyard/internal/web"
 	"github.com/switchyard-log/switchyard/internal/writers"
-	"github.com/switchyard-log/switchyard/loglet/archive"
-	etcdloglet "github.com/switchyard-log/switchyard/loglet/etcd"
-	"github.com/switchyard-log/switchyard/loglet/quorum"
-	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

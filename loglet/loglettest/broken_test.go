@@ -8,8 +8,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/etcd"
 	"github.com/switchyard-log/switchyard/internal/etcd/etcdtest"
+	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
 	"github.com/switchyard-log/switchyard/loglet"
-	etcdloglet "github.com/switchyard-log/switchyard/loglet/etcd"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

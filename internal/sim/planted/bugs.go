@@ -1,9 +1,9 @@
 package main
 
 const (
-	replica   = "loglet/quorum/replica.go"
-	seal      = "loglet/quorum/seal.go"
-	tally     = "loglet/quorum/tally.go"
+	replica   = "internal/loglets/quorum/replica.go"
+	seal      = "internal/loglets/quorum/seal.go"
+	tally     = "internal/loglets/quorum/tally.go"
 	handover  = "internal/controller/handover.go"
 	sequencer = "internal/sequencer/sequencer.go"
 	mark      = "internal/sequencer/mark.go"
@@ -31,7 +31,7 @@ var bugs = []bug{
 		{replica, "		reply(nil, errDeleted)\n	default:", "reply(nil, errDeleted)\ndefault:\nc.next = req.From + loglet.Offset(len(req.Blobs))"},
 	}},
 	{"minority-commits", "", []edit{
-		{"loglet/quorum/append.go", "need := majority(a.placement); synced >= need", "need := majority(a.placement); synced >= need || synced > 0 && synced+possible < need"},
+		{"internal/loglets/quorum/append.go", "need := majority(a.placement); synced >= need", "need := majority(a.placement); synced >= need || synced > 0 && synced+possible < need"},
 	}},
 
 	// What a reader is told of an entry.
@@ -76,7 +76,7 @@ var bugs = []bug{
 
 	// Relays.
 	{"relay-answers-for-the-chain", "", []edit{
-		{"loglet/quorum/append.go", "timeouts.Write, a.onAnswer(chain[0], b))", "timeouts.Write, func(r *openReply, err error) { for _, s := range chain { a.onAnswer(s, b)(r, err) } })"},
+		{"internal/loglets/quorum/append.go", "timeouts.Write, a.onAnswer(chain[0], b))", "timeouts.Write, func(r *openReply, err error) { for _, s := range chain { a.onAnswer(s, b)(r, err) } })"},
 	}},
 	{"early-batch-is-written", "", []edit{
 		{replica, "	case req.From > c.next:\n", "case false:\n"},
@@ -145,7 +145,7 @@ var bugs = []bug{
 		{tally, "if r.Standing == Sure {", "if r.Standing != Unsure {"},
 	}},
 	{"stripes-end-at-last-batch", "", []edit{
-		{"loglet/striped/striped.go", "slices.Min(gaps)", "max(slices.Min(gaps), slices.Max(gaps)+1-min(slices.Max(gaps)+1, loglet.Offset(len(gaps))))"},
+		{"internal/loglets/striped/striped.go", "slices.Min(gaps)", "max(slices.Min(gaps), slices.Max(gaps)+1-min(slices.Max(gaps)+1, loglet.Offset(len(gaps))))"},
 	}},
 	{"close-does-not-stop", "BUG_RESUME_AFTER_CLOSE", []edit{
 		{"internal/sequencer/handover.go", "s.close(req.Heir, func() { reply(s.feedAfter(req.After), nil) })", "reply(s.feedAfter(req.After), nil)"},
@@ -525,7 +525,7 @@ var bugs = []bug{
 		{"node/restore.go", "if f.foreignTo(backup) {", "if false {"},
 	}},
 	{"any-cluster-deletes-in-an-archive", "", []edit{
-		{"loglet/archive/archive.go", "if err == nil && len(objects) > 0 {", "if false {"},
+		{"internal/loglets/archive/archive.go", "if err == nil && len(objects) > 0 {", "if false {"},
 	}},
 
 	// Disks and zones.

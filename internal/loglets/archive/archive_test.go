@@ -13,8 +13,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/blob/blobtest"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive"
 	"github.com/switchyard-log/switchyard/loglet"
-	"github.com/switchyard-log/switchyard/loglet/archive"
 	"github.com/switchyard-log/switchyard/loglet/loglettest"
 	"github.com/switchyard-log/switchyard/loop"
 )

@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
 	"github.com/switchyard-log/switchyard/internal/mesh"
 	"github.com/switchyard-log/switchyard/internal/peers"
 	"github.com/switchyard-log/switchyard/internal/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loglet/loglettest"
-	"github.com/switchyard-log/switchyard/loglet/quorum"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

@@ -3,11 +3,11 @@ package striped_test
 import (
 	"testing"
 
+	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
+	"github.com/switchyard-log/switchyard/internal/loglets/quorumtest"
+	"github.com/switchyard-log/switchyard/internal/loglets/striped"
 	"github.com/switchyard-log/switchyard/loglet"
-	"github.com/switchyard-log/switchyard/loglet/internal/quorumtest"
 	"github.com/switchyard-log/switchyard/loglet/loglettest"
-	"github.com/switchyard-log/switchyard/loglet/quorum"
-	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
+	"github.com/switchyard-log/switchyard/internal/loglets/quorumtest"
 	"github.com/switchyard-log/switchyard/loglet"
-	"github.com/switchyard-log/switchyard/loglet/internal/quorumtest"
 	"github.com/switchyard-log/switchyard/loglet/loglettest"
-	"github.com/switchyard-log/switchyard/loglet/quorum"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

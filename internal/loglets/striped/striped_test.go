@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/loglets/striped"
 	"github.com/switchyard-log/switchyard/loglet"
-	"github.com/switchyard-log/switchyard/loglet/striped"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
