@@ -131,7 +131,9 @@ func TestOnlyALogsOwnerWritesAndDeletes(t *testing.T) {
 		blobs, err := blob.Open(t.Context(), location)
 		require.NoError(t, err)
 		require.NoError(t, blobs.Put(t.Context(), "owners/0000000000000007", strings.NewReader("junk 00000000\n")))
+		require.Equal(t, ownedBy("live"), remove(restored, p), "one damaged object gave the log away")
 		require.NoError(t, fill(live, p))
+		require.NoError(t, blobs.Delete(t.Context(), "owners/0000000000000007.copy"))
 		require.Equal(t, ownedBy("live"), remove(restored, p))
 
 		require.Error(t, do(restored, func(task *loop.Task, s *archive.Store) error { return s.Claim(task, p, "a third") }))

@@ -26,7 +26,10 @@ var _ loglet.Owned = (*Store)(nil)
 // maxOwnerBytes is more than any record has.
 const maxOwnerBytes = 1 << 10
 
-func ownerName(p loglet.Placement) string { return fmt.Sprintf("owners/%016x", p.Log) }
+// ownerNames are the record's two copies. If the only one were lost, the log would go to whichever cluster came first.
+func ownerNames(p loglet.Placement) []string {
+	return []string{fmt.Sprintf("owners/%016x", p.Log), fmt.Sprintf("owners/%016x.copy", p.Log)}
+}
 
 // ownerRecord is one line, with a checksum so that a damaged record does not name an owner that never was.
 func ownerRecord(cluster string) []byte {
@@ -40,18 +43,28 @@ func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 		return err
 	}
 	return t.Block(readTimeout, func(ctx context.Context) error {
-		switch owner, err := readOwner(ctx, blobs, site); {
-		case err != nil || owner == s.cluster:
-			return err
-		case owner != "" && owner != from:
-			return &loglet.NotOwnerError{Location: site.Location, Owner: owner}
+		var due []string
+		for _, name := range ownerNames(site) {
+			switch owner, err := readOwner(ctx, blobs, name); {
+			case err != nil:
+				return err
+			case owner == "" || owner == from:
+				due = append(due, name)
+			case owner != s.cluster:
+				return &loglet.NotOwnerError{Location: site.Location, Owner: owner}
+			}
 		}
-		return blobs.Put(ctx, ownerName(site), bytes.NewReader(ownerRecord(s.cluster)))
+		for _, name := range due {
+			if err := blobs.Put(ctx, name, bytes.NewReader(ownerRecord(s.cluster))); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
-func readOwner(ctx context.Context, blobs blob.Store, site loglet.Placement) (string, error) {
-	r, err := blobs.Get(ctx, ownerName(site))
+func readOwner(ctx context.Context, blobs blob.Store, name string) (string, error) {
+	r, err := blobs.Get(ctx, name)
 	if errors.Is(err, blob.ErrNotFound) {
 		return "", nil
 	} else if err != nil {
