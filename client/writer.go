@@ -36,7 +36,8 @@ type Batch struct {
 // the batches behind that one fail with [ErrStopped], and so does every later Send,
 // until the caller has waited for the failure in [Writer.Append] or [Writer.Flush].
 // So batches that each expect the tail which the last one leaves make a write-ahead
-// log without holes. See [Independent] for the alternative.
+// log without holes. See [Independent] for the alternative. Sends with the same fence and
+// no expected tail may have been joined under one token, and then fail with the same error.
 type Writer struct {
 	log                *Log
 	name               string

@@ -24,7 +24,7 @@ The record is never deleted, since a backup may outlive the log. The command ref
 ## What is left
 
 Reading the record and deleting an object are two requests, so a deletion that is under way finishes after a takeover. It removes what the old cluster had already condemned.
-If the record has been lost, and a rehearsal touches the log before the live cluster's next scrub does, the rehearsal becomes the owner.
+With one copy of the record, its loss made a rehearsal the owner if that touched the log before the live cluster's next scrub did. So there are two, and that now takes the loss of both.
 
 ## A database's snapshots
 

@@ -40,6 +40,14 @@ Other settings, on the new build with one writer (p50, and cores):
 
 The spacings cannot be told apart, so the cheapest stayed. Polling cost more than a core and gained nothing.
 
+## Slow fsyncs
+
+With the data in memory and 10 ms added to each fsync, on a busy machine, a swap still cost 70 ms where a calm window's worst append took 32. The backlog of a swap is 3 MB there, and it met four slow starts in a row:
+each of the three windows began again at 2 MiB, and the new copy wrote at most 1 MiB at once until its large buffer had been made. A window now stays open when its stream was being answered promptly, and a busy segment
+has its buffer made in advance. The swap then took 50 ms against 30. A frozen sequencer went from 114 ms to 95, and to 77 once the standby invited appends while it sealed. Each figure is the median of one run of 3 to 10 events.
+
+The median append there takes 25 ms, and the p99 47. A write of 2 MB with its fsync took 13.5 ms, and an append waits for one and a half of them. **The aims of 16 and 25 ms are missed**, and so is one added fsync for a swap.
+
 ## What is left
 
 I had expected waking threads to be the limit. On this machine it was the disk. Of a median of 2.2 ms, a replica took 1.14 from a batch's arrival to its fsync, which is two writes

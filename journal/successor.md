@@ -41,6 +41,9 @@ a standby that was cut off or stalled does not act on an old silence. Heavy writ
 against 1, 0 and 1 for `7b2e298`. I take the cause to be one lost packet on the standby's own connection, which costs the log nothing. So in the round trip that checks its successor, the standby now also asks the replicas whether they
 have heard the sequencer in the last 4 ms. One that has vetoes the failover, until the silence has lasted 100 ms.
 
+**A trial before the close watch.** I first let any log with 5,000 entries a second have the 8 ms timeout at once. On a starved machine an end-to-end test then saw a needless failover within half a second.
+The watch now needs 4 MB or 25,000 entries a second, and a sequencer is observed for 500 ms before the short timeout applies to it.
+
 ## What the checks found
 
 - `GetChain` could show a segment as open after a client had read its successor's entries. It now asks the successor, and says so if that does not answer.
