@@ -254,7 +254,8 @@ func (q *queue) abandon(err error) (failed []*batch) {
 
 // rewind makes everything due again, for a new stream: one to the sequencer's node, or in place of one that has failed.
 func (q *queue) rewind(moving bool) {
-	if q.sent, q.sentBytes = 0, 0; moving {
+	q.sent, q.sentBytes = 0, 0
+	if moving {
 		q.window.Redirect(time.Now())
 	} else {
 		q.window.Reset()

@@ -85,7 +85,8 @@ func (s *appendStream) run() (why error) {
 	s.ctx, s.cancel = ctx, cancel
 	s.dog.conn, s.dog.cancel = s.conn, s.cancel
 	defer func() {
-		if s.previous.close(); s.leaving {
+		s.previous.close()
+		if s.leaving {
 			s.left = s.leave(func() { cancel(nil) })
 		} else {
 			cancel(nil)
@@ -234,7 +235,8 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 		s.handOut()
 		s.retry.succeeded(&s.w.log.appendRetries)
 		s.timeouts, s.waitingSince, s.reconnecting = 0, time.Time{}, false
-		if s.followSequencer(); err == nil && s.shouldMove() {
+		s.followSequencer()
+		if err == nil && s.shouldMove() {
 			s.leaving = s.repeats == 0
 			return errMoving
 		}
@@ -268,7 +270,8 @@ func (s *appendStream) handOut() {
 // pop moves the oldest batch from the queue to s.answered.
 func (s *appendStream) pop() *batch {
 	b := s.w.queue.pop()
-	if s.answered = append(s.answered, b); b.firstSent.After(s.w.lastUse) {
+	s.answered = append(s.answered, b)
+	if b.firstSent.After(s.w.lastUse) {
 		s.w.lastUse = b.firstSent
 	}
 	return b

@@ -30,8 +30,8 @@ type Position uint64
 // A Kind says what a batch's body is.
 type Kind uint8
 
-// A segment's first batch begins a checkpoint of the writers' table, which has any
-// number of parts and then an end. Batches of records come between them, and after.
+// A segment opens with a checkpoint of the writers' table, which has any number of
+// parts and then an end. Batches of records may come before, between and after them.
 const (
 	CheckpointPart Kind = iota + 1
 	CheckpointEnd
@@ -65,7 +65,7 @@ type Edge struct {
 	Sum   uint32 `json:"sum"`
 	// Time is that of the batch before the edge, which may be in an earlier segment.
 	Time Time `json:"time,omitempty"`
-	// Partial is set between the first part of the segment's checkpoint and its end.
+	// Partial is set after the segment's first batch, until its checkpoint has ended.
 	Partial bool `json:"partial,omitempty"`
 }
 

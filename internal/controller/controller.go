@@ -145,7 +145,8 @@ func (s *steward) review() {
 // begin makes one attempt at a handover, unless its cause has gone by then. A
 // new open segment cancels the attempt, whoever made it.
 func (s *steward) begin(assess func() *cause, failed func(error)) {
-	if s.upkeep.Cancel(); s.stuck == nil {
+	s.upkeep.Cancel()
+	if s.stuck == nil {
 		s.neededSince = s.Now()
 	}
 	s.handover = s.Go(func(t *loop.Task) {

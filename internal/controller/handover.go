@@ -106,7 +106,8 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 			heir = nil
 		}
 		// A standby has just heard from the replicas that it is about to seal, so this is unlikely to fail.
-		if next.Origin = origin; recorded && s.stuck == nil {
+		if recorded && s.stuck == nil {
+			next.Origin = origin
 			s.sequencers.Invite(s.log, &next)
 		}
 		if err := endOpen(t, heir); err != nil {

@@ -40,7 +40,8 @@ func (o *outbox) notePause(sent, answered time.Time) {
 		o.pause = &pause{segment: open}
 	}
 	p := o.pause
-	if p.longest = max(p.longest, answered.Sub(sent)); p.correcting.Running() || !p.understatedIn(o.log.Chain) {
+	p.longest = max(p.longest, answered.Sub(sent))
+	if p.correcting.Running() || !p.understatedIn(o.log.Chain) {
 		return
 	}
 	p.correcting = o.endpoint.Go(func(t *loop.Task) {

@@ -314,7 +314,8 @@ func (t *Table) tick(length time.Duration) {
 	last := t.beat
 	t.beat = t.endpoint.Now().Truncate(idleEvery)
 	for _, p := range t.peers {
-		if p.quiet += length; p.close() {
+		p.quiet += length
+		if p.close() {
 			p.observed += length
 		}
 		p.watched, p.watchedClosely = max(0, p.watched-length), max(0, p.watchedClosely-length)

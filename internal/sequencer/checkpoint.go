@@ -8,8 +8,8 @@ import (
 // Each segment has a checkpoint of the writers' table as of its start, so that a node
 // with no table need not replay the segments before it, and those can be trimmed.
 //
-// A small table goes in the segment's first batch. A large one must not delay the first
-// appends, so it follows in parts between them, one part in flight at a time. A segment
+// A small table goes in the segment's first batch, if no appends are waiting. Otherwise it must not
+// delay them, so it follows in parts between them, one part in flight at a time. A segment
 // may therefore end before its checkpoint does, and the one before it then stays.
 const partBytes = 64 << 10
 

@@ -115,7 +115,8 @@ func (w *Window) Reset() { w.flights, w.bytes, w.opened = w.flights[:0], 0, 0 }
 // little of it is queued, and the window stays open. With slow fsyncs, opening it again would take longer than the handover.
 func (w *Window) Redirect(now time.Time) {
 	opened, prompt := w.opened, w.Age(now) < timeouts.Silence
-	if w.Reset(); prompt {
+	w.Reset()
+	if prompt {
 		w.opened = opened
 	}
 }
