@@ -234,14 +234,20 @@ func (h *Host) route() {
 	_ = h.Client.SetEndpoints(h.endpoints(h.State.Seats))
 }
 
+// save writes the state, after any write that is under way. The task may be a client's, which is
+// cancelled when that client leaves. So the write itself ends the turn, and not the task that waits for it.
 func (h *Host) save(t *loop.Task) error {
 	for h.saving {
 		h.saved.Wait(t)
 	}
 	h.saving = true
-	defer h.saved.Broadcast()
 	state := h.State
-	err := t.Block(diskTimeout, func(context.Context) error { return h.Save(state) })
-	h.saving, h.unsaved = false, err != nil
-	return err
+	return t.Wait(func(done func(error)) {
+		var err error
+		t.Offload(func(context.Context) { err = h.Save(state) }, func() {
+			h.saving, h.unsaved = false, err != nil
+			h.saved.Broadcast()
+			done(err)
+		})
+	})
 }
