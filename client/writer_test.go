@@ -82,7 +82,7 @@ func TestSendsThatPileUpShareAToken(t *testing.T) {
 	gaps := uint64(time.Since(began) / requestSpacing)
 	l.wantAllLanded(f)
 	tokens := uint64(f.nodes[0].landed.Load())
-	if tokens > 2+gaps+1 {
+	if tokens > min(2+gaps, 250)+1 {
 		t.Errorf("used %d tokens in the time of %d gaps", tokens, gaps)
 	}
 

@@ -78,7 +78,8 @@ func TestTheLockAndElectionServices(t *testing.T) {
 func TestHTTP(t *testing.T) {
 	t.Parallel()
 	cluster, link := switchyardtest.Start(t), new(cable)
-	db, _ := serveDB(t, newLog(t, cluster.Client(link.option())), configdb.Config{LogTimeout: 5 * time.Second, ClientURL: "http://a:2379"})
+	log := newLog(t, cluster.Client(link.option()))
+	db, _ := serveDB(t, log, configdb.Config{LogTimeout: patience, ClientURL: "http://a:2379"})
 	server := httptest.NewServer(must(db.NewHandler())(t))
 	defer server.Close()
 	open := func(path, body string) *http.Response {
@@ -114,6 +115,12 @@ func TestHTTP(t *testing.T) {
 	await("/health", `200 {"health":"true"`)
 	await("/readyz", "200")
 
+	// A replica with a timeout this short would fail the calls above whenever the machine stalled.
+	db, _ = serveDB(t, log, configdb.Config{LogTimeout: time.Second})
+	server = httptest.NewServer(must(db.NewHandler())(t))
+	defer server.Close()
+	await("/health", `200 {"health":"true"`)
+	await("/readyz", "200")
 	link.Lock()
 	defer link.Unlock()
 	await("/health", `503 {"health":"false"`)
