@@ -24,6 +24,8 @@ const restoredRate = 10_000_000
 type Hold struct {
 	// Surveyed is unset while the chain is as a backup had it.
 	Surveyed bool `json:"surveyed,omitempty"`
+	// By names the node that rebuilt the chain.
+	By string `json:"by,omitempty"`
 	// Disabled says why the log may have been deleted. It cannot even be read until an operator has Confirmed it.
 	Disabled  string `json:"disabled,omitempty"`
 	Confirmed bool   `json:"confirmed,omitempty"`

@@ -11,6 +11,7 @@
 //	assemble.go            the best placement for a segment, from the copies that were found
 //	walk.go                the chain
 //	tail.go                where its last segment ends, and whether the log may go on from there
+//	converge.go            whether it replaces the chain that another node has stored
 //
 // Two rules keep ghosts out. A segment ends where its successor says, never where its
 // bytes stop. And the last segment found is taken to be the last only if everything that
@@ -52,6 +53,8 @@ type Rebuilder struct {
 	// What the nodes and the places have said is kept between rounds, since a held log's copies do not change.
 	nodes  map[string]*source[*inventory]
 	places map[chain.Destination]*source[[]stored]
+	// weighed has, by each log's ID, the view from which this node last stored a chain, or found none to store.
+	weighed map[uint64]uint64
 	// failure says why the last round did not finish.
 	failure error
 	// news is set, and changed broadcast, when another round is due at once.
@@ -77,7 +80,7 @@ type source[T any] struct {
 func Start(notebook *Notebook, copies *disk.Store, compared func(nodes []string) bool) *Rebuilder {
 	r := &Rebuilder{
 		Notebook: notebook, copies: copies, compared: compared,
-		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{},
+		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{}, weighed: map[uint64]uint64{},
 	}
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
 	copiesMethod.Serve(r.Endpoint, r.serveCopies)
@@ -112,7 +115,7 @@ func (r *Rebuilder) run(t *loop.Task) {
 			backoff.Reset()
 		}
 	}
-	r.nodes, r.places, r.failure = nil, nil, nil
+	r.nodes, r.places, r.weighed, r.failure = nil, nil, nil, nil
 }
 
 func (r *Rebuilder) up() []*peers.Peer {

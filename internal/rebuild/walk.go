@@ -1,10 +1,7 @@
 package rebuild
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
 	"slices"
 	"time"
 
@@ -41,8 +38,18 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 		w.segments[0].Restored = new(w.committed(w.segments[0]))
 		next, err = w.chain()
 	}
-	if err != nil || l.old != nil && !w.improves(next) {
+	if err != nil {
 		return err
+	}
+	view := w.view()
+	if l.old != nil {
+		if w.heardLess(next) {
+			return nil
+		}
+		if w.same(next) || w.yields(next, view) {
+			r.weighed[l.id] = view
+			return nil
+		}
 	}
 	var leftovers []loglet.Placement
 	if next.Hold == nil && len(w.unanswered()) == 0 {
@@ -51,6 +58,7 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	if err := r.logs.Store.Replace(t, l.old, next, leftovers); err != nil {
 		return err
 	}
+	r.weighed[l.id] = view
 	r.logger.Info("rebuilt a log", "log", l.name, "segments", next.Segments.Len(), "from", next.Trim, "held", next.Refusal())
 	return nil
 }
@@ -338,7 +346,7 @@ func (w *walk) chain() (*chain.Chain, error) {
 	slices.Reverse(change.Segments)
 	change.Head.First, change.Head.Hold = change.Segments[0].Number, nil
 	if w.hold.Disabled != "" || w.hold.Doubt != "" || w.hold.Missing != nil {
-		change.Head.Hold = &w.hold
+		change.Head.Hold, w.hold.By = &w.hold, w.Name
 	}
 	// Only a last segment that an ordinary handover is to end still needs its successor ended too.
 	if w.segments[0].Restored != nil {
@@ -353,27 +361,6 @@ func (w *walk) chain() (*chain.Chain, error) {
 		}
 	}
 	return (*chain.Chain)(nil).Apply(w.name, 0, change)
-}
-
-// improves reports whether a chain should replace the one in the store. A node that has heard from nobody
-// new, and not from all those that another had, leaves that one's chain alone. The two would take turns for ever.
-func (w *walk) improves(next *chain.Chain) bool {
-	was, now := w.old.Hold, next.Hold
-	if now != nil && was.Surveyed && w.old.ID == next.ID && len(now.Unanswered) > 0 && len(was.Doubt) > 0 {
-		silentHere := len(now.Unanswered)
-		now.Unanswered = slices.DeleteFunc(now.Unanswered, func(name string) bool { return !slices.Contains(was.Unanswered, name) })
-		if len(now.Unanswered) == len(was.Unanswered) && silentHere > len(was.Unanswered) && !later(next.Open(), w.old.Open()) {
-			return false
-		}
-	}
-	same := *next
-	if same.Version = w.old.Version; now != nil {
-		same.Hold = new(*now)
-		same.Hold.Beyond = was.Beyond // It rises by the second.
-	}
-	a, errA := json.Marshal(same)
-	b, errB := json.Marshal(w.old)
-	return errors.Join(errA, errB) != nil || !bytes.Equal(a, b)
 }
 
 // leftovers lists the log's copies that its chain does not name: those that had been trimmed,
