@@ -2411,9 +2411,12 @@ func (x *AcceptLossRequest) GetLogId() uint64 {
 
 // The positions that are lost; none if the two are equal.
 type AcceptLossResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// How many batches of a sealed segment are lost. Some batches hold no entries, so this may be above
+	// zero although no position is lost. The log waits for those too, until they have been given up.
+	Batches       uint64 `protobuf:"varint,3,opt,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2458,6 +2461,13 @@ func (x *AcceptLossResponse) GetFrom() uint64 {
 func (x *AcceptLossResponse) GetTo() uint64 {
 	if x != nil {
 		return x.To
+	}
+	return 0
+}
+
+func (x *AcceptLossResponse) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
 	}
 	return 0
 }
@@ -2662,10 +2672,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fgive_up_from\x18\x04 \x01(\x04H\x00R\n" +
 	"giveUpFrom\x88\x01\x01\x12\x15\n" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x0f\n" +
-	"\r_give_up_fromJ\x04\b\x03\x10\x04\"8\n" +
+	"\r_give_up_fromJ\x04\b\x03\x10\x04\"R\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to2\x8f\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x18\n" +
+	"\abatches\x18\x03 \x01(\x04R\abatches2\x8f\n" +
 	"\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +

@@ -94,15 +94,15 @@ func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy, options ...Chan
 	return err
 }
 
-// Loss returns the range of positions that cannot be read in the segment with a
-// number, which may be empty. It changes nothing.
-func (l *Log) Loss(ctx context.Context, segment uint64) (from, to uint64, err error) {
+// Loss returns what cannot be read of the segment with a number: a range of positions,
+// which may be empty, and the batches that held them or held no entries. It changes nothing.
+func (l *Log) Loss(ctx context.Context, segment uint64) (*api.AcceptLossResponse, error) {
 	return l.acceptLoss(ctx, segment, nil)
 }
 
-// AcceptLoss gives that range up for good, and returns it. It fails instead if the
+// AcceptLoss gives that up for good, and returns it. It fails instead if the
 // range has grown, to start before giveUpFrom.
-func (l *Log) AcceptLoss(ctx context.Context, segment, giveUpFrom uint64) (from, to uint64, err error) {
+func (l *Log) AcceptLoss(ctx context.Context, segment, giveUpFrom uint64) (*api.AcceptLossResponse, error) {
 	return l.acceptLoss(ctx, segment, &giveUpFrom)
 }
 
@@ -115,11 +115,10 @@ func (l *Log) Confirm(ctx context.Context) error {
 	return err
 }
 
-func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64) (from, to uint64, err error) {
-	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.AcceptLossResponse, error) {
+func (l *Log) acceptLoss(ctx context.Context, segment uint64, giveUpFrom *uint64) (*api.AcceptLossResponse, error) {
+	return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64) (*api.AcceptLossResponse, error) {
 		return api.NewAdminClient(to).AcceptLoss(ctx, &api.AcceptLossRequest{Log: l.name, LogId: id, Segment: segment, GiveUpFrom: giveUpFrom})
 	})
-	return response.GetFrom(), response.GetTo(), err
 }
 
 // TakeArchives makes a restored cluster the owner of its logs' segments in every archive, so that it can add to

@@ -47,7 +47,7 @@ func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 		<-watch
 		cluster.Kill("n4")
 		require.Eventually(t, func() bool {
-			_, _, err := log.AcceptLoss(ctx, segment.Number, 0)
+			_, err := log.AcceptLoss(ctx, segment.Number, 0)
 			return err == nil
 		}, patience, 10*time.Millisecond)
 

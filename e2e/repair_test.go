@@ -307,7 +307,7 @@ func TestALossIncludesTheSegmentsThatHadNoEntries(t *testing.T) {
 		require.NoError(t, p.Start())
 	}
 	await(t, "the loss can be named", func() bool {
-		_, _, err := log.Loss(bounded(t), 2)
+		_, err := log.Loss(bounded(t), 2)
 		return err == nil
 	})
 

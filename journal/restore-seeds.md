@@ -2,7 +2,7 @@
 
 **The question.** Eight seeds had broken a safety audit, and six of them passed again after later commits. Were those six fixed, or had their timing changed?
 **The answer.** Three had been fixed. Three were bugs that were still there. The two that still failed were mistakes in the simulator.
-**The commits.** `sim: two accusations that came from the simulator's own model`; `rebuild: four ways in which a restore believed too much`; `chain, keeper: a second accepted loss chooses its own end and its own gap`; `rebuild: a group has an odd number of members`.
+**The commits.** `sim: two accusations that came from the simulator's own model`; `rebuild: four ways in which a restore believed too much`; `chain, keeper: a second accepted loss chooses its own end and its own gap`; `rebuild: a group has an odd number of members`; `rebuild: nodes whose views differ settle on one chain`; `keeper, cli: accept-loss gives up lost batches that hold no entries`.
 
 Any change to the code changes what a seed does, so a seed that passes again proves nothing. Each was replayed at the commit where it had failed. Each bug is now a scenario test, and is planted.
 
@@ -43,3 +43,20 @@ the wait before the answer, so a log can be read while the comparison is outstan
 - If a successor had gone on after the gap and been lost, its replacement gave out the same positions.
 
 The end may now be lowered, and a handover checks that it has not been before it begins. Each such successor lengthens the gap, and one that knows that it has been given up does not begin.
+
+## Logs that did not go on after an accepted loss
+
+Four more seeds, of about 16,500, lost disks together with the store. None gave a wrong answer, and each left a log stuck. Each passes with the fix applied to the commit at which it failed.
+
+**Two nodes took turns for ever (6701332).** A node keeps the inventories that it has taken. Two nodes' inventories ranked the copies of two segments in different orders, and each
+node stored any chain that differed from the stored one. That happened every 50 ms, and `accept-loss` always found that its segment had changed meanwhile.
+
+Sorting the members would have fixed that seed alone: views also differ in which copies are whole, in the wording of a doubt, and in the nodes that pad a group. Letting only the first node rebuild
+fails when that node is the one that is cut off. Now a node replaces another's chain once for each view that it has of the log, or with a chain that is strictly further on. See `internal/rebuild/converge.go`.
+Where neither chain is further on, the last one stored stands, although the other node may have seen more recent damage. Repair finds that once the log has gone on.
+
+**A lost batch held no position (6500902, 1156, 6703699).** The last batch of a sealed segment had no entries, and the only copy that was left lacked it. The loss was reported as a range of
+positions, which was empty, so the command cut nothing. In one seed every handover's replay then waited for the batch, and in the others a reader that crossed it did. We took those for two bugs at first.
+
+The command had a special case for a segment without any entries, which was the same fault. An answer now counts the lost batches as well. The command gives up those without entries in the range
+and at its edges, and names the segment's end as it does so, so that no position can go with them. The advice that `status` gives for such a segment used to lead to "nothing is lost".

@@ -66,9 +66,9 @@ func (db *fragile) lose() (lost [][2]uint64) {
 			continue
 		}
 		db.await("the loss is accepted", func() bool {
-			from, to, err := db.config.Log.AcceptLoss(db.ctx, segment.Number, 0)
+			answer, err := db.config.Log.AcceptLoss(db.ctx, segment.Number, 0)
 			if err == nil {
-				lost = append(lost, [2]uint64{from, to})
+				lost = append(lost, [2]uint64{answer.From, answer.To})
 			}
 			return err == nil
 		})

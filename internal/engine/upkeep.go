@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/gateway"
+	"github.com/switchyard-log/switchyard/internal/keeper"
 	"github.com/switchyard-log/switchyard/internal/virtuallog"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -91,20 +92,20 @@ func (e *Engine) ConfirmLog(t *loop.Task, ref Ref) error {
 
 // AcceptLoss is [keeper.Keeper.AcceptLoss] for the segment with a number. Nothing
 // is lost of one that has been trimmed away, or is open and works.
-func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (from, to batch.Position, err error) {
+func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (lost keeper.Loss, err error) {
 	log, err := e.latest(t, ref)
 	if err != nil {
-		return 0, 0, err
+		return lost, err
 	}
 	works := number == log.Chain.Open().Number && (!log.Chain.Held() && e.works(t, log) || decided(log.Chain))
 	if s := log.Chain.Segment(number); s != nil && !works {
-		if from, to, err = e.Keeper.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
+		if lost, err = e.Keeper.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
 			e.works(t, log) // It may need more nodes first, which is for status to say.
 		}
 	}
-	if err == nil && from == to && giveUp != nil {
+	if err == nil && !lost.Any() && giveUp != nil {
 		// An earlier attempt, whose answer the caller never got, may have given positions up. "Nothing is lost" would be false.
-		from, to = log.Chain.GapAfter(number)
+		lost.From, lost.To = log.Chain.GapAfter(number)
 	}
-	return from, to, err
+	return lost, err
 }

@@ -22,14 +22,25 @@ const (
 	salvagePause    = 100 * time.Millisecond
 )
 
-// AcceptLoss returns the positions that are lost if a segment ends where its
-// readable batches do. Given a position from which all may be given up, it makes
+// A Loss is what cannot be read of one segment.
+type Loss struct {
+	From, To batch.Position
+	// Batches counts those of a sealed segment. A batch without entries holds no position, so there may
+	// be some although From equals To. Replay, repair and readers wait for those like for any others.
+	Batches uint64
+}
+
+// Any reports whether there is something to give up.
+func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
+
+// AcceptLoss returns what is lost if a segment ends where its readable
+// batches do. Given a position from which all may be given up, it makes
 // that so. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
-func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (from, to batch.Position, err error) {
+func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (lost Loss, err error) {
 	rebuild := log.Chain.Rebuild
 	if err := k.surveyed(log.Chain); err != nil {
-		return 0, 0, err
+		return Loss{}, err
 	}
 	var (
 		successor = log.Chain.Successor
@@ -37,24 +48,24 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 	)
 	if s.End == nil {
 		if ended, err = k.controller.EndSuccessor(t, log); err != nil {
-			return 0, 0, err
+			return Loss{}, err
 		}
 	}
 	// An earlier forfeit has allowed for a successor that it gave up, and for any that came after one.
 	end := k.salvage(t, log, s, !ended && successor.Forfeit == nil && !s.Contested)
-	if s.End == nil {
-		to = log.Chain.Resumption(end, ended)
-	} else if to = s.End.Position; end == *s.End {
-		return to, to, nil
+	if lost.From = end.Position; s.End == nil {
+		lost.To = log.Chain.Resumption(end, ended)
+	} else if lost.To, lost.Batches = s.End.Position, uint64(s.End.Offset-end.Offset); end == *s.End {
+		return lost, nil
 	}
 	if err := k.sureOfLoss(s); err != nil {
-		return 0, 0, err
+		return Loss{}, err
 	}
 	if giveUp == nil {
-		return end.Position, to, nil
+		return lost, nil
 	}
 	if end.Position < *giveUp {
-		return 0, 0, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", end.Position, *giveUp, s.Number)
+		return Loss{}, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", end.Position, *giveUp, s.Number)
 	}
 	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
 		switch now := c.Segment(s.Number); {
@@ -71,9 +82,9 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 		return c.Cut(s, end), nil
 	})
 	if err == nil {
-		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "from", end.Position, "to", to)
+		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To)
 	}
-	return end.Position, to, err
+	return lost, err
 }
 
 // surveyed fails if a restored log is disabled, or may be about to gain what a node has not yet listed.

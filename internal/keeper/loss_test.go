@@ -18,7 +18,7 @@ func TestAnAcceptedLossDoesNotCoverLaterAppends(t *testing.T) {
 		r.create(chain.Layout{}, "n2", "n3", "n4")
 		r.append(3)
 		r.isolated = "n1"
-		_, _, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
 		require.NoError(t, err)
 		r.isolated = ""
 		r.Sleep(time.Minute)
@@ -47,7 +47,7 @@ func TestANodeThatIsCutOffAcceptsNoLoss(t *testing.T) {
 		r.create(chain.Layout{}, "n2", "n3", "n4")
 		r.grow(1, 3, "n2", "n3", "n4")
 		r.isolated = "n1"
-		_, _, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
 		require.ErrorContains(t, err, "n1 may be cut off")
 		r.isolated = ""
 		r.Sleep(10 * time.Second)
@@ -61,19 +61,20 @@ func TestNoMoreIsGivenUpThanTheOperatorWasShown(t *testing.T) {
 		r.grow(1, 30, "n1")
 		r.awaitRepaired()
 		r.nodes["n2"].damage(25)
-		shown, _, err := r.home().AcceptLoss(r.Task, theLog, 0, nil)
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, nil)
 		require.NoError(t, err)
+		shown := lost.From
 		require.NotZero(t, shown)
 
 		r.kill("n2")
 		r.Sleep(2 * time.Second)
-		_, _, err = r.home().AcceptLoss(r.Task, theLog, 0, &shown)
+		_, err = r.home().AcceptLoss(r.Task, theLog, 0, &shown)
 		require.ErrorContains(t, err, "cannot be read either")
 		require.EqualValues(t, 30, r.sealed()[0].End.Position)
 
 		r.start("n2")
 		r.Sleep(2 * time.Second)
-		_, _, err = r.home().AcceptLoss(r.Task, theLog, 0, &shown)
+		_, err = r.home().AcceptLoss(r.Task, theLog, 0, &shown)
 		require.NoError(t, err)
 		require.Equal(t, shown, r.sealed()[0].End.Position)
 	})

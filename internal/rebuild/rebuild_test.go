@@ -368,9 +368,9 @@ func TestAcceptingTheLossOfMissingSegmentsLeavesNoGapAtTheTail(t *testing.T) {
 		s.expect("0?6 6-8", "from position 0")
 
 		for number, want := range map[uint64]batch.Position{0: 6, 1: 0} {
-			_, to, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, number, new(batch.Position))
+			lost, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, number, new(batch.Position))
 			require.NoError(t, err)
-			require.Equal(t, want, to)
+			require.Equal(t, want, lost.To)
 		}
 		require.EqualValues(t, 6, s.expect("6-8", "").LostTo)
 	})

@@ -122,7 +122,7 @@ func (s *Server) ConfirmLog(ctx context.Context, req *api.ConfirmLogRequest) (*a
 // AcceptLoss implements [api.AdminServer].
 func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.AcceptLossResponse, error) {
-		from, to, err := s.Engine.AcceptLoss(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom))
-		return &api.AcceptLossResponse{From: uint64(from), To: uint64(to)}, err
+		lost, err := s.Engine.AcceptLoss(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom))
+		return &api.AcceptLossResponse{From: uint64(lost.From), To: uint64(lost.To), Batches: lost.Batches}, err
 	})
 }

@@ -21,7 +21,7 @@ import (
 // acceptLoss gives up the open segment from a position on. Given none, it only asks what would be lost.
 func (s *story) acceptLoss(m *machine, giveUp *batch.Position) {
 	_, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (any, error) {
-		_, _, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Open().Number, giveUp)
+		_, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Open().Number, giveUp)
 		return nil, err
 	})
 	s.succeed(err)
@@ -72,8 +72,8 @@ func TestARetryOfAnAcceptedLossSaysWhatWasLost(t *testing.T) {
 		s.acceptLoss(s.n1, new(batch.Position))
 		s.soon(10*time.Second, "the log has gone on", func() bool { return s.chain().Open().Number > 0 })
 		lost, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) ([2]batch.Position, error) {
-			from, to, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, 0, new(batch.Position))
-			return [2]batch.Position{from, to}, err
+			lost, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, 0, new(batch.Position))
+			return [2]batch.Position{lost.From, lost.To}, err
 		})
 		s.succeed(err)
 		s.expect(lost == [2]batch.Position{s.chain().Segment(0).End.Position, s.chain().LostTo}, "the retry says that %v was lost", lost)

@@ -338,12 +338,12 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 				return err
 			}
 			for s := range held.Segments.All() {
-				from, to, err := e.AcceptLoss(t, ref, s.Number, nil)
-				if from < to {
-					kept = min(kept, from)
+				lost, err := e.AcceptLoss(t, ref, s.Number, nil)
+				if lost.From < lost.To {
+					kept = min(kept, lost.From)
 				}
-				if err == nil && (from < to || s.End != nil && s.End.Position == s.Start) { // As the command does.
-					_, _, err = e.AcceptLoss(t, ref, s.Number, &from)
+				if err == nil && lost.Any() { // As the command does.
+					_, err = e.AcceptLoss(t, ref, s.Number, &lost.From)
 				}
 				if err != nil {
 					return err

@@ -166,8 +166,8 @@ func TestAnAcceptedLossKeepsNothingThatALostSuccessorMayHaveOverwritten(t *testi
 		s.wait(3 * time.Second)
 
 		from, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (batch.Position, error) {
-			from, _, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, 0, nil)
-			return from, err
+			lost, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, 0, nil)
+			return lost.From, err
 		})
 		s.succeed(err)
 		s.expect(from == 2, "the loss would begin at position %d", from)

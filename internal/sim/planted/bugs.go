@@ -443,6 +443,12 @@ var bugs = []bug{
 	{"restore-forgets-what-followed-the-backup", "", []edit{
 		{"internal/rebuild/walk.go", "last == nil || later(&s.description.Segment, last)", "w.known == nil && (last == nil || later(&s.description.Segment, last))"},
 	}},
+	{"rebuilds-take-turns-for-ever", "", []edit{
+		{"internal/rebuild/converge.go", "return ok && weighed == view", "return false && ok && weighed == view"},
+	}},
+	{"lost-batch-without-entries-is-not-given-up", "", []edit{
+		{"internal/keeper/loss.go", " || l.Batches > 0", ""},
+	}},
 	{"rebuild-does-without-a-silent-node", "", []edit{
 		{"internal/rebuild/tail.go", "names := slices.Clone(w.e.silent)", "var names []string"},
 	}},
