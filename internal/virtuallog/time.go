@@ -29,7 +29,10 @@ func (l *Log) SeekTime(t *loop.Task, since batch.Time, client quota.Client) (p b
 	for l.mark.Time >= since {
 		c := l.Chain
 		s := c.Segments.At(sort.Search(c.Segments.Len()-1, func(i int) bool { return c.Segments.At(i).End.Time >= since }))
-		if s.StartTime >= since || l.end(s).Position <= c.Trim {
+		// Until a restore finds a copy, the open segment only stands in for the log. It has the last time that a
+		// node remembers, at a position that may be far earlier, so the two say nothing of each other.
+		standIn := s.End == nil && s.Unplaced()
+		if !standIn && (s.StartTime >= since || l.end(s).Position <= c.Trim) {
 			return max(s.Start, c.Trim), true, nil
 		}
 		if s.Unplaced() {

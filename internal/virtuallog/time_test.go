@@ -81,3 +81,17 @@ func TestATimeIsNotLookedForInAChainThatHasBeenRebuiltSince(t *testing.T) {
 		})
 	}
 }
+
+func TestATimeIsNotLookedForInASegmentThatOnlyStandsInForARestoredLog(t *testing.T) {
+	story(t, func(s *stage) {
+		s.Sleep(time.Second)
+		s.commit(1)
+		since := s.mark.Time
+		standIn := &chain.Segment{ID: s.NewID(), StartTime: since}
+		next, err := (*chain.Chain)(nil).Apply("log", 0, &chain.Change{Head: s.Chain.Head, Segments: []*chain.Segment{standIn}})
+		require.NoError(t, err)
+		require.NoError(t, s.store.Replace(s.Task, s.Chain, next, nil))
+		_, _, err = s.SeekTime(s.Task, since, "")
+		require.ErrorContains(t, err, "the restore has found no copy")
+	})
+}
