@@ -376,6 +376,34 @@ func TestAcceptingTheLossOfMissingSegmentsLeavesNoGapAtTheTail(t *testing.T) {
 	})
 }
 
+func TestACutBringsBackNoTrimmedSegmentThatCannotBeRead(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 4)
+		// The second segment's checkpoint has two parts. The last one's is unfinished, so the next sequencer needs the former.
+		unfinished := func(of segment) batch.Batch {
+			return batch.Checkpoint(of.description.Segment.ID, of.description.Segment.Beginning(), s.Now(), of.description.Encode(), nil, false)
+		}
+		second := s.write(first.next(4), 0)
+		id, record := second.description.Segment.ID, batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{[]byte("entry")})}
+		second.batches[0] = unfinished(second)
+		second.batches = append(second.batches, batch.Checkpoint(id, second.batches[0].End(), s.Now(), nil, nil, true))
+		second.batches = append(second.batches, batch.Encode(id, second.batches[1].End(), s.Now(), []batch.Record{record}))
+		last := s.write(second.next(2), 0)
+		last.batches[0], last.commit = unfinished(last), 1
+		// The archive is gone. Another has the later segments, and the start of the first, which is trimmed.
+		s.notes.Logs[0].Trim, s.archive.down, second.location, last.location = 4, here, there, there
+		s.notes.Logs[0].Archives = append(s.notes.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+		s.archive.shelves[s.NewID()], first.location = []*shelf{{there, first.batches[:2], 1}}, "gone"
+		s.restore()
+		s.expect("4-5 5-5", "may hold a later part")
+
+		second.batches = second.batches[:1]
+		_, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, 1, new(batch.Position))
+		require.NoError(t, err)
+		s.expect("4-4 5-5", "may hold a later part")
+	})
+}
+
 func TestSegmentsThatWereGivenUpDoNotComeBackAsTheTail(t *testing.T) {
 	tell(t, func(s *scenario) {
 		first := s.write(chain.Description{}, 6)

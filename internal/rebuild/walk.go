@@ -162,6 +162,11 @@ func (w *walk) walkBack() {
 			end := cmp.Or(s.End, s.Restored)
 			return end != nil && end.Checkpointed()
 		})
+		// An operator's cut may have taken that checkpoint. A trimmed segment that is only
+		// hoped for must not then join the chain behind the operator, for the next sequencer to wait on.
+		if link.End.Position <= min(w.head.Trim, w.head.LostTo) && w.inKnown(link.Number, link.ID) == nil {
+			whole = whole && w.found(s)
+		}
 		if needed && !whole {
 			w.doubt("the segment before its last one was not found")
 		}
@@ -229,6 +234,11 @@ func (w *walk) sealed(link chain.Link) (_ *chain.Segment, whole bool) {
 	s.End, s.Restored, s.Forfeit = &link.End, nil, nil
 	found := w.locate(s, link.End.Offset)
 	return s, found.tail(1) >= link.End.Offset || w.awaited(s.Placement)
+}
+
+// found reports whether those that have answered hold all of a sealed segment.
+func (w *walk) found(s *chain.Segment) bool {
+	return slices.ContainsFunc(w.e.segment(s.ID).assemblies(s.End.Offset, s.Placement), func(a assembly) bool { return a.tail(1) >= s.End.Offset })
 }
 
 // locate gives a segment the best placement of those that were found. It keeps the one
