@@ -60,3 +60,8 @@ positions, which was empty, so the command cut nothing. In one seed every handov
 
 The command had a special case for a segment without any entries, which was the same fault. An answer now counts the lost batches as well. The command gives up those without entries in the range
 and at its edges, and names the segment's end as it does so, so that no position can go with them. The advice that `status` gives for such a segment used to lead to "nothing is lost".
+
+Repair leaves a restored log alone until it has gone on, so while a handover waited for such a batch, `status` only advised a swap. A replay that fails now names its segment, and `status` gives the command for that.
+
+**A cut brought a trimmed segment back (13100966, with `-restores 1`).** The operator's cut took the last checkpoint, so the next round reached further back for one, and added a trimmed segment that
+was mostly on silent nodes. The command had not surveyed that one, and every handover waited for it. Below an accepted loss, a trimmed segment now joins the chain only once all of it has been found.

@@ -182,9 +182,20 @@ func (c *Controller) Problems() []string {
 			stuck = c.logs.Store.WriteFailure()
 		}
 		if stuck != nil && s.assess() != nil {
-			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; bring back the nodes that are down, or swap the log to other nodes or another protocol",
-				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck))
+			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; bring back the nodes that are down, or %s",
+				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck, lastResort(s.log.Chain, stuck)))
 		}
 	}
 	return problems
+}
+
+// lastResort says what ends a handover's failure if no node comes back. No swap helps
+// a replay that cannot read a sealed segment, since every sequencer needs the same batches.
+func lastResort(c *chain.Chain, failure error) string {
+	if unread, ok := errors.AsType[*virtuallog.ReplayError](failure); ok {
+		if s := c.Segment(unread.Segment); s != nil && s.End != nil {
+			return fmt.Sprintf("if they are gone for good see 'switchyard log accept-loss %s --from %d --to %d'", c.Name, s.Start, s.End.Position)
+		}
+	}
+	return "swap the log to other nodes or another protocol"
 }

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/batch"
 	"github.com/switchyard-log/switchyard/internal/chain"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/history"
@@ -65,6 +67,38 @@ func TestALostBatchWithoutEntriesIsGivenUpToo(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *story) {
 		s.loseABatchWithoutEntries()
 		s.goOnWithoutTheAbsent()
+	})
+}
+
+func TestStatusNamesTheLossThatAHandoverWaitsFor(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		// The last batch only records a refusal. Neither its append nor a repair reaches n3.
+		s.drop(func(m *message) bool { return strings.HasPrefix(m.method, "quorum.") && m.to == "n3" })
+		w := s.newWriter(true)
+		w.add(history.Batch{Entries: 1, ExpectTail: new(uint64(7))}, 0)
+		s.expect(w.flush(s.task, s.n1, forever), "the append has no answer")
+		s.swapToOnly(s.n1)
+		s.wait(time.Second)
+		backup := s.backUpMetadata(s.task)
+		s.addMachine()
+		s.restore(backup, s.n1, s.n2)
+		s.n1.powered, s.n2.powered = true, true
+		s.heal()
+		s.wait(15 * time.Second)
+
+		giveUp := func(segment uint64) {
+			_, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (any, error) {
+				return n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, segment, new(batch.Position(1)))
+			})
+			s.succeed(err)
+		}
+		giveUp(s.chain().Open().Number)
+		s.wait(10 * time.Second)
+		s.awaitProblemWith(s.n3, fmt.Sprintf("accept-loss %s --from 0 --to 1", s.name))
+		giveUp(0)
+		s.goOnAfterLoss(s.task)
+		s.readKept(s.task, 1)
+		s.over = true
 	})
 }
 

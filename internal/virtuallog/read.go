@@ -98,6 +98,14 @@ func (l *Log) Read(t *loop.Task, from Bookmark, at batch.Position, r Reading) it
 	}
 }
 
+// A ReplayError names the segment that [Log.ReadUrgently] could not read.
+type ReplayError struct {
+	Segment uint64
+	error
+}
+
+func (e *ReplayError) Unwrap() error { return e.error }
+
 // ReadUrgently is [Log.Read] for a sequencer, which appends may be waiting for, so it goes
 // before all clients. It ends at the beginning of segment until.
 func (l *Log) ReadUrgently(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
@@ -134,6 +142,9 @@ func (s *scan) run(t *loop.Task, yield func(Page, error) bool) {
 		first := s.out[0]
 		batches, err := first.batches.Wait(t)
 		if err != nil {
+			if s.critical {
+				err = &ReplayError{first.from.Segment, err}
+			}
 			yield(Page{}, err)
 			return
 		}
