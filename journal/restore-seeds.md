@@ -65,3 +65,4 @@ Repair leaves a restored log alone until it has gone on, so while a handover wai
 
 **A cut brought a trimmed segment back (13100966, with `-restores 1`).** The operator's cut took the last checkpoint, so the next round reached further back for one, and added a trimmed segment that
 was mostly on silent nodes. The command had not surveyed that one, and every handover waited for it. Below an accepted loss, a trimmed segment now joins the chain only once all of it has been found.
+In seed 13216527 the segment that came back was the very one that the operator had given up, and the same rule covers it.

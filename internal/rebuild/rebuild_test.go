@@ -404,6 +404,24 @@ func TestACutBringsBackNoTrimmedSegmentThatCannotBeRead(t *testing.T) {
 	})
 }
 
+func TestATrimmedSegmentThatWasGivenUpStaysSo(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 4)
+		last := s.write(first.next(4), 0)
+		begin := last.description.Segment // Its checkpoint is unfinished, so the next sequencer needs the first segment's.
+		last.batches[0], last.commit = batch.Checkpoint(begin.ID, begin.Beginning(), s.Now(), last.description.Encode(), nil, false), 1
+		s.notes.Logs[0].Trim, s.archive.down, last.location = 4, here, there
+		s.notes.Logs[0].Archives = append(s.notes.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+		s.archive.shelves[s.NewID()], first.location = []*shelf{{there, first.batches[:2], 1}}, "gone"
+		s.restore()
+		s.expect("0-4 4-4", "may hold a later part")
+
+		_, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, 0, new(batch.Position))
+		require.NoError(t, err)
+		s.expect("4-4", "may hold a later part")
+	})
+}
+
 func TestSegmentsThatWereGivenUpDoNotComeBackAsTheTail(t *testing.T) {
 	tell(t, func(s *scenario) {
 		first := s.write(chain.Description{}, 6)

@@ -164,7 +164,7 @@ func (w *walk) walkBack() {
 		})
 		// An operator's cut may have taken that checkpoint. A trimmed segment that is only
 		// hoped for must not then join the chain behind the operator, for the next sequencer to wait on.
-		if link.End.Position <= min(w.head.Trim, w.head.LostTo) && w.inKnown(link.Number, link.ID) == nil {
+		if known := w.inKnown(link.Number, link.ID); link.End.Position <= min(w.head.Trim, w.head.LostTo) && (known == nil || known.Empty()) {
 			whole = whole && w.found(s)
 		}
 		if needed && !whole {
