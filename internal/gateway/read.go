@@ -89,8 +89,10 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 			continue
 		}
 		// A reader at the trim point may have its place at the end of a segment that is dropped.
-		if !errors.Is(err, log.Chain.Trimmed(from)) || from < log.Chain.Trim {
+		if trimmed := log.Chain.Trimmed(from); !errors.Is(err, trimmed) {
 			return err
+		} else if from < log.Chain.Trim {
+			return trimmed // A read ahead may have failed at an earlier trim point, which the reader had reached.
 		}
 	}
 }

@@ -110,6 +110,48 @@ func TestAParkedReaderAtTheTrimPointGoesOn(t *testing.T) {
 	})
 }
 
+func TestASlowReaderIsToldTheCurrentTrimPoint(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		s.write(s.n2)
+		for range 2 { // A reader reads further ahead with each page that it takes.
+			s.swapTo("quorum", "n1", "n2", "n3")
+			s.write(s.n2)
+		}
+		s.swapTo("central") // This segment gets no entries, so it ends where the reader will stand.
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.write(s.n2)
+		s.wait(time.Second)
+		release := s.hold(messages("central.read", "n4", ""))
+
+		var next batch.Position
+		_, err := askLog(s.task, s.client, s.n4, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+			for chunk, err := range n.engine.Gateway.Read(t, log, gateway.Range{Follow: true}) {
+				if err != nil {
+					return nil, err
+				}
+				if next = chunk.Position + batch.Position(chunk.Count); next != 4 {
+					continue
+				}
+				// While the client is busy, one trim ends the read that was ahead of it, and another passes the client.
+				s.inBackground(func(t *loop.Task) error { return s.trim(t, s.n1, 4, forever) })
+				for log.Chain.Segment(3) != nil {
+					t.Sleep(time.Millisecond)
+				}
+				t.Sleep(300 * time.Millisecond) // The segment is deleted.
+				release()
+				t.Sleep(50 * time.Millisecond)
+				s.inBackground(func(t *loop.Task) error { return s.trim(t, s.n1, 5, forever) })
+				for log.Chain.Trim < 5 {
+					t.Sleep(time.Millisecond)
+				}
+			}
+			return nil, nil
+		})
+		e := api.AsError(err)
+		s.expect(next == 4 && e.GetCode() == api.Error_TRIMMED && e.Value == 5, "the reader got to %d: %v", next, err)
+	})
+}
+
 // restate#4463.
 func TestAParkedReaderStopsAskingADeadMachine(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *story) {

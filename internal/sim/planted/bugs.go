@@ -234,7 +234,7 @@ var bugs = []bug{
 		},
 	}},
 	{"trim-stops-a-reader-at-its-point", "", []edit{
-		{"internal/gateway/read.go", "|| from < log.Chain.Trim {\n			return err", "|| from <= log.Chain.Trim {\nreturn err"},
+		{"internal/gateway/read.go", "else if from < log.Chain.Trim {", "else if from <= log.Chain.Trim {"},
 	}},
 
 	// The readers' tree.
