@@ -227,6 +227,10 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 			log.Changed.WaitFor(t, pollEvery)
 			continue
 		} else if err == nil || successor.Forfeit != nil {
+			// A silent standby takes a timeout to end, and the store may have stopped taking writes meanwhile.
+			if err := c.logs.Store.CheckWritable(t); err != nil {
+				return err
+			}
 			_, err = c.endOpen(t, log, open, nil)
 		}
 		if err != nil && open.Restored == nil {

@@ -63,3 +63,12 @@ func TestASwapToADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
 		})
 	}
 }
+
+func TestADeletionSealsNothingIfTheStoreFillsWhileItWaitsForTheStandby(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.at(messages("sequencer.progress", "n1", "n2"), func() bool { s.mending(s.store.fill()); return true })
+		_, err := ask(s.task, s.n1, 3*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })
+		s.expect(err != nil && s.store.full > 0, "the deletion gave %v", err)
+		s.write(s.n3)
+	})
+}
