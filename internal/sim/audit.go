@@ -36,6 +36,8 @@ type auditor struct {
 	dossiers map[uint64]*dossier // by the ID of the placement
 	// bySegment has those that a chain has had, by the ID of the segment.
 	bySegment map[uint64]*dossier
+	// moved has the IDs of the placements to which segments have been moved.
+	moved map[uint64]bool
 	// lost has the chains of the last store that was lost, by name.
 	lost map[string]*chain.Chain
 	// spoiled has the lossy machines whose copies a rebuild has left out of a stripe, until its segment is whole again.
@@ -68,7 +70,7 @@ func newAuditor(w *world) *auditor {
 	a := &auditor{w: w, versions: map[version]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
 	a.sealTimes, a.named = map[uint64]time.Duration{}, map[string]uint64{}
 	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
-	a.spoiled = map[stripeOf][]string{}
+	a.spoiled, a.moved = map[stripeOf][]string{}, map[uint64]bool{}
 	a.watchStore()
 	w.watchRelays()
 	w.net.addRule(func(m *message) bool {
@@ -159,6 +161,9 @@ func (a *auditor) revised(log string, was, s *chain.Segment) {
 	replaced := !moved && !slices.Equal(s.Placement.AllMembers(), was.Placement.AllMembers())
 	if moved || replaced {
 		w.tracef(Story, log, "moves segment %d to %s on %v", s.Number, s.Placement.Protocol, s.Placement.Nodes())
+	}
+	if moved {
+		a.moved[s.Placement.ID] = true
 	}
 	if moved || s.Whole {
 		maps.DeleteFunc(a.spoiled, func(stripe stripeOf, _ []string) bool { return stripe.segment == s.ID })

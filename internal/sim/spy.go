@@ -43,6 +43,10 @@ type dossier struct {
 	previous *chain.Link
 }
 
+// isMoved reports whether a placement is one to which a chain has moved a sealed segment. It took no appends, so it has no
+// dossier. A node that is held up at the end of a handover may still test the seal on it.
+func (a *auditor) isMoved(p loglet.Placement) bool { return a.dossiers[p.ID] == nil && a.moved[p.ID] }
+
 func (s spy) Prepare(t *loop.Task, p loglet.Placement) error {
 	a := s.p.w.audit
 	d := &dossier{placement: p}
@@ -62,6 +66,9 @@ func (s spy) Open(p loglet.Placement) loglet.Appender {
 
 func (s spy) CheckOpen(t *loop.Task, p loglet.Placement) error {
 	w := s.p.w
+	if w.audit.isMoved(p) {
+		return s.Loglet.CheckOpen(t, p)
+	}
 	sealed := len(w.audit.dossiers[p.ID].tails) > 0
 	err := s.Loglet.CheckOpen(t, p)
 	if sealed && err == nil && !w.central.ignoresSeals {
@@ -91,6 +98,9 @@ func (s spy) Committed(t *loop.Task, p loglet.Placement) loglet.Offset {
 
 func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 	w, d := s.p.w, s.p.w.audit.dossiers[p.ID]
+	if w.audit.isMoved(p) {
+		return s.Loglet.Seal(t, p)
+	}
 	w.store.checkSeal(s.p, d)
 	tail, err := s.Loglet.Seal(t, p)
 	w.tracef(Calls, s.p.name, "seal: tail %d, error %v", tail, err)
