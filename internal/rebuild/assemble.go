@@ -48,8 +48,8 @@ func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []a
 	for _, width := range slices.Compact(slices.Sorted(slices.Values(append(widths, spread)))) {
 		a := assembly{stripes: make([][]foundCopy, width)}
 		for _, c := range s.copies {
-			if len(c.Held) > 0 && (c.Width == width || c.Width == 0) && c.Index < width {
-				a.stripes[c.Index] = append(a.stripes[c.Index], c)
+			if i, fits := c.stripe(width); fits {
+				a.stripes[i] = append(a.stripes[i], c)
 			}
 		}
 		for i, copies := range a.stripes {
@@ -63,6 +63,19 @@ func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []a
 		all = append(all, assembly{stored: &s.stored[i]})
 	}
 	return all
+}
+
+// stripe says which stripe a copy is in a segment of some width. A copy with
+// one batch may fit several widths, and in each it has the right batch in the right place.
+func (c foundCopy) stripe(width loglet.Offset) (index loglet.Offset, fits bool) {
+	switch {
+	case len(c.Held) == 0:
+		return 0, false
+	case c.Lone > 0:
+		first := c.Held[0].From * width
+		return c.Lone - first, first <= c.Lone && c.Lone < first+width
+	}
+	return c.Index, (c.Width == width || c.Width == 0) && c.Index < width
 }
 
 // rank puts whole copies first, and then those that took the appends, of which a majority has each batch.

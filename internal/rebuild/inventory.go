@@ -57,6 +57,9 @@ type copyReport struct {
 	// The copy holds every Width-th batch of the segment, from the one at offset Index on. The width
 	// is one unless the segment is striped. It is zero if the copy has too few batches to show it.
 	Index, Width loglet.Offset
+	// Lone is set in their place if the copy has one batch, from the middle of a stripe. It is that batch's
+	// offset in the segment. A seal leaves such a copy when it gives the last batch to a replica that had none.
+	Lone loglet.Offset
 	// Description is the encoded [chain.Description], if the copy has the first batch of its segment.
 	Description []byte
 	// Failed is set if a read failed for another reason than damage, so that it is worth asking again.
@@ -139,8 +142,11 @@ func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
 		report.Index = outer[0]
 	case len(inner) == 1 && inner[0] == outer[0]:
 		report.Width = 1
+	case len(inner) == 1:
+		// Its commit point counts batches that it lacks, and those depend on the width.
+		report.Lone, report.Held, report.Commit = outer[0], []disk.Range{{From: inner[0], To: inner[0] + 1}}, 0
 	default:
-		report.Held, report.Commit = nil, 0 // One batch from the middle of a stripe fits too many.
+		report.Held, report.Commit = nil, 0
 	}
 	return report
 }
