@@ -26,7 +26,7 @@ Descriptions alone left four questions open, and each wrong answer loses data or
 | Question | Answer, in each node's `notes.json` |
 |---|---|
 | Who else might have a later segment? | The nodes, and whether this disk still has all that was placed on it |
-| Were the oldest segments trimmed, or are they lost? | The trim point. A node saves its notes before it deletes a copy |
+| Were the oldest segments trimmed, or are they lost? | The trim point. A node saves its notes before it deletes a copy, and has the others save theirs if the copy is on no node |
 | Where is the archive, if the move was asked for after the last segment opened? | The archives that each log uses |
 | Was the log deleted? | Deletions, which the nodes note before the store's compare-and-swap |
 

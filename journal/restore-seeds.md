@@ -66,3 +66,14 @@ Repair leaves a restored log alone until it has gone on, so while a handover wai
 **A cut brought a trimmed segment back (13100966, with `-restores 1`).** The operator's cut took the last checkpoint, so the next round reached further back for one, and added a trimmed segment that
 was mostly on silent nodes. The command had not surveyed that one, and every handover waited for it. Below an accepted loss, a trimmed segment now joins the chain only once all of it has been found.
 In seed 13216527 the segment that came back was the very one that the operator had given up, and the same rule covers it.
+
+## Six seeds of 647,500
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 13412798 | A seal gave a stripe's last batch to a replica that had no other. One batch does not show a copy's width, so the rebuild ignored that copy. The batch's other copy was damaged, and the operator had to give up an entry that was intact | Such a copy counts in every width that puts its batch in the right place |
+| 11410390, 14508662 | A wiped or new node joined a restored store, and noted the few nodes that had joined too. When the store was lost again, those notes passed for the old cluster. The restore ended without any log | Notes say whether their list of nodes came from a store that knew the whole cluster |
+| 15413776, 12213330 | One node deleted a trimmed segment of a protocol without members, and only its notes had the new trim point. Its disk went back in one seed, and it had retired in the other. The rebuild held the log for entries that had been trimmed | Every node that is up saves its notes first. As before, a node that cannot save holds up no deletion for long |
+| 14312013 | A node was held up at the end of a handover, and then tested the seal of a segment that had moved. The auditor had no record of that placement | The simulator's mistake |
+
+The first and the third were reported only by accident, when the auditor took the operator's cut for the rebuild's own work. It will do so after a justified cut too, if the log's end is in no doubt.

@@ -95,6 +95,7 @@ func New(config Config) *Engine {
 	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
 	e.Notebook = rebuild.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
 	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush
+	e.Keeper.BeforeSharedDelete = e.Notebook.FlushEverywhere
 	e.AddWarnings(e.Keeper.Warnings)
 	e.AddProblems(rebuild.Start(e.Notebook, config.Disk, config.Compared).Problems)
 

@@ -37,7 +37,9 @@ func (k *Keeper) collectGarbage() {
 // there may be thousands of items for it and each may cost a timeout.
 func (k *Keeper) empty(t *loop.Task, bin metastore.Bin) error {
 	garbage, failure := k.logs.Store.Garbage(t, bin)
-	if len(garbage) > 0 {
+	if len(garbage) > 0 && bin == metastore.Shared {
+		k.BeforeSharedDelete(t)
+	} else if len(garbage) > 0 {
 		k.BeforeDelete(t)
 	}
 	t.Rand.Shuffle(len(garbage), func(i, j int) { garbage[i], garbage[j] = garbage[j], garbage[i] })

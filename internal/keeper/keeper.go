@@ -45,7 +45,8 @@ type Keeper struct {
 	// Copied is how many bytes of segments this node has set out to copy.
 	Copied uint64
 	// BeforeDelete is called before this node deletes garbage, once its mirror shows why that is garbage.
-	BeforeDelete func(*loop.Task)
+	// BeforeSharedDelete takes its place for garbage that is on no node, such as an archive's.
+	BeforeDelete, BeforeSharedDelete func(*loop.Task)
 
 	logs       *virtuallog.Logs
 	peers      *peers.Table

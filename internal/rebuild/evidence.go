@@ -26,7 +26,7 @@ type evidence struct {
 	silent, bereft []string
 	// uncompared names those whose disks some node that has answered could still refute.
 	uncompared []string
-	// remembers is set if some node that has answered was in the old cluster.
+	// remembers is set if some node that has answered knows which nodes the old cluster had.
 	remembers bool
 	// blind names the nodes that have a damaged copy of some segment that nothing describes.
 	blind []string
@@ -111,7 +111,7 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		}
 		for _, n := range found.notes.Nodes {
 			if n.Since != store.Restoration().ID {
-				roster[n.Name], e.remembers = n, true
+				roster[n.Name], e.remembers = n, e.remembers || found.notes.Complete
 			}
 		}
 		e.addNotes(found.notes)

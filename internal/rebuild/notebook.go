@@ -25,7 +25,10 @@ const (
 	announcePatience = time.Second
 )
 
-var deletionMethod = rpc.Method[Deletion, rpc.Nothing]{Name: "rebuild.deletion"}
+var (
+	deletionMethod = rpc.Method[Deletion, rpc.Nothing]{Name: "rebuild.deletion"}
+	flushMethod    = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "rebuild.flush"}
+)
 
 // A File is where a node keeps its [Notes].
 type File struct {
@@ -77,6 +80,11 @@ func OpenNotebook(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, di
 		b.Flush(t)
 		return &rpc.Nothing{}, nil
 	})
+	flushMethod.Serve(e, func(t *loop.Task, _ string, _ *rpc.Nothing) (*rpc.Nothing, error) {
+		err := logs.Store.Sync(t)
+		b.Flush(t)
+		return &rpc.Nothing{}, err
+	})
 	e.Go(b.keep)
 	return b
 }
@@ -100,6 +108,17 @@ func (b *Notebook) Flush(t *loop.Task) {
 	for needed := b.asked; b.served < needed; {
 		b.flushed.Wait(t)
 	}
+}
+
+// FlushEverywhere is [Notebook.Flush] on each node that is up. One node deletes a segment of an archive or of the etcd
+// protocol for all. If only its own notes said why, and it then retired or lost its disk, a rebuild would call the segment lost.
+func (b *Notebook) FlushEverywhere(t *loop.Task) {
+	b.Flush(t)
+	others := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *peers.Peer) bool { return !p.Up || p.Name == b.Name })
+	_ = loop.Each(t, others, func(t *loop.Task, _ int, p *peers.Peer) error {
+		_, err := flushMethod.Call(t, b.Endpoint, p.Name, &rpc.Nothing{}, announcePatience)
+		return err // A node that cannot save holds up nothing, as in Flush.
+	})
 }
 
 // AnnounceDeletion has the nodes note that a log is about to be deleted. Its copies outlive
@@ -160,6 +179,7 @@ func (b *Notebook) noteNodes(t *loop.Task) {
 		}
 		nodes[i].Address = n.Address
 	}
+	b.notes.Complete = b.notes.Complete || store.Surveyed() == nil
 	if !store.Restoring() {
 		retired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.notes.Retired, store.Retired()))))
 		b.notes.Retired = slices.DeleteFunc(retired, func(name string) bool {

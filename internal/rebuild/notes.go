@@ -30,6 +30,9 @@ type Notes struct {
 	// Nodes are those that may hold copies, and Retired those that hold none. Both are in order of name.
 	Nodes   []NodeNote `json:"nodes,omitempty"`
 	Retired []string   `json:"retired,omitempty"`
+	// Complete is set once Nodes has been taken from a store that knew the whole cluster. A restored store
+	// begins with only those that have joined it, so a new or wiped node may have noted nobody but itself.
+	Complete bool `json:"complete,omitempty"`
 	// Logs are in order of ID, and Deletions oldest first.
 	Logs      []LogNote  `json:"logs,omitempty"`
 	Deletions []Deletion `json:"deletions,omitempty"`

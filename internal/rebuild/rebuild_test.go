@@ -115,7 +115,7 @@ func tell(t *testing.T, script func(*scenario)) {
 	t.Parallel()
 	looptest.Run(t, func(task *loop.Task) {
 		script(&scenario{Task: task, t: t, archive: archive{shelves: map[uint64][]*shelf{}}, notes: rebuild.Notes{
-			Format: 1, Disk: 1, Nodes: []rebuild.NodeNote{{Name: "a"}},
+			Format: 1, Disk: 1, Complete: true, Nodes: []rebuild.NodeNote{{Name: "a"}},
 			Logs: []rebuild.LogNote{{ID: 1, Name: "log", Archives: []chain.Destination{{Protocol: api.ArchiveProtocol, Location: here}}}},
 		}})
 	})

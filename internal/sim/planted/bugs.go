@@ -476,6 +476,15 @@ var bugs = []bug{
 	{"copies-go-before-the-notes-say-why", "", []edit{
 		{"internal/keeper/garbage.go", "k.BeforeDelete(t)", ""},
 	}},
+	{"one-node-notes-why-a-shared-segment-goes", "", []edit{
+		{"internal/keeper/garbage.go", "k.BeforeSharedDelete(t)", "k.BeforeDelete(t)"},
+	}},
+	{"rebuild-overlooks-a-lone-batch", "", []edit{
+		{"internal/rebuild/assemble.go", "first <= c.Lone &&", "false &&"},
+	}},
+	{"unfinished-restore-passes-for-a-cluster", "", []edit{
+		{"internal/rebuild/evidence.go", "e.remembers || found.notes.Complete", "true"},
+	}},
 	{"restored-log-is-trimmed-unconfirmed", "", []edit{
 		{"internal/engine/logs.go", " && !log.Chain.TrimPaused", ""},
 	}},
