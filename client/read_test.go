@@ -243,6 +243,16 @@ func TestTheLastEntriesAndALimitAreFixedOnce(t *testing.T) {
 	}
 }
 
+// fewestAllocations is the least that f took in many calls. The runtime counts those of
+// every goroutine, and under the race detector a pool drops some of what it is given.
+func fewestAllocations(f func()) float64 {
+	fewest := testing.AllocsPerRun(1, f)
+	for range 100 {
+		fewest = min(fewest, testing.AllocsPerRun(1, f))
+	}
+	return fewest
+}
+
 func TestSpansCostABorrowingReaderNoAllocation(t *testing.T) {
 	response := &api.ReadResponse{Position: 7, Entries: make([][]byte, 300)}
 	for i := range uint64(100) {
@@ -252,7 +262,7 @@ func TestSpansCostABorrowingReaderNoAllocation(t *testing.T) {
 	must(t, err)
 	allocations := func(data mem.BufferSlice) float64 {
 		r := readResponse{borrow: true}
-		return testing.AllocsPerRun(100, func() {
+		return fewestAllocations(func() {
 			must(t, r.decode(data))
 			for e := range r.All() {
 				if e.Fence != (e.Position-7)/3 || e.Time.Nanosecond() != 8000 || e.Position < e.BatchStart || e.Position >= e.BatchEnd {
@@ -261,7 +271,6 @@ func TestSpansCostABorrowingReaderNoAllocation(t *testing.T) {
 			}
 		})
 	}
-	// The race detector makes the pool of buffers drop some.
 	if n := allocations(mem.BufferSlice{mem.SliceBuffer(encoded)}); n > 3 {
 		t.Errorf("a response of 300 entries took %v allocations", n)
 	}
