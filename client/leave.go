@@ -69,6 +69,7 @@ func (s *appendStream) hearOut(old *oldStream) {
 		if w.queue.sent > 0 {
 			s.watch()
 		}
+		s.restartIfMute()
 		w.mu.Unlock()
 	}
 }

@@ -48,6 +48,7 @@ type appendStream struct {
 
 	// Guarded by the writer's lock.
 	sending      bool
+	sendFailed   bool
 	reconnecting bool // the last stream failed, and this one has had no answer yet
 	timeouts     int
 	patient      bool      // what the node was last told
@@ -206,9 +207,22 @@ func (s *appendStream) send() {
 		w.mu.Unlock()
 
 		if s.stream.SendMsg(request) != nil {
+			w.mu.Lock()
+			s.sendFailed = true
+			s.restartIfMute()
+			w.mu.Unlock()
 			return
 		}
 		s.greeting = nil
+	}
+}
+
+// restartIfMute ends a stream that can send no more, once it owes nothing. A failed send usually
+// means that the receiver is about to learn why, but the request may also be answered after all.
+// The writer's lock is held.
+func (s *appendStream) restartIfMute() {
+	if s.sendFailed && s.w.queue.sent == 0 {
+		s.cancel(errRestart)
 	}
 }
 
@@ -248,6 +262,7 @@ func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	if w.queue.sent > 0 {
 		s.watch()
 	}
+	s.restartIfMute()
 	return err
 }
 

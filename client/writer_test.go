@@ -1,13 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
 )
@@ -466,4 +471,29 @@ func TestAnIdleWriterRenewsItsBirthBeforeAnythingIsInDoubt(t *testing.T) {
 	eventually(t, "the first attempt is judged", func() bool { return f.nodes[0].landed.Load() == 2 })
 	f.nodes[0].stop()
 	l.wantAllLanded(f)
+}
+
+// A failedSend is a stream on which a request goes through, although its sender is told that it failed.
+type failedSend struct{ grpc.ClientStream }
+
+func (s failedSend) SendMsg(request any) error {
+	return cmp.Or(s.ClientStream.SendMsg(request), io.EOF)
+}
+
+func TestAWriterGoesOnAfterARequestThatSeemedToFailWasAnswered(t *testing.T) {
+	virtually(t, 1, func(t *testing.T, f *fakeCluster, log *Log) {
+		w := log.NewWriter()
+		defer w.Close()
+		appendTo := func() {
+			_, err := w.Append(bounded(t), one("entry"))
+			must(t, err)
+			synctest.Wait()
+		}
+		appendTo()
+		w.mu.Lock()
+		w.stream.stream = failedSend{w.stream.stream}
+		w.mu.Unlock()
+		appendTo()
+		appendTo()
+	})
 }
