@@ -2,7 +2,7 @@
 
 **Question:** with the prepared successor, do the six promises hold while real links are cut and machines lose power under load?
 **Answer:** in these runs, yes: no answer was wrong, and appends resumed wherever the majorities lived. A client of a node that is cut off from its peers waits 2 to 8 s, and some rolls take two attempts.
-**Commits:** "journal: the promises, checked on separate machines". Runs A to D are of `1eba3cc`, and E and F of `52781c5`.
+**Commits:** "journal: the promises, checked on separate machines". Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not.
 
 ## What was checked
 
@@ -80,3 +80,75 @@ that has not begun also blocks every handover while its nodes are out of reach. 
 ## What it does not show
 
 Old, empty and damaged disks, fences, named writers, TLS, the archive and loads near the target were not tried. Conditions almost always lost their race, so few successful ones were checked. No fault was aimed at one step of a handover; the simulator does that.
+
+## The second round
+
+This round came after entry times, relaying, the readers' tree and hedging, and was again run by someone who had written none of them.
+**No client on separate machines got a wrong answer. But `verify` at high rates and a long sweep of the simulator both found failures, and not all are fixed.**
+
+### The recorder
+
+The recorder now also checks each entry's time, fence and batch bounds, reads since a time and of the last entries, and that a pipeline stops. A named writer gives up on one node and sends its token again through another.
+The fence of the main log is raised every few seconds, and on a fourth log would-be leaders race with pipelined conditions. Twelve followers on three more machines compare a digest with the second reading.
+A falsified record failed twelve checks, and every follower's digest.
+
+There were seven nodes of 6 cores, virtual and without TLS, and entries of 1 KiB. Relaying and the tree were on: in a calm sample the sequencer sent 39 MB/s to its peers for a log of 33, and each node that held no copy received the log once.
+The sequencer moved with nearly every swap, and the three slower logs also swapped to and from `etcd`. The faults were drawn at random from losses of power of one node or of all, SIGKILL, SIGSTOP and SIGTERM, cuts
+(one-way, partial, and from the clients), lost and reordered packets, and a clock that was an hour out.
+
+| Commit | Appends/s | Seconds | Faults | Swaps, of all logs | Entries of the main log | Worst latency there | Wrong answers |
+|---|---|---|---|---|---|---|---|
+| `17f7240` | 32,000 | 260 | 25 | 996 | 8,384,953 | 2.0 s | 0 |
+| `17f7240` | 32,000 | 220 | 26 | 1,540 | 7,167,580 | 3.0 s | 0 |
+| `29dd59f` | 32,000 | 300 | 32 | 1,201 | 9,857,745 | 2.0 s | 0 |
+| `5e5d7c0` | 40,000 | 300 | 40 | 1,699 | 11,531,562 | 7.0 s | 0 |
+| `c7c46f1`, with the client of `5e5d7c0` | 32,000 | 170 | 25 | 666 | 5,518,963 | 2.2 s | 0 |
+
+The worst latencies of 2 to 3 s are those of all nodes losing power for a second. Twice the log waited out a cut of 6 s, and both times the open segment's majority was behind it.
+Two waits are not explained: 1.6 s with no fault in the first run, and 4.3 s on the idle log during a cut of two nodes in the fourth.
+
+One check failed in every run. Sends that the Go client has joined into one batch all get `FENCED`, where the documents promised `STOPPED` for all but the first. None of them landed, and the comment on `Writer` has been corrected.
+
+### `verify`
+
+Each run had a machine of 8 cores, and all but three of the first row and those of the last had the disk rig. Entries were of 32 bytes unless stated.
+
+| Commit | Appends/s | Passed | Failed |
+|---|---|---|---|
+| `17f7240` | 40,000 to 150,000 | 8 of 9 | 9219 |
+| `29dd59f` | 150,000, half with `--secure` | 9 of 10 | 20118 |
+| `29dd59f` | 300,000 | 3 of 5 | 20318, 20320 |
+| `29dd59f` | 30,000 of 1 KiB | 0 of 5 | All: the log could not keep up while it was on `etcd` |
+| `29dd59f` | 30,000 of 1 KiB, without `etcd` | 5 of 5 | |
+| `5e5d7c0` | 150,000 | 6 of 10, with 9219 | 20118, 30017, 31014, 31016 |
+| `c7c46f1`, printing a stuck writer's state | 150,000, for 30 or 90 s, mostly with a few kinds of fault | 66 of 68 | 51031, 51044 |
+
+- **9219: no member was ever promoted again.** A client left `retire --wait` while the node was saving its list of members, and every later save waited for that one. This is fixed in `a2b6756`.
+- **51044, and probably 20118 at `29dd59f`: a Go writer hung for good.** Its state was that of a stream whose sender has returned after a failed `SendMsg`, while the receiver never hears of a failure. Why the send failed is not known.
+- **30017: two logs were down for the whole minute of a fault** in which one of five nodes was cut off and two restarted. Nobody could vouch for one of the two. That is not a listed exception to promise 6.
+- **31016, 51031: the `etcd` protocol had no majority for a minute**, with two nodes lost in turn and restarts in between. Whether that is the second listed exception was not established.
+- **31014:** a disk was still called slow a minute after healing, and then a deletion never returned.
+- **20320:** two nodes reached 1,057 and 1,257 MiB, in a run that was mostly on `etcd`. The promise is 1 GiB.
+- **20318, and 20118 at `5e5d7c0`:** the backlog of a log on `etcd` had not drained a minute after the load stopped.
+
+Only the first of these had been fixed when this was written.
+
+### The simulator
+
+| Commit | Seeds | Handovers | Of which cut through appends in flight | Seeds that failed |
+|---|---|---|---|---|
+| `17f7240` | 65,500 | 1,405,723 | 222,748 | 3 |
+| `29dd59f` | 647,500, of which 45,500 with `-restores 1` | 13,943,182 | 2,236,959 | 71 |
+| `c08f281` | 124,500 | 2,665,539 | 429,661 | 11 |
+
+A core simulates about 60 handovers a second. The sweep does not count how many of them were under a fault. No seed lost, moved or repeated an acknowledged entry by the history's checks. The 71 were:
+
+| Seeds | Failure | For example | Cause |
+|---|---|---|---|
+| 24 | A restored log cannot be read or go on after `accept-loss` | 11405699, 13002271 | Nodes overwrote each other's rebuilds for ever, and a lost batch without entries was not given up. 22 pass at `c08f281`, and 13100966 (`-restores 1`) and 13216527 do not |
+| 9 | A read since a time yields older entries | 11203109 | In both that were traced, the time was looked up in the segment that stands in for a restored log. `d3e064d` addresses it, and has not been swept |
+| 15 | No service under a lasting fault | 12301602, 13003038 | Seven were read, and all look like faults of the check: it ignores the successor's majority, a full deduplication table, a damaged disk, or an operator's case |
+| 3 | Not linearizable | 14004199 | All follow an accepted loss. In the one that was read, a `FENCED` answer revealed an append that was then given up |
+| 4 | A restore forgets a log, or a rebuild moves an end or a trim point | 11410390, 13412798, 15413776 | Not traced |
+| 1 | A panic | 14312013 | In the simulator's own auditor |
+| 15 | Others | 11601833, 12516411, 14102901 (`-restores 1`), 15301041 | Not explained |
