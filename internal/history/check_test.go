@@ -434,3 +434,18 @@ func TestARestoreExcusesItsOwnChainsAndWhatWasGivenUp(t *testing.T) {
 		t.Error(report.Examples)
 	}
 }
+
+func TestOnlyALossExplainsAFenceThatNoEntryHas(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		s := newStory()
+		s.read(0, s.entries(s.acked(one, 0)))
+		s.lost(Batch{Entries: 1, Fence: 2})
+		s.failed(Batch{Entries: 1, Fence: 1}, api.Error_FENCED, 2)
+		if lost {
+			s.GaveUp(1)
+		}
+		if report := s.history.Check(); (report.Broken[Linearizable] == 0) != lost {
+			t.Errorf("with a loss %v: %v", lost, report.Examples)
+		}
+	}
+}

@@ -41,7 +41,8 @@ func (c *checker) crossCheck() {
 		calls = append(calls, porcupine.Operation{Call: int64(began), Return: int64(ended), Input: s})
 	}
 	for id, a := range c.answers() {
-		absent := c.complete && a.Entries > 0 && c.starts[id] == nowhere
+		// An append that nobody read may have committed beyond the tail and raised the fence, if an operator has given that part up.
+		absent := c.complete && !c.givenUp(c.tail) && a.Entries > 0 && c.starts[id] == nowhere
 		switch {
 		case a.Began > cutoff:
 		case a.decided() && a.Ended <= cutoff:
