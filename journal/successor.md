@@ -98,3 +98,33 @@ What is still wrong:
   Since `0248f5a` the close watch has an estimator of its own, and begins when the standby sees that the log is busy. Before, it never covered a log's first segment.
 - **The 8 ms floor gave one needless handover in 54 calm seconds.** No append in that run waited longer than 8.1 ms, but the aim is none in 30 minutes.
 - A killed sequencer now costs as much as a frozen one, about 22 ms, though its connections close at once. Where that time goes has not been measured.
+
+## Against the targets
+
+These runs are later than those above. `727e002` and `7b2e298` ran by turns on one 32-core machine, three times each, at 150,000 appends a second of 1 KB with 12 readers, after a warm-up of 5 s.
+The host was mildly contended in the first run: it kept the cores waiting for 38 s of the new build's 252 and 8 s of the old one's 121, and for at most 3.4 s in the others.
+A figure is the median/worst, over a run's events, of the worst latency that a client saw, in milliseconds. "Calm" is the same for windows without an event.
+
+| Case | `7b2e298` | `727e002` | Its calm | Target |
+|---|---|---|---|---|
+| 25 swaps | 12.0/18.9, 9.8/14.9, 9.2/11.2 | 10.8/24.5, 9.6/15.0, 10.4/26.2 | 8.5/44.5, 5.8/8.5, 6.4/9.9 | Within 1/3 of calm: **missed** |
+| 11 rolls | | 8.2/11.3, 7.0/9.8, 6.0/8.2 | 8.1/9.9, 5.8/9.1, 5.6/7.8 | The same: met, but for 0.2 in one median |
+| The sequencer killed, 5 times | 44/56, 54/57, 42/51 | 25.6/28.3, 25.4/31.3, 25.3/33.9 | 7.0/7.9, 6.9/10.0, 7.6/10.9 | Within 20: met in the median, **missed** by up to 3 in the worst |
+| Frozen, 5 times | 69/71, 69/80, 70/76 | 23.1/29.9, 24.2/28.5, 24.5/25.9 | 7.0/9.2, 7.9/9.1, 6.5/8.7 | Met, but for 0.7 in one worst |
+| Cut off, 5 times | 72/76, 69/75, 77/254 | 26.2/**109**, 32.4/**89**, 22.6/**134** | 6.4/7.8, 6.1/8.0, 6.6/7.8 | **Missed** in one median and in every worst |
+| Killed while the store is down, 3 times | | 25.3/25.9, 22.1/23.7, 24.4/48.6 | 6.4/6.7, 6.1/6.7, 7.1/7.4 | It fails over: met |
+| A follower frozen, 3 times | | 8.4/13.4, 7.6/14.2, 10.1/19.4 | 6.1/9.6, 5.9/6.7, 7.1/8.1 | No worse than 7 to 15: **missed** in one worst |
+| 15 swaps with 10 ms added to each fsync | | **1,380/1,644**, 70/83, 67/84 | **1,351/1,599**, 42/53, 41/49 | Within one fsync: **missed** |
+| 6 swaps under 60,000 writers, no readers † | | 27.6/32.5, 31.6/33.4 | 22.7/28.7, 22.3/30.0 | Within 1/3: **missed** |
+
+† Two runs of `d3e064d` on a quiet host. A gateway killed under those writers cost 321 and 518 ms.
+
+- **With readers, a swap is no faster than it was**, and its worst is slower. Calm is worse too, which misses its own target: the old build's was 6.6/9.0, 5.0/9.6 and 5.0/7.5. The nodes took 6.3 to 6.5 cores, against 5.2 to 5.6.
+- **In every run a silent cut took 89 ms or more at least once.** The replicas' veto lasts up to 100 ms and may be the cause, but this was not traced.
+- **With slow fsyncs, the first run had a standing backlog of 1.3 s**, and three needless handovers. The cause is not known. In the other two the median 100 ms had a p50 of 32 and 31 ms, and a p99 of 41 and 40.
+- **False failovers:** none in three calm runs of 40 s, which is far short of the 30 minutes of the target. There was one with slow fsyncs, and none in the other cases; the old build had two. One run with the store down had a needless handover of another kind.
+- **The readers' worst lag** was 67 to 78 ms with the sequencer frozen, against over 1,000 before. It passed the target of 100 in each run of cuts (119, 102, 142), and once with a follower frozen (105).
+- **The pause in the chain is a little less than what clients felt.** Its medians were 5.4 to 6.4 ms for swaps, 3.7 to 4.3 for rolls, and 17 to 26 for failovers. That is 2 to 8 ms less, or about one calm append. It showed the slow cuts (106, 83, 126), but not the standing backlog (160/367).
+
+On `d3e064d`, 60,000 writers with no event had a p50 and p99 of 6.4 and 104, **1,521 and 6,316**, and 7.2 and 32, against a target of 15 for the p99. Each run measured 9 s after a warm-up of 8, on a quiet host.
+The second carried 158,000 appends a second, so it was working off a backlog from its start.
