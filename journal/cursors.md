@@ -73,4 +73,13 @@ and their clients shared a process with the load that was being timed. Three cau
   the collections, and the largest node went from 464 to 579 MiB.
 - The cursors have a process of their own.
 
-**The target has not been shown to hold.** The one repeat, before the change to the heap, fell on a contended host, where even the calm p99 was 10 to 2,146 ms.
+One repeat, before the change to the heap, fell on a contended host, where even the calm p99 was 10 to 2,146 ms. Three runs of `d3e064d` then had a quiet one:
+
+| | p99 of the appends, over 6 s | Median failover | Worst of the four | Cores of the nodes |
+|---|---|---|---|---|
+| Calm | 6.1, 6.6, 5.3 | 27, 27, 28 | 27, 40, 40 | 8.6 to 9.2 |
+| Access tokens and replicas | 7.3, 7.4, 7.8 | 32, 33, 32 | 47, 69, 56 | 9.7 to 10.6 |
+| Cursors too | 11.7, 13.6, 11.8 | 35, 39, 39 | 73, 42, 40 | 13.1 to 13.5 |
+
+The cursors made 9,987 to 10,028 moves a second, and now cost far less. **But both rows miss the target**, which is to change neither figure by more than the calm runs differ: 1.3 ms in the p99, and 1.5 in a failover.
+The access tokens add 0.8 to 2.6 ms to the p99 and 4 to 6 to a failover. With the cursors the p99 doubles, and a failover takes 9 to 11 ms more.

@@ -45,7 +45,11 @@ The worst case that the disk's test finds is 36 KiB, for batches of one entry. `
 On a quiet 32-core machine, beside 150,000 appends a second and 12 readers, all 10,000 lookups a second were served, at 23 KiB each and a p99 of 21 ms, and the followers' lag had a p99 of 17 ms.
 **The appends' p99 went from 4.6 to 10.7 ms and from 4.5 to 10.6, which is more than the double that was asked for.** A third run was on a contended host, where the calm p99 was 260 ms. The nodes used 6 cores more, or 0.6 ms for each lookup.
 A profile showed no one large cost: a quarter was system calls, and the rest was spread over waking threads, new coroutines and each read's tail check. Reads that begin together now share that check, and the lookups come from a process of their own.
-The repeat was on a contended host too, with calm p99s of 9 to 20 ms and 33 to 225 beside the lookups, so the target is still missed as far as anyone has measured.
+The repeat was on a contended host too, with calm p99s of 9 to 20 ms and 33 to 225 beside the lookups.
+
+Three later runs of `d3e064d` had a quiet host, and phases of 5 s. **The appends' p99 went from 5.1 to 12.0 ms, from 5.9 to 9.0 and from 5.6 to 10.1, so the target of at most double was met in two runs and missed in one.**
+All 10,000 lookups a second were served, at 23 KiB and about 0.5 ms of CPU each, with a p99 of 21, 15 and 17 ms. The followers' lag had a p99 of 16, 13 and 15 ms.
+Of 100,000 a second, 12,000, 18,000 and 18,000 were served, and the appends' p99 was 19, 20 and 35 ms. Afterwards it was 5.2, 4.7 and 6.0 again.
 
 ## What went wrong
 

@@ -21,6 +21,19 @@ So the figures are of an overloaded machine, and cannot be set beside the 86 ms 
 - **A collection takes 300 to 700 ms and comes every 5 s**, for a live heap of 900 MB and 40 MB of stacks. So one of the twelve is collecting most of the time, and falls behind while it does.
 - **Applying is not the limit.** It took a third of a core, gRPC's calls and system calls about as much, and the collector a seventh.
 
+## Beside the earlier build
+
+`7b2e298` and `d3e064d` ran by turns, twice each, with `--phase 5s`, and were stopped after the first peak. Latencies are p50 / p99 in milliseconds.
+
+| Build | The host kept the cores waiting | Visible on all at 30,000 puts/s | Puts/s carried at peak | Visible on all at peak |
+|---|--:|---|--:|---|
+| `7b2e298` | 296 s | 21 / 225 | 68,000 | 262 / 444 |
+| `d3e064d` | 39 s | 8.0 / 178 | 102,000 | 65 / 297 |
+| `7b2e298` | 2 s | 5.1 / 22 | 129,000 | 94 / 216 |
+| `d3e064d` | 33 s | 6.9 / 36 | 116,000 | 51 / 367 |
+
+Neither build carried the peak in so short a run, and the earlier one did not repeat its 86 ms even on a quiet host. The later one never had a quiet host, so a regression is neither shown nor ruled out.
+
 ## What was tried
 
 - **Waking the watches of a popular key a few at a time.** One put can wake 7,500 of the services, which is a second of work for the machine. With 12 or 6 streams woken a millisecond in each replica, against all at once, the p99 of reads was
