@@ -50,18 +50,18 @@ unit:
 	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	go -C tools/diskrig mod download
 	@go -C tools/alerts tool -n alerts >/dev/null
-	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m $$(go list ./... | grep -v '/internal/sim$$')
-	go test -race ./internal/sim -run 'TestSeeds$$' -timeout 45m
-	go test ./internal/sim -timeout 45m
+	go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 45m $$(go list ./... | grep -v '/test/sim$$')
+	go test -race ./test/sim -run 'TestSeeds$$' -timeout 45m
+	go test ./test/sim -timeout 45m
 	@for module in $(MODULES); do go -C $$module test -race ./... || exit 1; done
 
 SEEDS ?= 2000
 
 sim: ## Simulate SEEDS clusters under faults, and say which rare events they reached.
-	go test ./internal/sim -v -timeout 0 -run 'TestSeeds|TestASeedReplaysExactly' -seeds $(SEEDS)
+	go test ./test/sim -v -timeout 0 -run 'TestSeeds|TestASeedReplaysExactly' -seeds $(SEEDS)
 
 planted: ## Plant bugs one at a time, and say which check catches each. It takes about an hour; try ARGS='-verify 0'.
-	go run ./internal/sim/planted $(ARGS)
+	go run ./test/sim/planted $(ARGS)
 
 FUZZTIME ?= 10s
 
@@ -79,13 +79,13 @@ python: build ## Check the Python client, against real clusters.
 
 bench: build ## Measure every case, into out/ with plots and a table. Try ARGS='-scale 0.25 swaps'.
 	go build -C tools/diskrig -o ../../bin/diskrig .
-	go run ./benchmarks -out out $(ARGS)
+	go run ./test/benchmarks -out out $(ARGS)
 
 kestrel: build ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
-	go run ./internal/kestrel story $(ARGS)
+	go run ./test/dbload story $(ARGS)
 
 kubernetes: build ## Run a real API server through faults, on the config database and on etcd.
-	go run ./internal/kestrel kubernetes "$$(go -C tools/kube-apiserver tool -n kube-apiserver)" "$$(go -C tools/etcd tool -n server)" $(ARGS)
+	go run ./test/dbload kubernetes "$$(go -C tools/kube-apiserver tool -n kube-apiserver)" "$$(go -C tools/etcd tool -n server)" $(ARGS)
 
 kubernetes-tests: build ## Run Kubernetes' own tests of its storage against the config database. Try ARGS=-v.
 	tools/kubernetes/check.sh $(ARGS)
@@ -94,10 +94,10 @@ etcd-tests: build ## Run etcd's own tests of its Go client against the config da
 	tools/etcd/clienttests/check.sh $(ARGS)
 
 db-capacity: build ## Fill one replica of the config database with 16 GB, and measure it. Try ARGS='--scale 0.1'.
-	go run ./internal/kestrel capacity $(ARGS)
+	go run ./test/dbload capacity $(ARGS)
 
 compare-etcd: build ## Measure the config database beside a three-member etcd.
-	go run ./internal/kestrel compare "$$(go -C tools/etcd tool -n server)" $(ARGS)
+	go run ./test/dbload compare "$$(go -C tools/etcd tool -n server)" $(ARGS)
 
 generate: ## Regenerate the code of the .proto files.
 	cd api && $(TOOL) buf generate

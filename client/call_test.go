@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/pipeline"
+	"github.com/switchyard-log/switchyard/internal/flow/rounds"
 )
 
 func TestTailLeavesAFrozenNode(t *testing.T) {
@@ -41,7 +41,7 @@ func TestTailSharesOnlyChecksThatStartLater(t *testing.T) {
 			}
 		})
 	}
-	for i := range int64(pipeline.MaxOut) {
+	for i := range int64(rounds.MaxOut) {
 		wantAtLeast(0)
 		eventually(t, "the check has read the tail", func() bool { return f.nodes[0].tails.Load() == i+1 })
 	}
@@ -56,7 +56,7 @@ func TestTailSharesOnlyChecksThatStartLater(t *testing.T) {
 	})
 	slow.open()
 	callers.Wait()
-	if checks := f.nodes[0].tails.Load(); checks != pipeline.MaxOut+1 {
+	if checks := f.nodes[0].tails.Load(); checks != rounds.MaxOut+1 {
 		t.Errorf("made %d checks", checks)
 	}
 }

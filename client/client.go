@@ -24,7 +24,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/tcp"
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
 // A Client is a handle on one cluster. Share it: its logs, writers and readers

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/line"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 // codec speaks ordinary protobuf, but handles the two messages that carry
@@ -139,7 +139,7 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 		if r.lent != nil {
 			r.lent.Free()
 		}
-		r.lent = data.MaterializeToBuffer(line.Buffers)
+		r.lent = data.MaterializeToBuffer(direct.Buffers)
 		message, r.Chunk = r.lent.ReadOnlyData(), Chunk{Entries: r.Entries[:0], spans: r.spans[:0]}
 	} else {
 		pieces := make([][]byte, len(data))

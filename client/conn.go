@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/line"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 // A conn is the client's way to a node. Whoever acquires one releases it.
@@ -21,7 +21,7 @@ type conn struct {
 	node  *node
 	users int
 
-	lines line.Client
+	lines direct.Client
 
 	// left ends when the client moves its calls to another node: see hedge.go.
 	left     context.Context
@@ -38,7 +38,7 @@ type conn struct {
 }
 
 func newConn(ns *nodes, n *node) *conn {
-	c := &conn{nodes: ns, node: n, lines: line.Client{
+	c := &conn{nodes: ns, node: n, lines: direct.Client{
 		Endpoint: n.endpoint, Dial: ns.dial, Transport: ns.transport, Caller: ns.caller, Codec: codec{},
 	}}
 	c.left, c.markLeft = context.WithCancelCause(context.Background())
@@ -47,7 +47,7 @@ func newConn(ns *nodes, n *node) *conn {
 
 func (c *conn) Invoke(ctx context.Context, method string, request, response any, opts ...grpc.CallOption) error {
 	if !c.nodes.onlyGRPC {
-		if err := c.lines.Invoke(ctx, method, request, response); !errors.Is(err, line.ErrNoLine) {
+		if err := c.lines.Invoke(ctx, method, request, response); !errors.Is(err, direct.ErrNoLine) {
 			return err
 		}
 	}
@@ -60,7 +60,7 @@ func (c *conn) Invoke(ctx context.Context, method string, request, response any,
 
 func (c *conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 	if !c.nodes.onlyGRPC {
-		if stream, err := c.lines.NewStream(ctx, desc, method); !errors.Is(err, line.ErrNoLine) {
+		if stream, err := c.lines.NewStream(ctx, desc, method); !errors.Is(err, direct.ErrNoLine) {
 			return stream, err
 		}
 	}

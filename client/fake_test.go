@@ -21,7 +21,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/line"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 // onlyGRPC is set while the tests run for the second time.
@@ -74,7 +74,7 @@ type fakeNode struct {
 	cluster  *fakeCluster
 	endpoint string
 	server   *grpc.Server
-	lines    *line.Server
+	lines    *direct.Server
 
 	frozen  gate        // nothing is read or written, though TCP connects
 	holding gate        // appends wait, and empty responses go on
@@ -149,7 +149,7 @@ func (c *fakeConn) Close() error {
 func startFake(t testing.TB, n int, scripts ...func(*fakeCluster)) *fakeCluster {
 	f := &fakeCluster{answers: map[string][]fakeAnswer{}, forgotten: map[string]bool{}}
 	for range n {
-		lines := line.NewServer(encoding.GetCodecV2(proto.Name), line.Guards{})
+		lines := direct.NewServer(encoding.GetCodecV2(proto.Name), direct.Guards{})
 		f.nodes = append(f.nodes, &fakeNode{cluster: f, lines: lines, server: grpc.NewServer(grpc.Creds(lines.Beside(insecure.NewCredentials())))})
 	}
 	for _, script := range scripts {

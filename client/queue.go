@@ -7,8 +7,8 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/line"
-	"github.com/switchyard-log/switchyard/internal/window"
+	"github.com/switchyard-log/switchyard/internal/flow/window"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 const (
@@ -55,7 +55,7 @@ type send struct {
 // earlier attempt is answered, so the memory is recycled by counting.
 func (b *batch) share() mem.Buffer {
 	if b.shared == nil {
-		b.shared = mem.NewBuffer(b.encoded, line.Buffers)
+		b.shared = mem.NewBuffer(b.encoded, direct.Buffers)
 	}
 	b.shared.Ref()
 	return b.shared
@@ -124,7 +124,7 @@ func (q *queue) push(in Batch, done func(uint64, error)) {
 	} else if b.bytes+size > cap(*b.encoded) {
 		larger := emptyBuffer(b.bytes + size)
 		*larger = append(*larger, *b.encoded...)
-		line.Buffers.Put(b.encoded)
+		direct.Buffers.Put(b.encoded)
 		b.encoded = larger
 	}
 	for _, entry := range in.Entries {
@@ -139,7 +139,7 @@ func (q *queue) push(in Batch, done func(uint64, error)) {
 }
 
 func emptyBuffer(room int) *[]byte {
-	b := line.Buffers.Get(room)
+	b := direct.Buffers.Get(room)
 	*b = (*b)[:0]
 	return b
 }

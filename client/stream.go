@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/window"
+	"github.com/switchyard-log/switchyard/internal/flow/window"
 )
 
 // The reasons for ending a stream that are no fault of the node.

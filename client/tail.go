@@ -8,14 +8,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/pipeline"
+	"github.com/switchyard-log/switchyard/internal/flow/rounds"
 )
 
 // tailChecks lets callers share tail checks. A caller only ever joins one that
 // has not started: an earlier one could miss an append that it must cover.
 type tailChecks struct {
 	mu      sync.Mutex
-	pacer   pipeline.Pacer
+	pacer   rounds.Pacer
 	delayed bool       // the next check has a timer
 	next    *tailCheck // not started; nil if nobody is waiting
 }

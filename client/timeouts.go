@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/silence"
+	"github.com/switchyard-log/switchyard/internal/flow/silence"
 )
 
 // These are all the client's timeouts. A node owes a sign of life by a known time (see

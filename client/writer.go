@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/window"
+	"github.com/switchyard-log/switchyard/internal/flow/window"
 )
 
 // A Batch is entries that get consecutive positions, all of them or none.

@@ -15,8 +15,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/switchyard-log/switchyard/internal/local"
-	"github.com/switchyard-log/switchyard/internal/local/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -27,7 +27,7 @@ func TestCommandWithAFolderOfItsOwn(t *testing.T) {
 	command := func(dir string) []string {
 		return []string{binary, "db", "--log", log.Name(), "--dir", dir, "--endpoints", strings.Join(cluster.Endpoints(), ",")}
 	}
-	db := local.Database("db", t.TempDir(), localtest.Ports(t))
+	db := localcluster.Database("db", t.TempDir(), localtest.Ports(t))
 	db.Command = append(command(db.Dir), "--listen", db.Endpoint, "--snapshot-every", "1KB", "--single-replica")
 	start := func() {
 		require.NoError(t, db.Start())

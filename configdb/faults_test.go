@@ -24,8 +24,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob/blobtest"
-	"github.com/switchyard-log/switchyard/internal/local"
-	"github.com/switchyard-log/switchyard/internal/local/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 var rounds = flag.Int("rounds", 2, "how many times to go through the faults")
@@ -36,16 +36,16 @@ var rounds = flag.Int("rounds", 2, "how many times to go through the faults")
 func TestLinearizableThroughFaults(t *testing.T) {
 	t.Parallel()
 	ctx, dir := t.Context(), t.TempDir()
-	cluster := localtest.Start(t, local.Config{Dir: dir})
+	cluster := localtest.Start(t, localcluster.Config{Dir: dir})
 	log := newLog(t, dial(t, cluster.Endpoints()))
 
 	var (
-		replicas  []*local.Process
+		replicas  []*localcluster.Process
 		endpoints []string
 	)
 	port, snapshots := localtest.Ports(t), blobtest.Folder(t)
 	for i := range 3 {
-		p := local.Database(fmt.Sprint("db", i+1), dir, port+i)
+		p := localcluster.Database(fmt.Sprint("db", i+1), dir, port+i)
 		p.Command = []string{
 			localtest.Binary(t), "db", "--log", log.Name(), "--listen", p.Endpoint, "--endpoints", strings.Join(cluster.Endpoints(), ","),
 			"--snapshots", snapshots, "--snapshot-every", "8KB",
@@ -83,20 +83,20 @@ func TestLinearizableThroughFaults(t *testing.T) {
 			return bounds.GetTrimPoint() > tail
 		}, patience, 10*time.Millisecond)
 	}
-	kill := func(p *local.Process, meanwhile func()) {
+	kill := func(p *localcluster.Process, meanwhile func()) {
 		p.Kill()
 		meanwhile()
 		require.NoError(t, p.Start())
 		require.NoError(t, p.WaitReady(testContext(t)))
 		progress()
 	}
-	freeze := func(p *local.Process, meanwhile func()) {
+	freeze := func(p *localcluster.Process, meanwhile func()) {
 		require.NoError(t, p.Signal(syscall.SIGSTOP))
 		meanwhile()
 		require.NoError(t, p.Signal(syscall.SIGCONT))
 		progress()
 	}
-	sequencer := func() *local.Process {
+	sequencer := func() *localcluster.Process {
 		segments := must(log.Chain(testContext(t)))(t).Segments
 		return cluster.Node(segments[len(segments)-1].Sequencer)
 	}

@@ -24,8 +24,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/local"
-	"github.com/switchyard-log/switchyard/internal/local/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 func TestTutorial(t *testing.T) {
@@ -41,7 +41,7 @@ func TestTutorial(t *testing.T) {
 
 func TestHTTP(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Nodes: 4})
+	cluster := localtest.Start(t, localcluster.Config{Nodes: 4})
 	follow(t, []string{"NODE=" + cluster.Node("n2").HTTP}, strings.NewReplacer(), "http.md")
 }
 

@@ -1,6 +1,6 @@
 # The command line
 
-These were decided by reasoning, not by measurement. Each has a test in `e2e/` or `internal/cli/`.
+These were decided by reasoning, not by measurement. Each has a test in `e2e/` or `cli/`.
 
 **`append --expect-tail` does not pipeline.** The first plan gave line *i* the condition "the tail is P+*i*" and sent
 them all. That fails in the very case the condition is for: if one foreign entry has taken P, line 0 is rejected and

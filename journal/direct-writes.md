@@ -1,7 +1,7 @@
 # Direct writes to recycled files, or the page cache
 
 Three replicas on one disk must each sync 154 MB/s, while old segments are deleted beside them. `BenchmarkWrite` in
-`internal/disk` does just that, with segments of 512 MiB and batches of 30 KB, in four ways. Only the flag that opens the
+`internal/storage/disk` does just that, with segments of 512 MiB and batches of 30 KB, in four ways. Only the flag that opens the
 file and the reuse of deleted files differ.
 
 The machine is virtual, with 32 cores and ext4 without a journal, mounted with `discard`. Other work was using it and its

@@ -3,7 +3,7 @@
 A replica's "I don't have it" can cut acknowledged entries off a log. So after any crash the storage has to say
 truthfully which of two things happened: a write was torn and never acknowledged, or something synced was lost.
 It also has to hold terabytes in constant memory, and restart without reading them.
-The bytes are drawn in `internal/disk/frame.go`, `sector.go` and `sidecar.go`.
+The bytes are drawn in `internal/storage/disk/frame.go`, `sector.go` and `sidecar.go`.
 
 ## Decisions
 

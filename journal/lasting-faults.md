@@ -4,7 +4,7 @@
 **Answer:** the checks asked for service only after healing, and never read `status`. Both now hold such faults in place, require service, and hold `status` to what they know.
 **Commits:** "sim, verify: hold disk faults and zone losses in place, and check status".
 
-**The simulator** ends about one run in six with [a phase](../internal/sim/endure.go) that begins on a whole cluster and adds up to three faults that stay. It decides from its own record of what it has harmed, and
+**The simulator** ends about one run in six with [a phase](../test/sim/endure.go) that begins on a whole cluster and adds up to three faults that stay. It decides from its own record of what it has harmed, and
 from the chains, whether a fault leaves the majorities intact, and skips one that does not. The exception is the first loss of a zone: if the machines allow a spread, a whole cluster must survive it wherever its
 segments are. Asking the chains there would have excused exactly the old bug. Of 1,200 seeds, 121 served through a lasting fault, 14 of them with a bad disk and a zone away at once.
 
@@ -13,7 +13,7 @@ the product must not depend on, so they run through a program of their own that 
 
 | Old bug, put back | First of 600 seeds that fails | Scenario tests that fail |
 |---|---|---|
-| `outage-is-damage` | seed 177, service resumes | none; a test in `internal/disk` covers it |
+| `outage-is-damage` | seed 177, service resumes | none; a test in `internal/storage/disk` covers it |
 | `bad-disk-unnoticed` | seed 83, no outage | 4 |
 | `bad-disk-never-repaired` | seed 83, no outage | 1 |
 | `open-segment-stays-crowded` | seed 125, no outage | 2 |

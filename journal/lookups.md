@@ -21,7 +21,7 @@ Each probe read a whole piece of 256 KiB, at the priority of a seal. The gateway
 | **A coarse index, a search of frames, and a directory** | Chosen. Two to seven small reads of the disk |
 
 Each point of the index, about 256 KiB, now has its first position and a bit for each block at which a frame begins. A lookup bisects those frames by their first blocks.
-A frame is then either at most 16 KiB, or is one batch with a [directory](../internal/disk/directory.go) in that first block. The directory takes a quarter of a percent of the batch, and
+A frame is then either at most 16 KiB, or is one batch with a [directory](../internal/storage/disk/directory.go) in that first block. The directory takes a quarter of a percent of the batch, and
 costs a replica one more pass of CRC32C as it writes. The sidecar is now varints, so that opening a copy stays cheap.
 
 A batch's own checksum cannot vouch for a part of it. The replica checks the section, and sends only the wanted entries, under a new checksum that covers the segment, the offset and the position.

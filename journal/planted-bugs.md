@@ -1,7 +1,7 @@
 # Planted bugs
 
 A check that has never failed may be unable to. `make planted` puts well over a hundred bugs into the code, one at a time, and runs each net
-against each. A bug is an exact replacement in a build overlay (`internal/sim/planted/bugs.go`), so none is ever in the tree, and
+against each. A bug is an exact replacement in a build overlay (`test/sim/planted/bugs.go`), so none is ever in the tree, and
 one that no longer fits the code fails the target. So does one that only the model catches.
 
 - **Model** is the same mistake made in `spec/`, where it has one, and the promise that Spin finds broken.

@@ -6,7 +6,7 @@
 
 ## What was checked
 
-Someone who had not written the code wrote a recorder on the Go client. It shares nothing with `verify` or `internal/history`. It keeps every call and its answer, and judges them at the end.
+Someone who had not written the code wrote a recorder on the Go client. It shares nothing with `verify` or `internal/harness/checker`. It keeps every call and its answer, and judges them at the end.
 A record that was falsified on purpose failed seven of its checks.
 
 | [Promise](../docs/guarantees.md) | Check |

@@ -27,7 +27,7 @@ Critical reads are never refused. The number of logs bounds them, and a refusal 
 
 ## Shares
 
-A fixed share for each log is too small when one log of a thousand is busy. [`quota`](../internal/quota/quota.go) lets a log take more only while it holds less than is free. One greedy log gets half, two get a third each, and there is no setting.
+A fixed share for each log is too small when one log of a thousand is busy. [`quota`](../internal/flow/quota/quota.go) lets a log take more only while it holds less than is free. One greedy log gets half, two get a third each, and there is no setting.
 
 A gateway takes a read's memory from one of four pools before it asks for the bytes, and gives it back when the client's connection has them. A client that takes nothing for half a second loses its read-ahead.
 It is evicted only if others are waiting for its memory. New reads of a log are refused, before even their tail check, while that log's queue is long or stands still.

@@ -52,7 +52,7 @@ Four more seeds, of about 16,500, lost disks together with the store. None gave 
 node stored any chain that differed from the stored one. That happened every 50 ms, and `accept-loss` always found that its segment had changed meanwhile.
 
 Sorting the members would have fixed that seed alone: views also differ in which copies are whole, in the wording of a doubt, and in the nodes that pad a group. Letting only the first node rebuild
-fails when that node is the one that is cut off. Now a node replaces another's chain once for each view that it has of the log, or with a chain that is strictly further on. See `internal/rebuild/converge.go`.
+fails when that node is the one that is cut off. Now a node replaces another's chain once for each view that it has of the log, or with a chain that is strictly further on. See `internal/recovery/converge.go`.
 Where neither chain is further on, the last one stored stands, although the other node may have seen more recent damage. Repair finds that once the log has gone on.
 
 **A lost batch held no position (6500902, 1156, 6703699).** The last batch of a sealed segment had no entries, and the only copy that was left lacked it. The loss was reported as a range of

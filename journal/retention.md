@@ -15,7 +15,7 @@ read. Counting from each batch's own time would be exact, but would free no more
 lets a trim that somebody asked for pass them: it never trims by itself. The cursor stays, behind the trim point, so that
 `chain` shows who was overtaken.
 
-**Full disks.** Two deadlocks were found by reading, and both are now stories in `internal/keeper/trim_test.go`.
+**Full disks.** Two deadlocks were found by reading, and both are now stories in `internal/control/repair/trim_test.go`.
 
 - Only a sequencer dropped segments, because only it knows that its checkpoint is committed. After a restart with every
   disk full there is no sequencer, and none can start. Now any node drops on behalf of a log that has lost its sequencer,

@@ -58,7 +58,7 @@ stop trims on a log whose disks are full. Forbidding segments on a retiring node
 
 ## A second review, of lines and the work on latency
 
-Another reader took `internal/line`, the senders that start on demand at both ends, the disk's buffers, the windows, the rules
+Another reader took `internal/transport/direct`, the senders that start on demand at both ends, the disk's buffers, the windows, the rules
 for slow machines, the chain's trie, the keeper's lanes and the log IDs. No order of events was found that loses, repeats or
 reorders an entry, or that passes the gate. Three smaller faults were, each with a test that failed first.
 
@@ -81,4 +81,4 @@ Left open, from reading:
 
 - A line has TCP's keep-alive but no pings. A reader whose process is frozen keeps its connection and its read-ahead until its token lapses, if ever.
 - A caller that has been let in makes the node allocate a message's whole length, up to 4.25 MiB, on its header alone.
-- The nodes that the tests start have `GOGC=100`, so only `internal/heap`'s own test covers the heap's floor.
+- The nodes that the tests start have `GOGC=100`, so only `internal/process/heap`'s own test covers the heap's floor.

@@ -1,7 +1,7 @@
 # The simulator
 
 The handover's bugs need two or three faults at particular messages. Real processes reach those by luck, cannot replay them,
-and never lose an unsynced write. `internal/sim` gives the shipped `engine.Engine` a seeded driver, transport, metadata
+and never lose an unsynced write. `test/sim` gives the shipped `engine.Engine` a seeded driver, transport, metadata
 store and disks, and runs a whole cluster on one goroutine.
 
 ## Decisions

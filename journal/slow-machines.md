@@ -27,7 +27,7 @@ from the chain; each sequencer finds slow replicas out for itself.
 A load that is too much for every link cannot be told from one slow link without trying another. So a log's moves are spaced
 by the same growing terms, a node sheds one log in 2 s at most, and none goes to a node that has itself been choked lately.
 
-`internal/sim/slow_test.go` tells each of these stories.
+`test/sim/slow_test.go` tells each of these stories.
 
 ## Measured
 

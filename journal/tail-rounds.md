@@ -14,7 +14,7 @@ one round, which takes one. The Go client had two. Under load a check therefore 
 | A fixed number of rounds, started as soon as one is free | Nearly half a round, since they start in a bunch and end in a bunch | Bounded |
 | **Rounds spaced by a sixteenth of the last one's time, and at least 500 µs** | A thirty-second of a round | At most 2,000 rounds a second |
 
-The table is arithmetic; only the first and the last were built. One [pacer](../internal/pipeline/pipeline.go) serves the client, the gateway and the sequencer. A round
+The table is arithmetic; only the first and the last were built. One [pacer](../internal/flow/rounds/pipeline.go) serves the client, the gateway and the sequencer. A round
 always starts at once when none is out, so on one machine, where a round takes less than the gap, nothing changes.
 
 In the simulator, with a round trip of 40 ms and 770 checks a second over three gateways, a check takes 3.07 to 3.09 round trips, counting one for the client's own.

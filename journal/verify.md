@@ -172,7 +172,7 @@ finish reading. Six passed, and five were stopped. The second row is the same se
 
 ### Five machines, and a recorder on a sixth
 
-The recorder shares no code with `internal/history`, and is not in the repository. It has twenty Go clients, half by line and half by gRPC alone, and
+The recorder shares no code with `internal/harness/checker`, and is not in the repository. It has twenty Go clients, half by line and half by gRPC alone, and
 half of each tied to one node. They pipeline, race conditions and fences, send one token through two nodes, check tails, follow, swap, and make and delete
 one name again and again. In the end each log must be exactly the acknowledged appends, through every node. It caught four lies planted in each record.
 
@@ -254,7 +254,7 @@ see [slow machines](slow-machines.md#short-chokes).
 
 A third reader checked that commit. Four runs of `verify` passed, with 23 million appends and 355 faults, and so did one sweep of 15,000 seeds. **The other sweep failed:**
 
-    go test ./internal/sim -run TestSeeds -seed 2933039121
+    go test ./test/sim -run TestSeeds -seed 2933039121
 
 All nodes lost power before a new segment had a sidecar. Bits then flipped on one replica before it had opened its copy again. It took the damage for a tear, was vouched for, and reported
 a tail of 0 while the only other holder was cut off. The guarantees listed that as an exception, and three of the seeds above are the same.

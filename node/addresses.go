@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/switchyard-log/switchyard/internal/mesh"
+	"github.com/switchyard-log/switchyard/internal/transport/mesh"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/controller"
-	"github.com/switchyard-log/switchyard/internal/keeper"
+	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -83,7 +83,7 @@ func (c *Config) settle() error {
 		c.Advertise = c.Listen
 	}
 	if c.RepairAfter == 0 {
-		c.RepairAfter = keeper.Defaults.RepairAfter
+		c.RepairAfter = repair.Defaults.RepairAfter
 	}
 	if c.Logger == nil {
 		c.Logger = slog.Default()

@@ -3,9 +3,9 @@ package node
 import (
 	"context"
 
-	"github.com/switchyard-log/switchyard/internal/etcd"
-	"github.com/switchyard-log/switchyard/internal/etcdcluster"
-	"github.com/switchyard-log/switchyard/internal/members"
+	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

@@ -16,10 +16,10 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
-	"github.com/switchyard-log/switchyard/internal/disk"
-	"github.com/switchyard-log/switchyard/internal/etcdcluster"
-	"github.com/switchyard-log/switchyard/internal/members"
-	"github.com/switchyard-log/switchyard/internal/vouch"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
 
 const (

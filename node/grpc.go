@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/server"
+	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 )
 
 // statusPatience is how long a status waits for the node to be ready, before it says why it is not.
@@ -26,7 +26,7 @@ func (r *run) serveGRPC() error {
 	if r.members != nil {
 		leader = r.kv.Leader
 	}
-	r.server = server.New(server.Config{
+	r.server = grpcapi.New(grpcapi.Config{
 		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.folder.get().Cluster, Connections: r.connections,
 		Ready: r.isReady,
 	})

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/switchyard-log/switchyard/internal/heap"
+	"github.com/switchyard-log/switchyard/internal/process/heap"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

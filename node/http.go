@@ -4,9 +4,9 @@ import (
 	"context"
 	"net"
 
-	"github.com/switchyard-log/switchyard/internal/monitor"
-	"github.com/switchyard-log/switchyard/internal/overload"
-	"github.com/switchyard-log/switchyard/internal/web"
+	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
+	"github.com/switchyard-log/switchyard/internal/serve/metrics"
+	"github.com/switchyard-log/switchyard/internal/serve/overload"
 )
 
 // serveHTTP opens the HTTP port, so that probes are answered while the node looks for its cluster.
@@ -17,7 +17,7 @@ func (r *run) serveHTTP() error {
 	}
 	r.connections = overload.New()
 	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
-	r.site = web.New(web.Config{
+	r.site = httpapi.New(httpapi.Config{
 		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Logger: r.config.Logger,
 		Identity: r.identity, Keyring: r.keyring, Card: nodesOnly(r.serveCard),
 	})
@@ -35,7 +35,7 @@ func (r *run) serveHTTP() error {
 
 // attachHTTP adds the API and the metrics.
 func (r *run) attachHTTP() error {
-	m, err := monitor.Start(r.ctx, r.server, monitor.Metadata{Requests: r.kv.Requests, Usage: r.members.Usage})
+	m, err := metrics.Start(r.ctx, r.server, metrics.Metadata{Requests: r.kv.Requests, Usage: r.members.Usage})
 	if err == nil {
 		r.site.Attach(r.server, m)
 	}

@@ -15,11 +15,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/etcd"
-	"github.com/switchyard-log/switchyard/internal/members"
-	"github.com/switchyard-log/switchyard/internal/metastore"
-	"github.com/switchyard-log/switchyard/internal/sleep"
-	"github.com/switchyard-log/switchyard/internal/web"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
+	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -56,7 +56,7 @@ func (r *run) serveCard(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (r *run) fetchCard(ctx context.Context, address string) (c card, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+shift(address, httpPort)+web.CardPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+shift(address, httpPort)+httpapi.CardPath, nil)
 	if err != nil {
 		return c, err
 	}

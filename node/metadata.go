@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/etcd"
-	"github.com/switchyard-log/switchyard/internal/members"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/mesh"
+	"github.com/switchyard-log/switchyard/internal/transport/mesh"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

@@ -14,12 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/blob"
-	"github.com/switchyard-log/switchyard/internal/controller"
-	"github.com/switchyard-log/switchyard/internal/disk"
-	"github.com/switchyard-log/switchyard/internal/etcd"
-	"github.com/switchyard-log/switchyard/internal/members"
-	"github.com/switchyard-log/switchyard/internal/metastore"
-	"github.com/switchyard-log/switchyard/internal/rebuild"
+	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/recovery"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -111,7 +111,7 @@ func (f *folder) servedBeyond(b *metastore.Backup) bool {
 // a new ID, and its earlier backups stay good. So the two must also have logs, and none in common.
 func (f *folder) foreignTo(b *metastore.Backup) bool {
 	file, _ := f.notes()
-	notes, _ := rebuild.ReadNotes(file.Found) // A folder that remembers nothing takes any backup.
+	notes, _ := recovery.ReadNotes(file.Found) // A folder that remembers nothing takes any backup.
 	known := map[uint64]bool{}
 	for _, log := range notes.Logs {
 		known[log.ID] = true
@@ -205,12 +205,12 @@ func (r *run) finishRestore() error {
 }
 
 // notes returns what a run's notebook starts from, and how it saves. Runs do not overlap.
-func (f *folder) notes() (rebuild.File, error) {
+func (f *folder) notes() (recovery.File, error) {
 	found, err := os.ReadFile(f.path(notesFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return rebuild.File{Found: found, Save: func(notes []byte) error {
+	return recovery.File{Found: found, Save: func(notes []byte) error {
 		return errors.Join(renameio.WriteFile(f.path(notesFile), notes, 0o600), disk.SyncDir(f.dir))
 	}}, err
 }

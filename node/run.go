@@ -10,25 +10,25 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/engine"
-	"github.com/switchyard-log/switchyard/internal/etcdcluster"
-	"github.com/switchyard-log/switchyard/internal/keeper"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
+	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
 	"github.com/switchyard-log/switchyard/internal/loglets/striped"
-	"github.com/switchyard-log/switchyard/internal/members"
-	"github.com/switchyard-log/switchyard/internal/mesh"
-	"github.com/switchyard-log/switchyard/internal/metastore"
-	"github.com/switchyard-log/switchyard/internal/overload"
-	"github.com/switchyard-log/switchyard/internal/rpc"
-	"github.com/switchyard-log/switchyard/internal/server"
-	"github.com/switchyard-log/switchyard/internal/tcp"
-	"github.com/switchyard-log/switchyard/internal/virtuallog"
-	"github.com/switchyard-log/switchyard/internal/vouch"
-	"github.com/switchyard-log/switchyard/internal/web"
-	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
+	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
+	"github.com/switchyard-log/switchyard/internal/serve/overload"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/transport/mesh"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -50,9 +50,9 @@ type run struct {
 	engine  *engine.Engine
 	witness *vouch.Witness
 	members *members.Host // nil if the metadata store is an operator's own
-	server  *server.Server
+	server  *grpcapi.Server
 	grpc    *grpc.Server
-	site    *web.Site
+	site    *httpapi.Site
 	// connections are the clients', on both ports.
 	connections *overload.Connections
 
@@ -184,9 +184,9 @@ func (r *run) startEngine() error {
 				Name: c.Name, Address: c.Advertise, Zone: c.Zone, Version: c.Version, Disk: self.Disk, Metadata: self.Members.Founding,
 			},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
-			KV:       &r.kv, Disk: store, Notes: notes, Compared: r.compared, Limits: writers.DefaultLimits, Logger: c.Logger,
+			KV:       &r.kv, Disk: store, Notes: notes, Compared: r.compared, Limits: dedup.DefaultLimits, Logger: c.Logger,
 			Offload: func(work, done func()) { r.loop.Offload(func(context.Context) { work() }, done) },
-			Upkeep:  keeper.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
+			Upkeep:  repair.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
 				replica := &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched, Writing: r.writing, Appending: r.appending}
 				replica.Serve(e.Endpoint)

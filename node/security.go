@@ -12,18 +12,18 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 
-	"github.com/switchyard-log/switchyard/internal/access"
-	"github.com/switchyard-log/switchyard/internal/certs"
-	"github.com/switchyard-log/switchyard/internal/etcd"
-	"github.com/switchyard-log/switchyard/internal/line"
-	"github.com/switchyard-log/switchyard/internal/overload"
-	"github.com/switchyard-log/switchyard/internal/server"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
+	"github.com/switchyard-log/switchyard/internal/serve/overload"
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 // security is how a node guards its ports and calls others. In the clear, all of it is nil.
 type security struct {
 	identity *certs.Identity
-	keyring  *access.Keyring
+	keyring  *auth.Keyring
 
 	metadata, etcdProtocol etcd.Dialer
 }
@@ -44,7 +44,7 @@ func loadSecurity(c *Config, folder *folder) (s security, err error) {
 		return s, err
 	}
 	if s.identity != nil {
-		s.keyring, s.metadata, s.etcdProtocol = new(access.Keyring), s.identity.DialNode, s.identity.DialNode
+		s.keyring, s.metadata, s.etcdProtocol = new(auth.Keyring), s.identity.DialNode, s.identity.DialNode
 	}
 	if identity, err := certs.Load(c.MetadataCerts, c.Logger); err != nil {
 		return s, err
@@ -60,16 +60,16 @@ func (r *run) rememberSecurity() error {
 }
 
 // guardClients returns what guards the clients' port: the handshake, and the options for each transport.
-func (s security) guardClients(connections *overload.Connections) (credentials.TransportCredentials, []grpc.ServerOption, line.Guards) {
-	handshake, options, guards := insecure.NewCredentials(), []grpc.ServerOption{grpc.InTapHandle(connections.Admit)}, line.Guards{Admit: connections.Admit}
+func (s security) guardClients(connections *overload.Connections) (credentials.TransportCredentials, []grpc.ServerOption, direct.Guards) {
+	handshake, options, guards := insecure.NewCredentials(), []grpc.ServerOption{grpc.InTapHandle(connections.Admit)}, direct.Guards{Admit: connections.Admit}
 	if s.identity != nil {
-		gate := &access.Gate{Identity: s.identity, Keyring: s.keyring, Rules: server.Rules, Admitted: connections.Admit}
+		gate := &auth.Gate{Identity: s.identity, Keyring: s.keyring, Rules: grpcapi.Rules, Admitted: connections.Admit}
 		handshake, options, guards = s.identity.ForGRPC(), gate.Options(), gate.Guards()
 		// Through TLS gRPC keeps a read buffer for each connection for life, and TLS has one of its own.
 		options = append(options, grpc.ReadBufferSize(1<<10))
 	}
 	guards.Unary, guards.Stream, guards.Reserve = overload.Unary(guards.Unary), overload.Stream(guards.Stream), overload.Reserve
-	guards.Park = func(call context.Context, hangUp func()) line.Meter { return overload.From(call).Park(hangUp) }
+	guards.Park = func(call context.Context, hangUp func()) direct.Meter { return overload.From(call).Park(hangUp) }
 	metering := []grpc.ServerOption{
 		experimental.BufferPool(connections.Buffers()), grpc.ChainUnaryInterceptor(overload.Unary(nil)), grpc.ChainStreamInterceptor(overload.Stream(nil)),
 	}

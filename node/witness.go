@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/disk"
-	"github.com/switchyard-log/switchyard/internal/vouch"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/sleep"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // A large state can take longer to fetch than the others take to write two snapshots. They

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/sleep"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // Replicas find divergence by checks. Any replica appends a check entry. Every

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/sleep"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // Once an operator has accepted a loss, the log has a gap, and the replicas may be

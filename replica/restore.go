@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/blob"
-	"github.com/switchyard-log/switchyard/internal/sleep"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 var (

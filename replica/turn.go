@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/sleep"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // Replicas that share a store take turns to write snapshots. Each that finds one

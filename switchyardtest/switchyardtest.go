@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/local"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/node"
 )
 
@@ -48,7 +48,7 @@ func Start(t testing.TB, options ...Option) *Cluster {
 	for _, option := range options {
 		option(&s)
 	}
-	ports, err := local.ReservePorts()
+	ports, err := localcluster.ReservePorts()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/switchyard-log/switchyard/internal/cli"
+	"github.com/switchyard-log/switchyard/cli"
 )
 
 // version is set by the linker.

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/disk"
-	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
 
 // A machine whose disk hangs, fails or limps still answers every ping. So each node judges its

@@ -11,19 +11,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/controller"
-	"github.com/switchyard-log/switchyard/internal/disk"
-	"github.com/switchyard-log/switchyard/internal/feed"
-	"github.com/switchyard-log/switchyard/internal/gateway"
-	"github.com/switchyard-log/switchyard/internal/keeper"
-	"github.com/switchyard-log/switchyard/internal/metastore"
-	"github.com/switchyard-log/switchyard/internal/peers"
-	"github.com/switchyard-log/switchyard/internal/rebuild"
-	"github.com/switchyard-log/switchyard/internal/rpc"
-	"github.com/switchyard-log/switchyard/internal/sequencer"
-	"github.com/switchyard-log/switchyard/internal/virtuallog"
-	"github.com/switchyard-log/switchyard/internal/writers"
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/fanout"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/recovery"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -34,13 +34,13 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	KV       metastore.KV
 	Disk     *disk.Store
-	Limits   writers.Limits
-	Upkeep   keeper.Options
+	Limits   dedup.Limits
+	Upkeep   repair.Options
 	Logger   *slog.Logger
 	// Offload, if set, takes the work on cursors and access tokens off the loop.
 	Offload func(work, done func())
 	// Notes is where the node keeps what it must know if the metadata store is lost.
-	Notes rebuild.File
+	Notes recovery.File
 	// Compared, if set, reports whether some nodes have all had their chance to refute the disk, and none has.
 	Compared func(nodes []string) bool
 	// Protocols makes the loglets. It may use the engine's Run and Peers.
@@ -57,11 +57,11 @@ type Engine struct {
 	Store      *metastore.Store
 	Logs       *virtuallog.Logs
 	Sequencers *sequencer.Host
-	Feeds      *feed.Feeds
+	Feeds      *fanout.Feeds
 	Gateway    *gateway.Gateway
 	Controller *controller.Controller
-	Keeper     *keeper.Keeper
-	Notebook   *rebuild.Notebook
+	Keeper     *repair.Keeper
+	Notebook   *recovery.Notebook
 
 	// OnFsync, if set, is told how long each fsync for the node's count took.
 	OnFsync func(took time.Duration)
@@ -89,15 +89,15 @@ func New(config Config) *Engine {
 	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Source{Endpoint: endpoint, Peers: e.Peers})
 	// Each of these hears of a change to a chain after those above it.
 	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, e.Peers, config.Limits)
-	e.Feeds = feed.New(endpoint, e.Logs, e.Peers, config.Logger)
+	e.Feeds = fanout.New(endpoint, e.Logs, e.Peers, config.Logger)
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Feeds)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
-	e.Keeper = keeper.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
-	e.Notebook = rebuild.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
+	e.Keeper = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
+	e.Notebook = recovery.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
 	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush
 	e.Keeper.BeforeSharedDelete = e.Notebook.FlushEverywhere
 	e.AddWarnings(e.Keeper.Warnings)
-	e.AddProblems(rebuild.Start(e.Notebook, config.Disk, config.Compared).Problems)
+	e.AddProblems(recovery.Start(e.Notebook, config.Disk, config.Compared).Problems)
 
 	e.Store.OnNodes(func() {
 		var names []string

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/switchyard-log/switchyard/internal/keeper"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -12,9 +12,9 @@ import (
 func (e *Engine) AddMargin(check func(*loop.Task) error) { e.margins = append(e.margins, check) }
 
 // Redundancy is done when the cluster could lose any one machine. A node that is down may yet return.
-func (e *Engine) Redundancy(t *loop.Task) keeper.Progress {
+func (e *Engine) Redundancy(t *loop.Task) repair.Progress {
 	if err := e.Store.Sync(t); err != nil {
-		return keeper.Progress{Stuck: []string{"the metadata store does not answer"}}
+		return repair.Progress{Stuck: []string{"the metadata store does not answer"}}
 	}
 	p := e.Keeper.Repair(t)
 	for _, check := range e.margins {
@@ -35,7 +35,7 @@ func (e *Engine) Redundancy(t *loop.Task) keeper.Progress {
 
 // Retirement is done when a node has retired, and the cluster could lose any one of the others.
 // An operator who removes the next machine as soon as this one is "safe to remove" loses nothing.
-func (e *Engine) Retirement(t *loop.Task, name string) (keeper.Progress, error) {
+func (e *Engine) Retirement(t *loop.Task, name string) (repair.Progress, error) {
 	p, err := e.Keeper.Retirement(t, name)
 	if err != nil {
 		return p, err

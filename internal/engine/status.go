@@ -8,11 +8,11 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/switchyard-log/switchyard/internal/batch"
-	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/gateway"
-	"github.com/switchyard-log/switchyard/internal/keeper"
-	"github.com/switchyard-log/switchyard/internal/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -27,7 +27,7 @@ type Survey struct {
 	// the next fault, and no waiting cures them. Each is one line that says what to do.
 	Problems, Warnings []string
 	Logs               map[string]*LogSurvey
-	Repair             keeper.Progress
+	Repair             repair.Progress
 }
 
 // A LogSurvey is one log's part of a [Survey].

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/batch"
-	"github.com/switchyard-log/switchyard/internal/chain"
-	"github.com/switchyard-log/switchyard/internal/gateway"
-	"github.com/switchyard-log/switchyard/internal/keeper"
-	"github.com/switchyard-log/switchyard/internal/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -92,7 +92,7 @@ func (e *Engine) ConfirmLog(t *loop.Task, ref Ref) error {
 
 // AcceptLoss is [keeper.Keeper.AcceptLoss] for the segment with a number. Nothing
 // is lost of one that has been trimmed away, or is open and works.
-func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (lost keeper.Loss, err error) {
+func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (lost repair.Loss, err error) {
 	log, err := e.latest(t, ref)
 	if err != nil {
 		return lost, err

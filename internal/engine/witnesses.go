@@ -3,9 +3,9 @@ package engine
 import (
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/metastore"
-	"github.com/switchyard-log/switchyard/internal/vouch"
-	"github.com/switchyard-log/switchyard/internal/zones"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/control/zones"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 )
 
 // manyNodes is the size from which no two nodes are a majority, so that two need never serve alone.

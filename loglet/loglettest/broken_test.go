@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/switchyard-log/switchyard/internal/etcd"
-	"github.com/switchyard-log/switchyard/internal/etcd/etcdtest"
+	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )

@@ -9,7 +9,7 @@ import (
 	"sort"
 
 	"github.com/switchyard-log/switchyard/blob"
-	"github.com/switchyard-log/switchyard/internal/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/peers"
-	"github.com/switchyard-log/switchyard/internal/rpc"
-	"github.com/switchyard-log/switchyard/internal/rpc/rpctest"
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/disk"
-	"github.com/switchyard-log/switchyard/internal/rpc"
-	"github.com/switchyard-log/switchyard/internal/timeouts"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 

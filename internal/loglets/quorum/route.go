@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/silence"
+	"github.com/switchyard-log/switchyard/internal/flow/silence"
 )
 
 // Under load the appender's link is the limit, so it sends each batch once, down a chain:

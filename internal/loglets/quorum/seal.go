@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/rpc"
-	"github.com/switchyard-log/switchyard/internal/timeouts"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/switchyard-log/switchyard/internal/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loglet/loglettest"
 )

@@ -1,0 +1,207 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/serve/apijson"
+)
+
+func newAcceptLossCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "accept-loss LOG --from POSITION",
+		Short: "Give up entries whose copies are gone for good",
+		Long: `Give up the entries of a range that cannot be read, acknowledged or not. This is the
+last resort: bringing a node back, even with a damaged disk, loses less. Without
+--yes it only says what would be lost. 'switchyard status' names the ranges.
+With --yes the range must be exactly one of those that were shown, so that a node or
+an archive which has failed since cannot add to the loss.
+
+Each segment of the range is cut where its readable entries end. A lost position is
+never used again, and a reader that comes to one gets an error with the position at
+which the log goes on. If the open segment is lost, nobody knows how far it got, so
+the log goes on at a far higher position, every writer is forgotten, and the fence
+is the last one that can be read. Copies of what was given up are deleted, even on
+nodes that return.
+
+A segment may have lost only batches that hold no entries. The log waits for those
+too. Giving them up loses no position, but may undo a fence that they raised.
+
+A log whose open segment is lost can be deleted only after this.`,
+		Example: `  switchyard log accept-loss orders --from 5000 --to 9000
+  switchyard log accept-loss orders --from 5200 --to 9000 --yes`,
+		Args: takes("LOG"),
+	}
+	from := cmd.Flags().Uint64("from", 0, "the first `position` to consider")
+	to := cmd.Flags().Uint64("to", 0, "the `position` to stop before (default: include the open segment)")
+	yes := cmd.Flags().Bool("yes", false, "do it")
+	must(cmd.MarkFlagRequired("from"))
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var chain *api.GetChainResponse
+		err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
+			chain, err = c.Log(args[0]).Chain(ctx)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		named := loss{from: *from, to: *to, open: !cmd.Flags().Changed("to")}
+		ask := func(segment uint64, giveUp *uint64) (answer *api.AcceptLossResponse, _ error) {
+			err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
+				if giveUp != nil {
+					answer, err = c.Log(args[0]).AcceptLoss(ctx, segment, *giveUp)
+				} else {
+					answer, err = c.Log(args[0]).Loss(ctx, segment)
+				}
+				return err
+			})
+			return answer, err
+		}
+		found, err := named.survey(chain.Segments, ask)
+		if err == nil && *yes {
+			found, err = named.accept(args[0], found, ask)
+		}
+		if err != nil {
+			return err
+		}
+		ranges, entryless := []*api.AcceptLossResponse{}, []uint64{}
+		for _, l := range found.ranges {
+			ranges = append(ranges, &api.AcceptLossResponse{From: l.from, To: l.to})
+		}
+		for _, s := range found.entryless {
+			entryless = append(entryless, s.Number)
+		}
+		result := map[string]any{"lost": apijson.List(ranges), "segments_with_lost_empty_batches": entryless, "accepted": *yes}
+		return flags.print(cmd, result, func(w io.Writer) { fmt.Fprint(w, found.describe(args[0], *yes)) })
+	}
+	return cmd
+}
+
+// A loss is consecutive positions that cannot be read.
+type loss struct {
+	from, to uint64
+	open     bool // it reaches into the open segment
+	segments []*api.Segment
+}
+
+// Losses are all that cannot be read in some segments.
+type losses struct {
+	ranges []loss
+	// entryless are the sealed segments that have lost only batches without entries, such as a checkpoint or a
+	// fence. No position goes with those, but replay, repair and readers wait for them until they are given up.
+	entryless []*api.Segment
+	// empty are the segments that hold no position, perhaps because an earlier attempt gave up all that they had.
+	empty []*api.Segment
+}
+
+// An askLoss asks what a segment has lost. Given a position from which all may be given up, it gives that up.
+type askLoss func(segment uint64, giveUp *uint64) (*api.AcceptLossResponse, error)
+
+// survey finds what is lost in the range that the operator has named. Batches
+// without entries lie between two positions, and count at either edge of the range.
+func (l loss) survey(segments []*api.Segment, ask askLoss) (found losses, _ error) {
+	for _, s := range segments {
+		if s.End != nil && *s.End < l.from || !l.open && s.Start >= l.to && (s.End == nil || *s.End > l.to) {
+			continue
+		}
+		answer, err := ask(s.Number, nil)
+		switch {
+		case s.End != nil && *s.End == l.from && s.Start < l.from && (err != nil || answer.From < answer.To):
+			// Its positions come before the range, and what has become of them is not this command's concern.
+		case err != nil:
+			return found, fmt.Errorf("segment %d: %w", s.Number, err)
+		case answer.From == answer.To && answer.Batches == 0 && s.End != nil && *s.End == s.Start:
+			found.empty = append(found.empty, s)
+		default:
+			found.add(s, answer)
+		}
+	}
+	return found, nil
+}
+
+// accept gives up what a survey has found, if the operator has named exactly that. It goes
+// in the log's order, so that the next sequencer finds the sealed segments cut already.
+func (l loss) accept(log string, found losses, ask askLoss) (given losses, _ error) {
+	if len(found.ranges) > 1 || len(found.ranges) == 1 && !l.names(found.ranges[0]) {
+		return given, fmt.Errorf("--yes must name exactly what is lost:\n%s", strings.TrimSpace(found.describe(log, false)))
+	}
+	var named []*api.Segment
+	if len(found.ranges) == 1 {
+		named = found.ranges[0].segments
+	}
+	segments := slices.Concat(named, found.entryless, found.empty)
+	slices.SortFunc(segments, func(a, b *api.Segment) int { return cmp.Compare(a.Number, b.Number) })
+	for _, s := range segments {
+		giveUp := s.End // It must not lose a position, whatever has failed since the survey.
+		if slices.Contains(named, s) {
+			giveUp = &l.from
+		}
+		answer, err := ask(s.Number, giveUp)
+		if err != nil {
+			return given, fmt.Errorf("segment %d: %w", s.Number, err)
+		}
+		given.add(s, answer)
+	}
+	return given, nil
+}
+
+func (l loss) names(found loss) bool {
+	return l.from == found.from && (l.open && found.open || !l.open && l.to == found.to)
+}
+
+func (all *losses) add(s *api.Segment, next *api.AcceptLossResponse) {
+	switch n := len(all.ranges) - 1; {
+	case next.From == next.To:
+		if next.Batches > 0 {
+			all.entryless = append(all.entryless, s)
+		}
+	case n >= 0 && all.ranges[n].to == next.From:
+		last := &all.ranges[n]
+		last.to, last.open, last.segments = next.To, s.End == nil, append(last.segments, s)
+	default:
+		all.ranges = append(all.ranges, loss{next.From, next.To, s.End == nil, []*api.Segment{s}})
+	}
+}
+
+func (all losses) describe(log string, accepted bool) string {
+	verb := "would be"
+	if accepted {
+		verb = "are"
+	}
+	var text strings.Builder
+	advice := all.ranges
+	for _, l := range all.ranges {
+		fmt.Fprintf(&text, "positions %d to %d %s lost\n", l.from, l.to, verb)
+	}
+	switch n := len(all.entryless); {
+	case len(all.ranges) > 0: // The batches without entries in and beside a range go with it.
+	case n == 0:
+		return "nothing is lost: every entry of the range can be read\n"
+	default:
+		for _, s := range all.entryless {
+			fmt.Fprintf(&text, "the last batches of segment %d, which hold no entries, %s lost\n", s.Number, verb)
+		}
+		advice = []loss{{from: all.entryless[0].Start, to: *all.entryless[n-1].End}}
+	}
+	if accepted {
+		return text.String()
+	}
+	fmt.Fprintln(&text, "nothing has changed; to give them up:")
+	for _, l := range advice {
+		to := ""
+		if !l.open {
+			to = fmt.Sprint(" --to ", l.to)
+		}
+		fmt.Fprintf(&text, "  switchyard log accept-loss %s --from %d%s --yes\n", log, l.from, to)
+	}
+	return text.String()
+}

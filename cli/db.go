@@ -1,0 +1,275 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/process/heap"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
+	"github.com/switchyard-log/switchyard/replica"
+)
+
+type dbFlags struct {
+	*clientFlags
+	log, dir, listen, snapshots, certs, advertise     string
+	clientGrants                                      []string
+	history, quota, snapshotEvery, maxRequest         byteSize
+	insecure, single                                  bool
+	historyAge, checkEvery, recoveryDelay, logTimeout time.Duration
+}
+
+func newDBCommand() *cobra.Command {
+	f := dbFlags{history: configdb.DefaultHistoryBytes, quota: configdb.DefaultQuotaBytes, maxRequest: configdb.DefaultMaxRequestBytes}
+	cmd := &cobra.Command{
+		Use:   "db",
+		Short: "Run one replica of the config database, which speaks etcd's v3 API",
+		Long: `Run one replica of the config database, which speaks etcd's v3 API.
+
+Run as many as you like on one log. Each listens once it has caught up.
+
+With --snapshots, replicas share their snapshots and trim the log behind them.
+Without it, each keeps its own in --dir and the log is not trimmed, so that a new
+replica can still replay it.
+
+A snapshot is written only once another replica has confirmed the state. So run two
+or more, and three to outvote a wrong one, or else say --single-replica.
+
+With --certs, callers need an access token that grants db-read, db-write or db-admin
+on the log's name. None of those gives access to the log itself. The replica's own
+needs admin on it. A caller that cannot send a token, such as kube-apiserver, shows a
+client certificate instead: see --client-grant.`,
+		Example: `  switchyard log create config
+  switchyard db --log config --dir /tmp/db1 --listen 127.0.0.1:2379 &
+  etcdctl put greeting hello`,
+		Args: takes(),
+		RunE: f.run,
+	}
+	cmd.Flags().StringVar(&f.log, "log", "", "the log that holds the database")
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` for this replica's own snapshots; unused with --snapshots")
+	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:2379", "the `host:port` for etcd's clients")
+	cmd.Flags().StringVar(&f.snapshots, "snapshots", "", "the s3:// or file:// `URL` at which all replicas keep their snapshots")
+	cmd.Flags().Var(&f.snapshotEvery, "snapshot-every", "the `size` of the writes between two snapshots (default: twice the last snapshot, and at least 1GiB)")
+	cmd.Flags().Var(&f.history, "history", "the `size` of the past revisions to keep")
+	cmd.Flags().DurationVar(&f.historyAge, "history-age", 0, "how long to keep past revisions even beyond --history, as long as they fit --quota")
+	cmd.Flags().Var(&f.quota, "quota", "the `size` of the live data beyond which puts are refused")
+	cmd.Flags().Var(&f.maxRequest, "max-request", "the `size` of the largest write, up to 16MiB")
+	cmd.Flags().StringVar(&f.advertise, "advertise", "", "the `host:port` that the list of members gives for this replica (default: --listen, with this machine's name for a wildcard)")
+	cmd.Flags().StringSliceVar(&f.clientGrants, "client-grant", nil, "let in the client certificate with a common name, as `NAME=db-read`, db-write or db-admin")
+	cmd.Flags().BoolVar(&f.single, "single-replica", false, "this is the only replica: write snapshots and trim with no other to confirm its state")
+	cmd.Flags().DurationVar(&f.checkEvery, "check-every", replica.DefaultReportInterval, "how often the replicas compare their checksums")
+	cmd.Flags().DurationVar(&f.recoveryDelay, "recovery-delay", replica.DefaultRecoveryDelay, "after an accepted loss, how long to listen for replicas that still hold the lost entries")
+	cmd.Flags().DurationVar(&f.logTimeout, "log-timeout", configdb.DefaultLogTimeout, "how long the log may be out of reach before the replica ends its watches and fails its health check")
+	cmd.Flags().StringVar(&f.certs, "certs", "", certsUsage)
+	cmd.Flags().BoolVar(&f.insecure, "insecure", false, insecureUsage)
+	f.clientFlags = addClientFlags(cmd)
+	must(cmd.MarkFlagRequired("log"))
+	must(cmd.Flags().MarkHidden("json"))
+	takeSettings(cmd)
+	cmd.AddCommand(newDBSkipCommand(), newDBImportCommand())
+	return cmd
+}
+
+func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
+	ctx := cmd.Context()
+	config, err := f.config(ctx)
+	if err != nil {
+		return withHelpHint(cmd, err)
+	}
+	certified, err := f.certified()
+	if err != nil {
+		return withHelpHint(cmd, err)
+	}
+	if err := certs.RequireLoopback(f.listen); err != nil && f.certs == "" && !f.insecure {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	identity, err := certs.Load(f.certs, logger)
+	if err != nil {
+		return err
+	}
+	if identity != nil && f.credentials.ca == "" {
+		f.credentials.ca, _, _ = identity.Paths()
+	}
+	cluster, err := f.dial()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	config.Replica.Log, config.Replica.Logger = cluster.Log(f.log), logger
+
+	// Catching up takes as long as it takes, but a wrong address should not.
+	reach, cancel := context.WithTimeoutCause(ctx, f.timeout, errNoProgress)
+	defer cancel()
+	if _, err := config.Replica.Log.Tail(reach); err != nil {
+		return f.explain(reach, err)
+	}
+	failed := make(chan error, 4)
+	var gate *auth.Gate
+	if identity != nil {
+		if gate, err = f.guard(reach, cluster, identity, failed); err != nil {
+			return err
+		}
+		gate.Certified = certified
+	}
+	heap.Keep(ctx, dbHeap)
+	db, err := configdb.Start(ctx, config)
+	if err != nil {
+		return f.advise(err)
+	}
+	defer db.Close()
+
+	listener, err := net.Listen("tcp", f.listen)
+	if err != nil {
+		return err
+	}
+	server, web, err := newDBServers(db, gate)
+	if err != nil {
+		return err
+	}
+	defer server.Stop()
+	defer web.Close()
+	forHTTP, forGRPC, split := identity.Split(listener)
+	go func() { failed <- server.Serve(forGRPC) }()
+	go func() { failed <- web.Serve(forHTTP) }()
+	go func() { failed <- split() }()
+	logger.Info("serving", "listen", listener.Addr(), "position", db.Status().Position)
+	select {
+	case err := <-failed:
+		return err
+	case <-db.Done():
+		return f.advise(db.Err())
+	case <-ctx.Done():
+	}
+	db.Close()
+	defer time.AfterFunc(time.Second, server.Stop).Stop()
+	server.GracefulStop()
+	return nil
+}
+
+// newDBServers returns the two servers that share the port. The gate may be nil.
+func newDBServers(db *configdb.DB, gate *auth.Gate) (*grpc.Server, *http.Server, error) {
+	var inFront, behindGateway []grpc.ServerOption
+	if gate != nil {
+		inFront, behindGateway = gate.Options(), gate.BehindGateway()
+	}
+	handler, err := db.NewHandler(behindGateway...)
+	web := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
+	if err == nil && gate != nil {
+		gate.GuardGateway(web, "/health", "/readyz", "/livez", "/version")
+	}
+	return db.NewServer(inFront...), web, err
+}
+
+// certified reads --client-grant.
+func (f *dbFlags) certified() (map[string]auth.Grants, error) {
+	if len(f.clientGrants) > 0 && f.certs == "" {
+		return nil, errors.New("--client-grant needs --certs")
+	}
+	certified := map[string]auth.Grants{}
+	for _, text := range f.clientGrants {
+		name, right, _ := strings.Cut(text, "=")
+		if name == "" || !slices.Contains([]string{"db-read", "db-write", "db-admin"}, right) {
+			return nil, fmt.Errorf("--client-grant %q is not NAME=db-read, NAME=db-write or NAME=db-admin", text)
+		}
+		certified[name] = append(certified[name], right+":"+f.log)
+	}
+	return certified, nil
+}
+
+// clientURL is where the list of members says that this replica is.
+func (f *dbFlags) clientURL(hostname string) (string, error) {
+	host, port, err := net.SplitHostPort(cmp.Or(f.advertise, f.listen))
+	if err != nil || port == "0" {
+		return "", err
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = hostname
+	}
+	if f.certs != "" {
+		return "https://" + net.JoinHostPort(host, port), nil
+	}
+	return "http://" + net.JoinHostPort(host, port), nil
+}
+
+// advise adds the way past an entry that the replica could not apply.
+func (f *dbFlags) advise(err error) error {
+	if e, ok := errors.AsType[*replica.EntryError](err); ok {
+		return fmt.Errorf("%w; if no replica can, and no upgrade helps, see 'switchyard db skip %s --from %d --to %d'", err, f.log, e.From, e.To)
+	}
+	return err
+}
+
+// guard checks the database's callers against the cluster's access tokens, which it
+// follows until the client is closed. If it is no longer allowed to, the replica fails.
+func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *certs.Identity, failed chan<- error) (*auth.Gate, error) {
+	gate := &auth.Gate{Identity: identity, Keyring: new(auth.Keyring), Rules: auth.DatabaseRules, Log: f.log}
+	if err := gate.Keyring.Refresh(ctx, cluster, f.log); err != nil {
+		return nil, err
+	}
+	go func() {
+		var err error
+		for err == nil {
+			err = gate.Keyring.Refresh(context.WithoutCancel(ctx), cluster, f.log)
+		}
+		failed <- fmt.Errorf("cannot follow the access tokens: %w", err)
+	}()
+	return gate, nil
+}
+
+func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {
+	host, _ := os.Hostname()
+	config.HistoryBytes, config.LogTimeout = int64(f.history), f.logTimeout
+	config.HistoryAge, config.QuotaBytes, config.MaxRequestBytes = f.historyAge, int64(f.quota), int(f.maxRequest)
+	if config.ClientURL, err = f.clientURL(host); err != nil {
+		return config, err
+	}
+	config.Replica = replica.Config{
+		Name: host + "/" + f.listen, SingleReplica: f.single, SnapshotBytes: int64(f.snapshotEvery),
+		ReportInterval: f.checkEvery, RecoveryDelay: f.recoveryDelay,
+	}
+
+	switch {
+	case f.snapshots != "":
+		config.Replica.Trim = true
+		config.Replica.Snapshots, err = blob.Open(ctx, f.snapshots)
+	case f.dir != "":
+		config.Replica.Snapshots = blob.Folder(f.dir)
+		config.Replica.Cursor, err = ownCursor(ctx, config.Replica.Snapshots)
+	default:
+		err = errors.New("give --dir or --snapshots")
+	}
+	return config, err
+}
+
+// ownCursor names the cursor of a replica's own folder, the same at every start.
+func ownCursor(ctx context.Context, folder blob.Store) (string, error) {
+	file, err := folder.Get(ctx, "cursor")
+	if errors.Is(err, blob.ErrNotFound) {
+		name := "db-" + strings.ToLower(rand.Text()[:12])
+		return name, folder.Put(ctx, "cursor", strings.NewReader(name))
+	}
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	name, err := io.ReadAll(file)
+	return string(name), err
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/node"
+)
+
+func newMetadataCommand() *cobra.Command {
+	return newGroup("metadata", "Back up and restore the metadata store", newBackupCommand(), newRestoreCommand(), newTakeArchivesCommand())
+}
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the chains, the nodes and the access tokens",
+		Long: `Save the chains, the nodes and the access tokens to a file. It holds no entries.
+
+If a majority of the store's members is gone for good, restart nothing, and run this
+with --store-lost. It saves what the running nodes know, and notes which logs still
+work. Those can be restored with nothing lost.`,
+		Example: `  switchyard metadata backup today.json.gz`,
+		Args:    takes("FILE"),
+	}
+	storeLost := cmd.Flags().Bool("store-lost", false, "do without a majority of the metadata store")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			file, err := c.BackupMetadata(ctx, *storeLost)
+			if err != nil {
+				return err
+			}
+			backup, err := metastore.ReadBackup(bytes.NewReader(file))
+			if err != nil {
+				return err
+			}
+			if err := renameio.WriteFile(args[0], file, 0o600); err != nil {
+				return err
+			}
+			whole := 0
+			for _, log := range backup.Logs {
+				if log.Last {
+					whole++
+				}
+			}
+			return flags.print(cmd, map[string]any{"logs": len(backup.Logs), "nodes": len(backup.Nodes), "whole": whole}, func(w io.Writer) {
+				fmt.Fprintf(w, "saved %d logs and %d nodes in %s\n", len(backup.Logs), len(backup.Nodes), args[0])
+				if *storeLost {
+					fmt.Fprintf(w, "%d of the logs can be restored with nothing lost\n", whole)
+				}
+			})
+		})
+	}
+	return cmd
+}
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore [FILE] --name NAME --dir FOLDER",
+		Short: "Have a stopped node start again with a new metadata store",
+		Long: `Have a stopped node start again in a new cluster, which rebuilds the logs from the
+segments on its nodes and in their archives. That recovers what was appended after the
+backup, and logs that were made after it. With no FILE it does without a backup, which
+costs only the access tokens and the cursors.
+
+  1. Stop every node.
+  2. Run this, with the same FILE and flags, on each node and on each new machine that
+     is to be a founder.
+  3. Start them all with the same --founders, which need not be the old ones.
+  4. Do what 'switchyard status' says, and then retire the nodes that are gone.
+  5. Unless this is a rehearsal, run 'switchyard metadata take-archives'.
+
+A log goes on by itself once every node of the old cluster has answered from the disk that
+it had. Until then it is read-only. If a node is gone for good, nobody can tell how far the
+log got, so it waits for 'switchyard log accept-loss'. A log that may have been deleted waits
+for 'switchyard log confirm', and so does trimming. The backup's access tokens wait for
+'switchyard access confirm'.
+
+With --store-lost, the logs that 'backup --store-lost' found working go on without the nodes
+that are gone. You thereby give your word that the old store has not had a majority since.`,
+		Example: `  switchyard metadata restore today.json.gz --name a --dir /var/lib/switchyard
+  switchyard metadata restore --name a --dir /var/lib/switchyard`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	var options node.RestoreOptions
+	name := cmd.Flags().String("name", "", "the node's name")
+	dir := cmd.Flags().String("dir", "", "the node's data `folder`")
+	cmd.Flags().BoolVar(&options.StoreLost, "store-lost", false, "the old store has not had a majority since the backup")
+	cmd.Flags().StringArrayVar(&options.Archives, "archive", nil, "take in every log that has segments at this `URL`, if no node remembers it; may be repeated")
+	must(cmd.MarkFlagRequired("name"))
+	must(cmd.MarkFlagRequired("dir"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		from := "the segments alone"
+		if len(args) > 0 {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			options.Backup, from = file, args[0]+" and the segments"
+		}
+		if err := node.Restore(*name, *dir, options); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s will rebuild the logs from %s\n", *name, from)
+		return nil
+	}
+	return cmd
+}
+
+func newTakeArchivesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "take-archives",
+		Short: "Let a restored cluster write and delete in its archives",
+		Long: `Make this cluster the owner of its logs' segments in every archive.
+
+A restored cluster reads its archives, but adds and deletes nothing there while the
+cluster that it was restored from owns them. That makes a rehearsal harmless. Run this
+once the old cluster is gone for good, and never in a rehearsal. Without --yes it only
+says who owns what.
+
+If it was run by mistake, stop that cluster and run it in the live one.`,
+		Example: `  switchyard metadata take-archives --yes`,
+		Args:    cobra.NoArgs,
+	}
+	from := cmd.Flags().String("from", "", "the `ID` of the cluster that is gone, if several own segments")
+	confirm := addConfirmation(cmd, "the cluster that owns them is gone for good")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			if err := c.TakeArchives(ctx, *from, confirm.options()...); err != nil {
+				return explainUnconfirmed(err)
+			}
+			done := "no other cluster owns any archived segment"
+			if *from != "" {
+				done = fmt.Sprintf("cluster %s owns no archived segment", *from)
+			}
+			return flags.print(cmd, map[string]any{"taken": true}, func(w io.Writer) { fmt.Fprintln(w, done) })
+		})
+	}
+	return cmd
+}
+
+func newConfirmLogCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm LOG",
+		Short: "Say that a restored log is wanted, and that its policy is right",
+		Long: `Say that a restored log is wanted, and that its policy and its cursors are right.
+
+A restore disables a log that may have been deleted. It also pauses all trimming of every
+log, since cursors and the last change to a policy may have been lost with the store. This
+ends both. First have the readers set their cursors again, because trimming resumes at once.`,
+		Example: `  switchyard log confirm orders`,
+		Args:    takes("LOG"),
+	}
+	flags := addLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			if err := c.Log(args[0]).Confirm(ctx); err != nil {
+				return err
+			}
+			return flags.print(cmd, map[string]any{"confirmed": args[0]}, func(w io.Writer) { fmt.Fprintln(w, "confirmed", args[0]) })
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var (
+		config node.Config
+		level  slog.Level
+		format string
+	)
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: `Run one node until interrupted. It hands its logs to other nodes before it exits.
+
+A node uses seven ports in a row: for clients, HTTP, other nodes, two for the
+metadata store, which the founders embed at first, and two for the etcd protocol,
+whose members start when a log first uses it. A member that stays away is replaced
+by another node. Every founder must be up for the first start.`,
+		Example: `  switchyard node --name a --dir /var/lib/switchyard --certs /etc/switchyard/certs --listen 10.0.0.1:7400 \
+      --founders a=10.0.0.1:7400,b=10.0.0.2:7400,c=10.0.0.3:7400
+  switchyard node --name d --dir /var/lib/switchyard --certs /etc/switchyard/certs --listen 10.0.0.4:7400 --join 10.0.0.1:7400`,
+		Args: takes(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			switch options := (&slog.HandlerOptions{Level: level}); format {
+			case "text":
+				config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+			case "json":
+				config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+			default:
+				return fmt.Errorf("--log-format is text or json, not %q", format)
+			}
+			config.Version = cmd.Root().Version
+			tuneRuntime(cmd.Context())
+			if err := etcd.ExitOnDiskFault(); err != nil {
+				return err
+			}
+			n, err := node.Start(config)
+			if err != nil {
+				return err
+			}
+			select {
+			case <-cmd.Context().Done():
+				n.Shutdown(context.Background())
+				return nil
+			case <-n.Done():
+				defer n.Close()
+				return n.Err()
+			}
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the cluster")
+	flags.StringVar(&config.Dir, "dir", "", "the node's data `folder`")
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the `host:port` for clients; the next six ports are used too")
+	flags.StringVar(&config.Advertise, "advertise", "", "the `host:port` at which others reach --listen, if that differs")
+	flags.StringVar(&config.Zone, "zone", "", "what the node may fail together with; copies are spread over zones")
+	flags.StringToStringVar(&config.Founders, "founders", nil, "the three or five nodes that embed the metadata store, as `name=host:port,...`")
+	flags.StringSliceVar(&config.Join, "join", nil, "the `host:port` of any nodes of a running cluster, to join it instead")
+	flags.StringSliceVar(&config.Metadata, "metadata", nil, "`endpoints` of your own etcd, to hold the metadata instead")
+	flags.StringVar(&config.Certs, "certs", "", certsUsage)
+	flags.StringVar(&config.MetadataCerts, "metadata-certs", "", "a `folder` with ca.crt, tls.crt and tls.key for calling the etcd in --metadata")
+	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
+	config.RepairRate = repair.Defaults.Rate
+	flags.Var((*byteSize)(&config.RepairRate), "repair-rate", "the most that this node copies in a second, to repair, retire or archive")
+	flags.DurationVar(&config.RepairAfter, "repair-after", repair.Defaults.RepairAfter, "how long a node may be away before its segments are copied again, and its etcd members are replaced")
+	flags.DurationVar(&config.ScrubEvery, "scrub-every", repair.Defaults.ScrubEvery, "how often to read and check all that this node holds")
+	flags.DurationVar(&config.ScrubArchiveEvery, "scrub-archive-every", 0, "how often to read and check each archived segment (default --scrub-every)")
+	flags.DurationVar(&config.ClockError, "clock-error", 0, "for fault tests: add this to the node's wall clock")
+	must(flags.MarkHidden("clock-error"))
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&format, "log-format", "text", "text or json")
+	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one and those in the certificate")
+	must(cmd.MarkFlagRequired("name"))
+	must(cmd.MarkFlagRequired("dir"))
+	takeSettings(cmd)
+	cmd.AddCommand(newNodeListCommand(), newRetireCommand(), newVouchCommand())
+	return cmd
+}

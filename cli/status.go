@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
+)
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, the logs, and what is stuck and why",
+		Long: `Show the cluster as one node sees it: nodes, logs, redundancy, and what is stuck
+and why. The command succeeds whenever a node answers, healthy or not. With
+--wait it first waits until the cluster is healthy and could lose any one machine.
+It fails if --timeout comes sooner, or at once if waiting cannot help.`,
+		Example: `  switchyard status
+  switchyard status --json | jq -e .healthy
+  switchyard status --wait --timeout 10m   # between the steps of a rolling restart`,
+		Args:              takes(),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	flags := addClientFlags(cmd)
+	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, and could lose any one machine")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
+			status, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
+			if *wait {
+				if status, err = awaitHealth(ctx, c, status); err != nil {
+					// Any other error would be explained as a cluster that does not answer.
+					return api.Errorf(api.Error_CODE_UNSPECIFIED, "%v", err)
+				}
+			}
+			return flags.print(cmd, status, func(w io.Writer) { printStatus(w, status) })
+		})
+	}
+	return cmd
+}
+
+// awaitHealth returns the first healthy status of a cluster that could lose any one machine.
+func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusResponse) (*api.StatusResponse, error) {
+	redundancy := new(api.Progress)
+	for {
+		if next, err := c.Redundancy(ctx); err == nil {
+			redundancy = next
+		}
+		if redundancy.Impossible != "" {
+			return nil, errors.New("the cluster cannot lose a machine: " + redundancy.Impossible)
+		}
+		if next, err := c.Status(ctx); err == nil {
+			if status = next; status.Healthy && redundancy.Done {
+				return status, nil
+			}
+		}
+		if !sleep.For(ctx, pollEvery) {
+			problems := status.Problems
+			if status.Healthy {
+				problems = redundancy.Stuck
+			}
+			return nil, errors.New("the cluster is still not healthy: " + strings.Join(problems, "; "))
+		}
+		redundancy.Done = false
+	}
+}
+
+func printStatus(w io.Writer, status *api.StatusResponse) {
+	if status.Healthy {
+		fmt.Fprintln(w, "The cluster is healthy.")
+	} else {
+		fmt.Fprintln(w, "The cluster is NOT healthy:")
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintln(w, "  -", problem)
+	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintln(w, "Warning:", warning)
+	}
+
+	fmt.Fprintln(w)
+	printNodes(w, status)
+	if len(status.Logs) > 0 {
+		fmt.Fprintln(w)
+		printLogStatuses(w, status.Logs)
+	}
+}
+
+func printNodes(w io.Writer, status *api.StatusResponse) {
+	row(w, "NODE", "STATE", "ENDPOINT", "ZONE", "METADATA", "ETCD", "USED", "FREE", "FSYNC", "VERSION")
+	for _, node := range status.Nodes {
+		var role string
+		switch {
+		case node.Name == status.MetadataLeader:
+			role = "leader"
+		case node.MetadataMember:
+			role = "member"
+		}
+		var etcd string
+		if node.EtcdMember {
+			etcd = "member"
+		}
+		var used, free string // if they are known, and the caller may see them
+		if node.UsedBytes+node.FreeBytes > 0 {
+			used, free = humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes)
+		}
+		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, etcd, used, free, latency(node.Fsync), node.Version)
+	}
+}
+
+func printLogStatuses(w io.Writer, logs []*api.LogSummary) {
+	row(w, "LOG", "PROTOCOL", "SEQUENCER", "TAIL", "ENTRIES/S", "P50", "P99", "BACKLOG", "COPIES", "SEALED")
+	for _, log := range logs {
+		var tail, copies any = "", ""
+		s := cmp.Or(log.Status, new(api.LogStatus))
+		if s.Tail != nil {
+			tail = *s.Tail
+		}
+		if s.Copies != nil {
+			copies = *s.Copies
+		}
+		row(w, log.Name, protocolOf(log), log.Sequencer, tail, fmt.Sprintf("%.0f", s.EntriesPerSecond),
+			latency(s.LatencyP50), latency(s.LatencyP99), s.Backlog, copies, humanize.IBytes(log.SealedBytes))
+	}
+	for _, log := range logs {
+		if len(log.Pinned) > 0 {
+			fmt.Fprintf(w, "%s is pinned to %s.\n", log.Name, strings.Join(log.Pinned, ","))
+		}
+	}
+}
+
+func latency(d *durationpb.Duration) string {
+	if d == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.1fms", d.AsDuration().Seconds()*1000)
+}

@@ -1,0 +1,290 @@
+package peers
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/flow/silence"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
+	"github.com/switchyard-log/switchyard/loop"
+	"github.com/switchyard-log/switchyard/loop/looptest"
+)
+
+// A pair is node a's opinion of node b, which is up in run 1.
+type pair struct {
+	*loop.Task
+	*rpctest.Network
+	a       *Table
+	b       Report
+	changes int
+}
+
+func story(t *testing.T, body func(*pair)) {
+	looptest.Run(t, func(task *loop.Task) {
+		p := &pair{Task: task, Network: rpctest.New(task.Loop)}
+		p.a = New(p.Join("a"), func() Report { return Report{Run: 9} })
+		p.a.SetNodes([]string{"b"})
+		p.restartB()
+		if task.Sleep(time.Second); !p.a.Get("a").Up || !p.a.Get("b").Up {
+			t.Fatalf("after a second, a knows %+v and %+v", p.a.Get("a"), p.a.Get("b"))
+		}
+		p.a.OnChange(func() { p.changes++ })
+		body(p)
+	})
+}
+
+func (p *pair) restartB() {
+	p.b.Run++
+	New(p.Join("b"), func() Report { return p.b }).SetNodes([]string{"a"})
+}
+
+func (p *pair) watch() { p.Every(tick, func() { p.a.Watch("b") }) }
+
+// until returns how long it takes b to be down, or up.
+func (p *pair) until(down bool) time.Duration {
+	began := p.Now()
+	for p.a.Get("b").Down != down {
+		p.Sleep(time.Millisecond)
+	}
+	return p.Since(began)
+}
+
+// hiccup holds all frames back for a while.
+func (p *pair) hiccup(d time.Duration) {
+	end := p.Now().Add(d)
+	p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { p.After(end.Sub(p.Now()), deliver) }
+	p.Sleep(d + time.Second)
+}
+
+func TestAWatchedNodeIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
+	story(t, func(p *pair) {
+		frames := 0
+		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { frames++; deliver() }
+		if p.Sleep(10 * time.Second); frames > 4*int(10*time.Second/idleEvery) || p.changes > 0 {
+			t.Errorf("ten idle seconds took %d frames and %d changes", frames, p.changes)
+		}
+		p.watch()
+		p.Sleep(time.Second)
+		p.Isolate("b")
+		if took := p.until(true); took > minTimeout+2*tick {
+			t.Errorf("the silence was noticed after %v", took)
+		}
+		if report := p.a.ownReport(); !slices.Equal(report.Unreachable, []string{"b"}) {
+			t.Errorf("a says that it cannot reach %q", report.Unreachable)
+		}
+		p.Sleep(time.Minute)
+		p.Intercept = nil
+		if took := p.until(false); took > downEvery+tick {
+			t.Errorf("the return was noticed after %v", took)
+		}
+		if p.Sleep(time.Second); p.changes != 2 || !p.a.Get("b").Returned {
+			t.Errorf("after %d changes, b is %+v", p.changes, p.a.Get("b"))
+		}
+	})
+}
+
+func TestANodeThatCanSpeakButNotHearIsDown(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Intercept = func(from, _ string, _ rpc.Frame, deliver func()) {
+			if from == "b" {
+				deliver()
+			}
+		}
+		p.until(true)
+		if p.Sleep(time.Minute); p.changes != 1 {
+			t.Errorf("a changed its mind %d times", p.changes)
+		}
+	})
+}
+
+func TestASlowNodeEarnsPatienceAndLosesItAgain(t *testing.T) {
+	story(t, func(p *pair) {
+		p.watch()
+		for range 10 {
+			p.hiccup(3 * minTimeout / 2)
+		}
+		if p.changes != 2 {
+			t.Errorf("ten hiccups made %d changes; only the first should count", p.changes)
+		}
+		p.Sleep(2 * silence.HalfLife)
+		p.Isolate("b")
+		if took := p.until(true); took > minTimeout+2*tick {
+			t.Errorf("long afterwards, silence was noticed after %v", took)
+		}
+	})
+}
+
+func TestACloselyWatchedNodeIsMissedSoonerUnlessItHasBeenLate(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(time.Second)
+		if p.hiccup(2 * minCloseTimeout); p.changes != 2 {
+			t.Errorf("the first hiccup made %d changes, want down and up", p.changes)
+		}
+		for range 2 * silence.HalfLife / time.Second {
+			p.hiccup(2 * minCloseTimeout)
+		}
+		if p.changes != 2 {
+			t.Errorf("later hiccups made %d changes", p.changes-2)
+		}
+		p.Sleep(3 * silence.HalfLife)
+		p.hiccup(time.Second) // An outage teaches nothing.
+		p.Isolate("b")
+		if took := p.until(true); took > minCloseTimeout+2*closeTick {
+			t.Errorf("long afterwards, silence was noticed after %v", took)
+		}
+	})
+}
+
+func TestAHiccupBeforeANodeWasBusyDoesNotSlowItsCloseWatch(t *testing.T) {
+	story(t, func(p *pair) {
+		p.watch()
+		p.hiccup(70 * time.Millisecond)
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(closeTrial + 3*tick)
+		p.Isolate("b")
+		if took := p.until(true); took > minCloseTimeout+2*closeTick {
+			t.Errorf("silence was noticed after %v", took)
+		}
+	})
+}
+
+func TestANodeThatIsLateFromTheStartOfACloseWatchRaisesNoAlarm(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(closeTrial / 2)
+		for range 5 {
+			p.hiccup(3 * minCloseTimeout)
+		}
+		if p.changes != 0 {
+			t.Errorf("the hiccups made %d changes", p.changes)
+		}
+	})
+}
+
+func TestADistantNodeSurvivesTheStartOfACloseWatch(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { p.After(15*time.Millisecond, deliver) }
+		p.watch()
+		p.Sleep(time.Second)
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		if p.Sleep(time.Second); p.changes != 0 {
+			t.Errorf("it made %d changes", p.changes)
+		}
+	})
+}
+
+func TestLongHiccupsOfACloselyWatchedNodeRaiseOneAlarm(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(time.Second)
+		for range 2 * silence.HalfLife / time.Second {
+			p.hiccup(80 * time.Millisecond)
+		}
+		if alarms := p.changes / 2; alarms > 1 {
+			t.Errorf("the hiccups raised %d false alarms", alarms)
+		}
+	})
+}
+
+func TestDelaysThatGrowRaiseTheTimeoutBeforeTheyReachIt(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Every(tick, func() { p.a.WatchClosely("b") })
+		p.Sleep(time.Second)
+		for delay := minCloseTimeout - closeTick; delay < silence.Ceiling/2; delay += delay / 2 {
+			if p.hiccup(delay); p.changes > 0 {
+				t.Fatalf("a delay of %v was taken for a failure", delay)
+			}
+		}
+	})
+}
+
+func TestARunIsLostOnlyOnNewsThatIsFresherThanTheRun(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Isolate("b")
+		p.restartB()
+		heardOfRun2 := p.Now()
+		if p.a.Lost("b", 2, heardOfRun2) {
+			t.Error("an old report of run 1 condemned run 2")
+		}
+		p.Intercept = nil
+		if p.Sleep(2 * tick); !p.a.Lost("b", 1, heardOfRun2) || p.a.Lost("b", 2, heardOfRun2) || p.changes != 1 {
+			t.Errorf("after the restart and %d changes, b is %+v", p.changes, p.a.Get("b"))
+		}
+		if p.a.Broken("b"); !p.a.Lost("b", 2, heardOfRun2) || !p.a.Lost("nobody", 1, heardOfRun2) {
+			t.Error("a broken connection, or an unknown node, is not lost")
+		}
+	})
+}
+
+func TestANewRunIsNotLostBecauseTheOneBeforeItWas(t *testing.T) {
+	story(t, func(p *pair) {
+		p.Isolate("b")
+		p.until(true)
+		p.restartB()
+		heardOfRun2 := p.Now()
+		if p.a.Lost("b", 2, heardOfRun2) || !p.a.Lost("b", 1, heardOfRun2) {
+			t.Error("the silence of run 1 condemned run 2, or did not condemn run 1")
+		}
+		if p.Sleep(downEvery + minTimeout); !p.a.Lost("b", 2, heardOfRun2) {
+			t.Error("a run that never answers is not lost")
+		}
+	})
+}
+
+func TestALateReportDoesNotUndoANewerOne(t *testing.T) {
+	story(t, func(p *pair) {
+		p.watch()
+		p.Intercept = func(from, _ string, _ rpc.Frame, deliver func()) {
+			if from == "b" && !p.b.Draining {
+				p.After(3*tick, deliver)
+			} else {
+				deliver()
+			}
+		}
+		p.Sleep(time.Second)
+		p.b.Draining = true
+		if p.Sleep(time.Second); p.changes != 1 || !p.a.Get("b").Draining {
+			t.Errorf("after %d changes, b is %+v", p.changes, p.a.Get("b"))
+		}
+	})
+}
+
+func TestIdleNodesPingAtTheSameMomentsWheneverTheyMet(t *testing.T) {
+	story(t, func(p *pair) {
+		names := []string{"b"}
+		for _, name := range []string{"c", "d", "e"} {
+			p.Sleep(130 * time.Millisecond)
+			New(p.Join(name), func() Report { return Report{Run: 1} }).SetNodes([]string{"a"})
+			names = append(names, name)
+			p.a.SetNodes(names)
+		}
+		p.Sleep(time.Second)
+		moments := map[time.Time]bool{}
+		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { moments[p.Now().Truncate(tick)] = true; deliver() }
+		if p.Sleep(10 * idleEvery); len(moments) != 10 {
+			t.Errorf("ten rounds of pings took %d moments", len(moments))
+		}
+	})
+}
+
+func TestANodeIsAloneUntilAnotherAnswersAndAStrangerIsNotAwaitedForLong(t *testing.T) {
+	story(t, func(p *pair) {
+		c := New(p.Join("c"), func() Report { return Report{Run: 1} })
+		if c.Alone() {
+			t.Error("the only node of its cluster misses others")
+		}
+		p.Isolate("b")
+		if c.SetNodes([]string{"a", "b"}); !c.Alone() || c.Acquainted() {
+			t.Errorf("before any answer, c knows %+v", c.Get("a"))
+		}
+		if p.Sleep(tick); c.Alone() || c.Acquainted() {
+			t.Errorf("after one answer, c knows %+v and %+v", c.Get("a"), c.Get("b"))
+		}
+		if p.Sleep(minTimeout + tick); c.Alone() || !c.Acquainted() {
+			t.Errorf("after a silence, c knows %+v and %+v", c.Get("a"), c.Get("b"))
+		}
+	})
+}

@@ -1,0 +1,275 @@
+package vouch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// Tick is how often a node counts while it writes, and so about the least rollback
+	// that is sure to be noticed. Every node asks every other, so a large cluster ticks more slowly.
+	Tick        = 250 * time.Millisecond
+	tickPerNode = 10 * time.Millisecond
+
+	// format is the version of a saved record.
+	format = 2
+)
+
+var (
+	askMethod  = rpc.Method[Word, Word]{Name: "vouch.ask"}
+	handMethod = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "vouch.byhand"}
+)
+
+// Config says which disk a witness is on, and how to reach it.
+type Config struct {
+	Disk, Run uint64
+	// Found is the last that Save was given in an earlier run, if anything.
+	Found []byte
+	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
+	Save func([]byte) error
+	// Timer, if set, is called on the loop before each Save, and what it returns is called afterwards.
+	Timer func() (done func(took time.Duration, err error))
+	// Writes, if set, returns a number that changes whenever the node writes something
+	// that it must not forget. While it stands still the node counts less often.
+	Writes func() uint64
+	// Witnesses, if set, says at each tick who should keep this node's count: see quorum.go.
+	Witnesses func() Witnesses
+	// Stranded is called if too few of those that it named before are left. The node must then begin a new run.
+	Stranded func()
+	// Refuted is called once, on the loop, if the disk is refuted. The node must then
+	// give it a new identity and begin a new run.
+	Refuted func(why string)
+}
+
+// A Witness keeps a node's [Ledger] on its disk, and in touch with the other nodes.
+type Witness struct {
+	*rpc.Endpoint
+	// Changed says when a verdict may have.
+	Changed loop.Signal
+
+	config  Config
+	ledger  *Ledger
+	asking  map[string]bool
+	saving  bool
+	saved   loop.Signal
+	err     error // of the last save
+	refuted bool
+	resting bool // the last tick found no writes, and none has been announced since
+	keeping bool // a save is due, for a count that has been heard
+	// owed are the answers to the nodes that wait for the next save to keep their counts.
+	owed []func(*receipt, error)
+	gate
+
+	// found is what the last run recorded of each part, and parts measures those that this run tracks.
+	found map[string]Extents
+	parts map[string]func() Extents
+}
+
+// Encode returns what [Config.Save] is given.
+func (r Record) Encode() []byte {
+	encoded, _ := cbor.Marshal(r) // It has only numbers and strings.
+	return append([]byte{format}, encoded...)
+}
+
+// Parse decodes what [Config.Save] was given. A new disk has the zero record.
+func Parse(saved []byte) (r Record, err error) {
+	if len(saved) == 0 {
+		return r, nil
+	}
+	if saved[0] != format {
+		return r, fmt.Errorf("the disk's counter has format %d, and this version knows %d", saved[0], format)
+	}
+	if err := cbor.Unmarshal(saved[1:], &r); err != nil {
+		return r, fmt.Errorf("reading the disk's counter: %w", err)
+	}
+	return r, nil
+}
+
+// Start records the new run on the disk, and then begins to speak.
+func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
+	found, err := Parse(config.Found)
+	if err != nil {
+		return nil, err
+	}
+	w := &Witness{
+		Endpoint: e, config: config, ledger: NewLedger(e.Name, config.Disk, config.Run, found), asking: map[string]bool{},
+		found: found.Parts, parts: map[string]func() Extents{},
+	}
+	for w.save(); w.saving; {
+		w.saved.Wait(t)
+	}
+	if w.err != nil {
+		return nil, w.err
+	}
+	askMethod.Handle(e, w.answer)
+	keepMethod.Handle(e, w.keep)
+	handMethod.Handle(e, w.takeWord)
+	e.Go(w.count)
+	return w, nil
+}
+
+// SetNodes says which nodes there are. It must not wait for the metadata store.
+func (w *Witness) SetNodes(names []string) {
+	w.ledger.SetNodes(names)
+	for _, name := range w.ledger.nodes {
+		if !w.ledger.peers[name].tried {
+			w.ask(name)
+		}
+	}
+}
+
+// Verdict judges this node's disk, for its part in a group.
+func (w *Witness) Verdict(g Group) Verdict { return w.ledger.Verdict(g) }
+
+// Vouched reports whether the disk holds all that an earlier run acknowledged in a group.
+func (w *Witness) Vouched(run uint64, members []string, majority int) bool {
+	return w.ledger.Ran(run) && w.Verdict(Group{members, majority}).Vouched || w.ledger.Proven(run)
+}
+
+// Compared is [Ledger.Compared].
+func (w *Witness) Compared(names []string) bool { return w.ledger.Compared(names) }
+
+// Err says why the count is not advancing, if it is not.
+func (w *Witness) Err() error { return w.err }
+
+// ByHand gives a node, which may be this one, an operator's word for its disk.
+func ByHand(t *loop.Task, e *rpc.Endpoint, node string) error {
+	_, err := handMethod.Call(t, e, node, &rpc.Nothing{}, restTicks*Tick)
+	return err
+}
+
+func (w *Witness) takeWord(_ string, _ *rpc.Nothing, reply func(*rpc.Nothing, error)) {
+	w.ledger.VouchByHand()
+	w.settle()
+	reply(&rpc.Nothing{}, nil)
+}
+
+func (w *Witness) tick() time.Duration {
+	return max(Tick, time.Duration(len(w.ledger.nodes))*tickPerNode)
+}
+
+// Rouse says that the node is about to write. If the count has been resting it goes on
+// at once, since until then every copy of the disk from that rest would pass for the disk.
+func (w *Witness) Rouse() {
+	if w.resting {
+		w.resting = false
+		w.Go(w.advance)
+	}
+}
+
+func (w *Witness) count(t *loop.Task) {
+	var writes uint64
+	for counted := 0; ; {
+		began, tick := t.Now(), w.tick()
+		t.Sleep(t.UntilBeat(tick))
+		w.ledger.Tick(max(1, int(t.Since(began)/tick)))
+		if w.config.Writes != nil {
+			before := writes
+			writes = w.config.Writes()
+			w.resting = writes == before
+		}
+		if w.tickGate() {
+			w.resting = false
+		}
+		if !w.resting || w.ledger.now-counted >= restTicks {
+			counted = w.ledger.now
+			w.advance(t)
+		}
+	}
+}
+
+// advance tells the others of the next count as soon as it is saved. A disk that stalls
+// holds up the count, but not the questions.
+func (w *Witness) advance(t *loop.Task) {
+	w.ledger.news = true // A save that is under way may be on the disk already, so another must follow.
+	w.save()
+	for began := t.Now(); w.saving && t.Since(began) < w.tick(); {
+		w.saved.WaitFor(t, w.tick()-t.Since(began))
+	}
+	for _, name := range w.ledger.nodes {
+		w.ask(name)
+	}
+	if !w.resting {
+		w.tell(w.ledger.nodes, false)
+	}
+}
+
+func (w *Witness) save() {
+	if w.saving {
+		return
+	}
+	w.saving = true
+	record, owed := w.ledger.Record(), w.owed
+	record.Parts, w.owed = w.measure(), nil
+	timed := func(time.Duration, error) {}
+	if w.config.Timer != nil {
+		timed = w.config.Timer()
+	}
+	var (
+		began = w.Now()
+		took  time.Duration
+		err   error
+	)
+	w.Offload(func(context.Context) {
+		err = w.config.Save(record.Encode())
+		took = w.Since(began) // A busy loop hears of it later, which is not the disk's fault.
+	}, func() {
+		timed(took, err)
+		w.saving, w.err = false, nil
+		if err != nil {
+			w.err = fmt.Errorf("writing the disk's counter: %w", err)
+		} else {
+			w.ledger.Saved(record)
+		}
+		for _, reply := range owed {
+			reply(&receipt{w.ledger.identity()}, w.err)
+		}
+		w.saved.Broadcast()
+		w.settle()
+	})
+}
+
+func (w *Witness) ask(name string) {
+	asked, timeout := w.Now(), restTicks*w.tick()
+	w.asking[name] = true
+	askMethod.Go(w.Endpoint, name, w.ledger.Ask(name), timeout, func(answer *Word, err error) {
+		delete(w.asking, name)
+		// An answer that lay waiting while this process was frozen says nothing of the present.
+		if err != nil || w.Since(asked) > timeout {
+			w.ledger.Unanswered(name)
+			if w.Since(asked) >= timeout {
+				w.ledger.Silent(name)
+			}
+		} else {
+			w.ledger.Hear(name, answer)
+		}
+		w.settle()
+	})
+}
+
+func (w *Witness) answer(from string, question *Word, reply func(*Word, error)) {
+	reply(w.ledger.Answer(from, question), nil)
+	if p := w.ledger.peers[from]; p != nil && !p.answered && !w.asking[from] {
+		w.ask(from)
+	}
+	w.settle()
+}
+
+// settle acts on whatever the ledger has learnt.
+func (w *Witness) settle() {
+	if w.ledger.news {
+		w.save()
+	}
+	w.settleGate()
+	if w.ledger.refutedBy != "" && !w.refuted {
+		w.refuted = true
+		w.config.Refuted(w.Verdict(Group{}).Why)
+	}
+	w.Changed.Broadcast()
+}

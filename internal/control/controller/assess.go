@@ -1,0 +1,209 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+const (
+	// A segment is not replaced by choice, other than by a wish or for its size, while it is this young.
+	minLifetime = 200 * time.Millisecond
+)
+
+// A cause is why the open segment should be replaced.
+type cause struct {
+	Kind   chain.Kind
+	Reason string
+	// Since is when appends began to wait, if they already do.
+	Since time.Time
+	// Doubtful is set if the fault may be this node's own.
+	Doubtful bool
+	// Busy is set if the sequencer, which knows best, has said that the log is.
+	Busy bool
+}
+
+// assess says whether this node should replace the open segment now.
+func (s *steward) assess() *cause {
+	if s.log.Chain.Held() {
+		return nil // Only a rebuild or an operator can end it.
+	}
+	if own := s.sequencers.Sequencer(s.log); own != nil {
+		return s.assessOwn(own)
+	}
+	return s.assessOther()
+}
+
+func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
+	for _, node := range own.Failing() {
+		// Once is enough: it stays failing, and may be the only node that can take its own place.
+		if !slices.Contains(s.blamed, node) {
+			s.blamed = append(s.blamed, node)
+			s.noteDropout(own.Segment, node)
+		}
+	}
+	if own.Choked() {
+		s.choke.note(s.Now())
+	}
+	wish := s.wish()
+	switch {
+	case errors.Is(own.Err, loglet.ErrSealed) || errors.Is(own.Err, sequencer.ErrClosed):
+		if s.Since(own.Stopped) < timeouts.HalfDone && s.stuck == nil {
+			return nil
+		}
+		return &cause{Kind: chain.ForFailure, Reason: "a handover was left half done", Since: own.Stopped}
+	case own.Err != nil:
+		if s.Since(s.log.Opened) < minLifetime {
+			return nil
+		}
+		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
+	case wish == nil && s.tooSlow(own):
+		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
+	case own.Stalled() > timeouts.Stall:
+		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
+	case own.Started.IsZero():
+		return nil
+	case wish != nil && wish.Reason == "":
+		return &cause{Kind: chain.ForSwap, Reason: "swap"}
+	case wish != nil:
+		return &cause{Kind: chain.ForUpkeep, Reason: wish.Reason}
+	case own.Full():
+		return &cause{Kind: chain.ForFull, Reason: "the segment was full"}
+	case s.Since(s.log.Opened) < minLifetime:
+		return nil
+	}
+	return s.improvement(own)
+}
+
+// improvement names a fault of the open segment's nodes that a new segment would not have.
+func (s *steward) improvement(own *sequencer.Sequencer) *cause {
+	open := own.Segment
+	spare := func(taken ...string) bool {
+		return slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool {
+			return !slices.Contains(taken, p.Name) && s.fitness(p.Name) <= distrusted
+		})
+	}
+	if why := s.unwell(s.Name); why != nil && (spare(s.Name) || s.lastResort() != s.Name) {
+		return why
+	}
+	var (
+		sound []string
+		fault *cause
+	)
+	for _, m := range open.Placement.AllMembers() {
+		if why := s.unwell(m.Node); why != nil {
+			fault = why
+		} else if m.Run == 0 || s.replicaLost(own, m) {
+			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s was lost", m.Node)}
+		} else if slices.Contains(own.Failing(), m.Node) {
+			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s dropped out", m.Node)}
+		} else {
+			sound = append(sound, m.Node)
+		}
+	}
+	slices.Sort(sound)
+	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.fitBeside(sound)) {
+		return fault
+	}
+	if absent := s.AbsentWriters(open); len(absent) > 0 && s.Since(s.peers.Get(absent[0]).Since) > probation {
+		return &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s stayed away", absent[0])}
+	}
+	if fault == nil && s.crowded(open.Placement) {
+		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
+	}
+	return s.returnToPin(open)
+}
+
+// replicaLost reports whether a replica is gone, and not merely late with its pings.
+//
+// No append waits for one replica, so a wrong guess would cost more than waiting does: a handover for
+// each log that the node has, and a copy to repair. A restart, a lost connection or a failed write is proof at once.
+func (s *steward) replicaLost(own *sequencer.Sequencer, m loglet.Member) bool {
+	p := s.peers.Get(m.Node)
+	proven := p.Up || p.Disconnected || slices.Contains(own.Failing(), m.Node)
+	return s.peers.Lost(m.Node, m.Run, s.log.Opened) && (proven || s.Since(p.Since) > timeouts.ReplicaLag)
+}
+
+// AbsentWriters names the replicas that took part in an open segment and are down, if enough are up to open another.
+//
+// Such a segment is worth replacing even with no spare node. If another replica restarted, nobody could
+// say what the two had acknowledged together. In the next segment the absent one is born sealed.
+func (c *Controller) AbsentWriters(open *chain.Segment) []string {
+	var absent []string
+	members, up := open.Placement.AllMembers(), 0
+	for _, m := range members {
+		if p := c.peers.Get(m.Node); p.Up {
+			up++
+		} else if p.Down && m.Run != 0 {
+			absent = append(absent, m.Node)
+		}
+	}
+	if 2*up <= len(members) {
+		return nil
+	}
+	return absent
+}
+
+func (s *steward) assessOther() *cause {
+	open := s.log.Chain.Open()
+	if !s.peers.Lost(open.Sequencer, open.Run, s.log.Opened) {
+		if !s.lostSince.IsZero() {
+			s.lostSince = time.Time{}
+			s.backoff.Reset() // False alarms must not delay the answer to a true one.
+		}
+		if troubled := s.log.Troubled(); troubled > timeouts.Probe {
+			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
+		}
+		return nil
+	}
+	if s.lostSince.IsZero() {
+		s.lostSince = s.Now()
+	}
+	lost := s.peers.Get(open.Sequencer)
+	var wait time.Duration
+	for _, name := range s.successors() {
+		p := s.peers.Get(name)
+		if name == s.Name {
+			break
+		}
+		s.peers.Watch(name) // It may have been lost with the sequencer.
+		if p.Up && lost.Down && s.peers.Hears(p, lost.Name) {
+			return nil // Only this node is cut off from it.
+		}
+		if !p.Down {
+			wait += timeouts.Turn
+		}
+	}
+	if s.Since(s.lostSince) < wait {
+		return nil
+	}
+	since := s.lostSince
+	if lost.Down && s.Since(lost.Asked) < time.Second {
+		since = lost.Asked
+	}
+	return &cause{Kind: chain.ForTakeover, Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since}
+}
+
+// successors lists the nodes in the order in which they take over: the standby,
+// the replicas, and then anyone.
+func (s *steward) successors() []string {
+	open := s.log.Chain.Open()
+	names := append([]string{open.Standby}, open.Placement.Nodes()...)
+	for _, p := range s.peers.All() {
+		names = append(names, p.Name)
+	}
+	var unique []string
+	for _, name := range names {
+		if !slices.Contains(unique, name) {
+			unique = append(unique, name)
+		}
+	}
+	return unique
+}

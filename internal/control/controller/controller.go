@@ -1,0 +1,201 @@
+// Package controller decides when a log needs a new segment, and drives the handover.
+//
+// Every node runs one, and none leads the others. Two that act at once race for
+// one compare-and-swap, so the rules here about who acts, and when, only save
+// work and time. The handover itself is in handover.go.
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// reviewEvery is the pace of the rules that depend on time. The rest run on events.
+	reviewEvery = 250 * time.Millisecond
+	pollEvery   = 100 * time.Millisecond
+)
+
+// A Controller looks after every log, from one node.
+type Controller struct {
+	*rpc.Endpoint
+
+	logs       *virtuallog.Logs
+	peers      *peers.Table
+	sequencers *sequencer.Host
+	logger     *slog.Logger
+
+	stewards []*steward // oldest first
+	byLog    map[*virtuallog.Log]*steward
+	// penalties has what speaks against each node, in its present run.
+	penalties map[string]*nodePenalty
+	choke     choke
+
+	// brokenSeals says what is wrong with each protocol whose seal has failed its audit.
+	brokenSeals map[string]string
+
+	// OnHandover, if set, is told of each handover that this node wins.
+	OnHandover func(kind chain.Kind, pause time.Duration)
+	// BeforeDelete is called before each attempt to delete the log with an ID, whose open segment has that number.
+	BeforeDelete func(t *loop.Task, log, open uint64)
+}
+
+// A steward is the controller's state for one log.
+type steward struct {
+	*Controller
+	log *virtuallog.Log
+	// moves is the log's own penalty, for leaving sequencers that seemed slow.
+	moves penalty
+	// lastDropout is when a member last dropped out of a segment that this node sequenced.
+	lastDropout time.Time
+	trial       trial
+
+	// All of this is about the open segment, which has this ID.
+	segment  uint64
+	handover *loop.Task
+	backoff  loop.Backoff
+	// upkeep looks after the standby. successorSince is when the successor with that ID appeared.
+	upkeep         *loop.Task
+	successor      uint64
+	successorSince time.Time
+	// stuck says why the last attempt to replace it failed, and neededSince when the first began.
+	stuck       error
+	neededSince time.Time
+	// lostSince is when its sequencer was first found to be gone.
+	lostSince time.Time
+	// blamed are the members that have dropped out of it.
+	blamed []string
+	// declined are the nodes that were asked to take over from it, and failed.
+	declined map[string]bool
+}
+
+// New starts a node's controller.
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
+	c := &Controller{
+		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
+		byLog: map[*virtuallog.Log]*steward{}, brokenSeals: map[string]string{}, penalties: map[string]*nodePenalty{},
+	}
+	logs.OnChange(c.chainChanged)
+	sequencers.OnChange(func(log *virtuallog.Log) {
+		c.review(log)
+		c.After(max(timeouts.HalfDone, minLifetime), func() { c.review(log) })
+	})
+	peers.OnChange(c.reviewAll)
+	e.Every(reviewEvery, c.reviewAll)
+	takeOverMethod.Serve(e, c.serveTakeOver)
+	return c
+}
+
+func (c *Controller) chainChanged(log *virtuallog.Log) {
+	s := c.byLog[log]
+	if s == nil {
+		s = &steward{Controller: c, log: log}
+		c.byLog[log], c.stewards = s, append(c.stewards, s)
+	}
+	if open := log.Chain.Open(); open.ID != s.segment || log.Deleted {
+		s.handover.Cancel()
+		s.upkeep.Cancel()
+		s.noteHandover(open)
+		*s = steward{Controller: c, log: log, moves: s.moves, lastDropout: s.lastDropout, trial: s.trial, segment: open.ID, declined: map[string]bool{}}
+		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
+	}
+	if id := log.Chain.SuccessorID(); id != s.successor {
+		s.successor, s.successorSince = id, c.Now()
+	}
+	if log.Deleted {
+		delete(c.byLog, log)
+		c.stewards = slices.DeleteFunc(c.stewards, func(other *steward) bool { return other == s })
+	}
+	c.Soon(func() { c.review(log) })
+}
+
+func (c *Controller) reviewAll() {
+	c.notePeers()
+	for _, s := range c.stewards {
+		s.review()
+	}
+}
+
+func (c *Controller) review(log *virtuallog.Log) {
+	if s := c.byLog[log]; s != nil {
+		s.review()
+	}
+}
+
+func (s *steward) review() {
+	s.reviewTrial()
+	if !s.handover.Running() && s.assess() != nil {
+		s.begin(s.assess, func(error) {})
+	}
+	s.reviewStandby()
+}
+
+// begin makes one attempt at a handover, unless its cause has gone by then. A
+// new open segment cancels the attempt, whoever made it.
+func (s *steward) begin(assess func() *cause, failed func(error)) {
+	s.upkeep.Cancel()
+	if s.stuck == nil {
+		s.neededSince = s.Now()
+	}
+	s.handover = s.Go(func(t *loop.Task) {
+		wished := s.wish() != nil
+		err := s.attempt(t, assess)
+		if !t.Running() {
+			return
+		}
+		if failed(err); errors.Is(err, errRival) {
+			err = nil
+		}
+		if wished && err != nil {
+			s.trial.passed = 0 // Its protocol may have died since.
+		}
+		if err != nil && (s.stuck == nil || s.stuck.Error() != err.Error()) {
+			s.logger.Warn("a handover failed", "log", s.log.Name(), "error", err)
+		}
+		s.stuck = err
+		s.backoff.Wait(t)
+		s.Soon(s.review)
+	})
+}
+
+// Problems describes the handovers that this node has been failing to make.
+func (c *Controller) Problems() []string {
+	problems := slices.Sorted(maps.Values(c.brokenSeals))
+	for _, s := range c.stewards {
+		if problem := s.trialProblem(); problem != "" {
+			problems = append(problems, problem)
+		}
+		stuck := s.stuck
+		if stuck == nil && s.handover.Running() && c.Since(s.neededSince) > timeouts.Stall {
+			stuck = c.logs.Store.WriteFailure()
+		}
+		if stuck != nil && s.assess() != nil {
+			problems = append(problems, fmt.Sprintf("log %q has needed a new segment for %v, and %s cannot open one: %v; bring back the nodes that are down, or %s",
+				s.log.Name(), c.Since(s.neededSince).Round(time.Second), c.Name, stuck, lastResort(s.log.Chain, stuck)))
+		}
+	}
+	return problems
+}
+
+// lastResort says what ends a handover's failure if no node comes back. No swap helps
+// a replay that cannot read a sealed segment, since every sequencer needs the same batches.
+func lastResort(c *chain.Chain, failure error) string {
+	if unread, ok := errors.AsType[*virtuallog.ReplayError](failure); ok {
+		if s := c.Segment(unread.Segment); s != nil && s.End != nil {
+			return fmt.Sprintf("if they are gone for good see 'switchyard log accept-loss %s --from %d --to %d'", c.Name, s.Start, s.End.Position)
+		}
+	}
+	return "swap the log to other nodes or another protocol"
+}

@@ -1,0 +1,110 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+var takeOverMethod = rpc.Method[takeOverRequest, rpc.Nothing]{Name: "controller.takeover"}
+
+type takeOverRequest struct {
+	Log     string
+	Segment uint64
+	Kind    chain.Kind
+	Reason  string
+	Busy    bool
+	// Tried is the ID of the last wish that has passed its trial.
+	Tried uint64
+}
+
+// nextSequencer names the node that should drive the handover. Only a working
+// sequencer gives its log away; anyone else keeps the pause short by staying put.
+func (s *steward) nextSequencer(cause *cause) string {
+	own := s.sequencers.Sequencer(s.log)
+	if own == nil || own.Err != nil {
+		return s.Name
+	}
+	if wish := s.wish(); wish != nil && len(wish.Nodes) > 0 {
+		if name := wish.Nodes[0]; s.fitness(name) <= onProbation && !s.declined[name] {
+			return name
+		}
+	}
+	if cause.Kind == chain.ForSlow {
+		return s.shed()
+	}
+	if name := s.pinnedSequencer(); name != "" && (name != s.Name || !slices.Contains(own.Failing(), s.Name)) {
+		return name
+	}
+	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
+	// If that copy has dropped out, a new segment here would only have the same fault.
+	leave, free := s.unwell(s.Name) != nil || slices.Contains(own.Failing(), s.Name), s.peers.Get(s.Name).Free
+	for _, c := range s.heirs() {
+		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.penalty(c.Node).clean(s.Now())
+		if c.Fit() && !s.declined[c.Node] && (leave || roomier) {
+			return c.Node
+		}
+	}
+	return s.lastResort()
+}
+
+// lastResort names the node to which this one, if it is stopping, gives the log when none is fit. Failing that it names this one.
+func (s *steward) lastResort() string {
+	if s.peers.Get(s.Name).Draining {
+		for _, c := range s.Candidates(s.log.Chain.Open().Standby) {
+			if c.Well() && !s.declined[c.Node] {
+				return c.Node
+			}
+		}
+	}
+	return s.Name
+}
+
+func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
+	s.peers.Watch(to)
+	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.trial.passed}
+	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
+		return takeOverMethod.Call(t, s.Endpoint, to, request, timeouts.Delegation)
+	})
+	for !call.DoneWithin(t, pollEvery/4) {
+		if s.peers.Watch(to); s.peers.Get(to).Down {
+			return errors.New(to + " was lost while taking over")
+		}
+	}
+	_, err := call.Wait(t)
+	if err != nil {
+		s.declined[to] = true
+	}
+	return err
+}
+
+// serveTakeOver answers when this node has failed to take over, or the chain has moved on.
+func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverRequest) (*rpc.Nothing, error) {
+	log, err := c.logs.Find(t, req.Log)
+	if err == nil && log.Chain.Open().ID != req.Segment {
+		log, err = c.logs.Latest(t, req.Log)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s := c.byLog[log]; s != nil && s.segment == req.Segment && !s.handover.Running() {
+		if req.Kind == chain.ForSlow {
+			c.charge(from, log.Chain.Open().Run, slowSequencer) // Before the replicas are chosen.
+		}
+		s.trial.passed = req.Tried
+		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {
+			err = failure
+			log.Changed.Broadcast()
+		})
+	}
+	for err == nil && !log.Deleted && log.Chain.Open().ID == req.Segment {
+		if !log.Changed.WaitFor(t, timeouts.Delegation) {
+			return nil, loop.ErrTimeout
+		}
+	}
+	return &rpc.Nothing{}, err
+}

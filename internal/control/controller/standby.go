@@ -1,0 +1,141 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A log's standby follows its writers' table, and keeps a successor recorded for itself. So it
+// can take over from a lost sequencer at once, even while the metadata store is down.
+//
+// Nobody else can hand over without ending that successor, which takes its majority or the standby's
+// word. The successor is therefore placed on the open segment's own nodes: whoever can seal the one can
+// seal the other. And where there is a node to spare, the standby holds no copy, so that a sequencer
+// which has lost all its replicas can still have the standby's word and leave them.
+
+// chooseStandby names the best standby for a segment, or none. Among equals it takes one of those that have the table already.
+func (c *Controller) chooseStandby(s *chain.Segment, warm ...string) string {
+	own, _ := c.logs.Store.Node(s.Sequencer)
+	holders := s.Placement.Nodes()
+	rank := func(n Candidate) (demerits int) {
+		for _, bad := range []bool{
+			n.fitness >= unwell, n.Zone != "" && n.Zone == own.Zone, !n.Fit(), slices.Contains(holders, n.Node), !slices.Contains(warm, n.Node),
+		} {
+			if demerits *= 2; bad {
+				demerits++
+			}
+		}
+		return demerits
+	}
+	candidates := slices.DeleteFunc(c.Candidates(holders...), func(n Candidate) bool { return n.Node == s.Sequencer || n.fitness == down })
+	if len(candidates) == 0 {
+		return ""
+	}
+	return slices.MinFunc(candidates, func(a, b Candidate) int { return rank(a) - rank(b) }).Node
+}
+
+// reviewStandby has the sequencer replace a standby that is unfit, and the standby record its successor.
+func (s *steward) reviewStandby() {
+	if s.upkeep.Running() || s.handover.Running() {
+		return
+	}
+	var work func(*loop.Task) error
+	if better := s.betterStandby(); better != "" {
+		open := s.log.Chain.Open()
+		work = func(t *loop.Task) error {
+			return s.log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+				if now := c.Open(); now.ID == open.ID && now.Standby == open.Standby {
+					return c.Amend(now, func(s *chain.Segment) { s.Standby = better }), nil
+				}
+				return nil, nil
+			})
+		}
+	} else if s.lacksSuccessor() {
+		work = s.prepareTakeover
+	} else {
+		return
+	}
+	s.upkeep = s.Go(func(t *loop.Task) {
+		if work(t) != nil { // A failover then goes by way of the store, so it is only slower.
+			t.Sleep(timeouts.Abandoned)
+		}
+	})
+}
+
+// betterStandby names the node that this one, if it is the sequencer, should have as its standby in place of an unfit one.
+func (s *steward) betterStandby() string {
+	own, open := s.sequencers.Sequencer(s.log), s.log.Chain.Open()
+	if own == nil || own.Err != nil || open.Standby != "" && s.fitness(open.Standby) < unwell || !s.peers.Acquainted() {
+		return ""
+	}
+	if better := s.chooseStandby(open); better != "" && s.fitness(better) < unwell {
+		return better
+	}
+	return ""
+}
+
+// lacksSuccessor reports whether this node is the standby of a working segment, and has no successor ready for it.
+func (s *steward) lacksSuccessor() bool {
+	c, own := s.log.Chain, s.sequencers.Successor(s.log)
+	open := c.Open()
+	switch {
+	case open.Standby != s.Name || open.Restored != nil || open.Forfeit != nil || s.peers.Lost(open.Sequencer, open.Run, s.log.Opened):
+		return false
+	case slices.Equal(open.Placement.Nodes(), []string{open.Sequencer}):
+		return false // The only copy would be lost with the sequencer.
+	case open.Placement.Generation != 0:
+		// Any node may become a member of the etcd protocol, the standby too. If it were then lost
+		// with that cluster's majority, nobody could end its successor, and the log could not leave.
+		return false
+	case own != nil:
+		// Whoever has closed this node's successor is about to record another, and must not be raced.
+		return own.Err != nil && s.Since(own.Stopped) > timeouts.Abandoned
+	}
+	return c.Successor == nil || s.Since(s.successorSince) > timeouts.Abandoned
+}
+
+func (s *steward) prepareTakeover(t *loop.Task) error {
+	if err := s.logs.Store.Record(t, s.log.Name()); err != nil || !s.lacksSuccessor() {
+		return err
+	}
+	open := s.log.Chain.Open()
+	holders := open.Placement.Nodes()
+	candidates := slices.DeleteFunc(s.Candidates(holders...), func(n Candidate) bool {
+		return len(holders) > 0 && !slices.Contains(holders, n.Node)
+	})
+	segment, _, err := s.plan(s.log.Chain.Layout, candidates, chain.Origin{})
+	if err != nil {
+		return err
+	}
+	segment.Sequencer, segment.Run, segment.Placement.Busy = s.Name, s.peers.Get(s.Name).Run, s.busy()
+	return s.recordSuccessor(t, &chain.Successor{Segment: segment, Layout: s.log.Chain.Layout}, func(*loop.Task) error { return nil })
+}
+
+// standbyIsReady reports whether this node has a successor that would take appends now.
+func (s *steward) standbyIsReady(t *loop.Task) bool {
+	own := s.sequencers.Successor(s.log)
+	if own == nil || !own.Waiting() || own.Segment.Origin.Kind != "" || s.log.Chain.Successor.Forfeit != nil {
+		return false
+	}
+	protocol, err := s.logs.Protocols.Loglet(own.Segment.Placement.Protocol)
+	return err == nil && protocol.CheckOpen(t, own.Segment.Placement) == nil && own.Waiting()
+}
+
+// planNext places the segment with which this node would take over.
+func (s *steward) planNext(cause *cause, wish *chain.Wish) (*chain.Successor, error) {
+	layout, preferred := s.log.Chain.Layout, []string{s.Name}
+	if wish != nil {
+		layout, preferred = wish.Layout, append(preferred, wish.Nodes...)
+	}
+	candidates := s.candidatesFor(layout.Pin, preferred...)
+	if len(candidates) == 0 || candidates[0].Node != s.Name {
+		return nil, errors.New("this node is not in the cluster")
+	}
+	segment, _, err := s.plan(layout, candidates, chain.Origin{Kind: cause.Kind})
+	segment.Placement.Busy = cause.Busy || s.busy()
+	return &chain.Successor{Segment: segment, Layout: layout}, err
+}

@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// An archive is read so rarely that an object which a lifecycle rule has removed, or a file server
+// has spoiled, could go unnoticed until the day on which it is needed. So each archived segment's
+// caretaker scrubs it. Damage is recorded in the chain, as it is for a copy on a disk: the segment
+// is no longer whole, status says so, and the fill step writes it again from its mirror.
+
+// scrubArchives reads this node's share of the archived segments once in every period.
+func (k *Keeper) scrubArchives(t *loop.Task) {
+	inSlots(t, k.options.ScrubArchiveEvery, func(due func(id uint64) bool) {
+		for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool {
+			return s.Whole && k.isArchive(s.Placement.Protocol) && due(s.Placement.ID) && k.caretaker(s) == k.Name
+		}) {
+			if w := k.wards[k.logs.Get(c.Name)]; w != nil && w.Chain.ID == c.ID && w.has(s) {
+				k.scrubArchived(t, w, s)
+			}
+		}
+	})
+}
+
+func (k *Keeper) scrubArchived(t *loop.Task, w *ward, s *chain.Segment) {
+	t.Sleep(k.spend(s.End.Bytes * uint64(len(s.Placement.Sites()))))
+	store := k.logs.Protocols[s.Placement.Protocol]
+	// A segment that was trimmed or moved meanwhile is expected to be gone.
+	if err := store.Fill(t, s.Placement, s.End.Offset, lacking); err != nil && w.has(s) {
+		k.logger.Warn("an archived segment is damaged, or cannot be read", "log", w.Name(), "segment", s.Number, "error", err)
+		k.revise(t, w, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
+	}
+}
+
+// damagedInArchive reports whether the last scrub of an archived segment failed, and no repair has succeeded since.
+func (k *Keeper) damagedInArchive(s *chain.Segment) bool {
+	return !s.Whole && s.End != nil && !s.Empty() && k.isArchive(s.Placement.Protocol)
+}
+
+// describeDamage is the problem for the first of some segments that are damaged in an archive.
+func describeDamage(c *chain.Chain, s *chain.Segment, count int) string {
+	problem := fmt.Sprintf("positions %d to %d of log %q are damaged or out of reach in the archive", s.Start, s.End.Position, c.Name)
+	if count > 1 {
+		problem += fmt.Sprintf(", as are %d more segments", count-1)
+	}
+	if p := s.Placement; p.Mirror != "" {
+		return fmt.Sprintf("%s: they will be repaired from the intact copy once every node reaches both %s and %s", problem, p.Location, p.Mirror)
+	}
+	return fmt.Sprintf("%s: %s has the only copy, so restore the objects %016x.* there, %s", problem, s.Placement.Location, s.Placement.ID, remedy(c, s, s))
+}

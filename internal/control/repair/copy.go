@@ -1,0 +1,166 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// chunkBytes is how much is copied at a time, and so how long it can delay a sync.
+	// Where the queues are so long that this could not keep the rate, it is up to maxChunkBytes.
+	chunkBytes    = 1 << 20
+	maxChunkBytes = 4 << 20
+	// After each chunk a copy rests restFactor times as long as that took, up to maxRest.
+	// So it slows down by itself when appends keep the disks and links busy, but
+	// resting never makes it more than maxSlowdown times as slow as the node's rate.
+	restFactor  = 4
+	maxRest     = 100 * time.Millisecond
+	maxSlowdown = 2
+)
+
+// restAfter returns how long to rest after a chunk that took some time.
+func restAfter(bytes uint64, took time.Duration, rate uint64) time.Duration {
+	slowest := time.Duration(maxSlowdown * bytes * uint64(time.Second) / rate)
+	return max(0, min(restFactor*took, maxRest, slowest-took))
+}
+
+// chunkAfter returns the size of a chunk that keeps the rate if it takes as long as the last.
+func chunkAfter(took time.Duration, rate uint64) int {
+	return int(min(max(took.Seconds()*float64(rate)/maxSlowdown, chunkBytes), maxChunkBytes))
+}
+
+// errUnreadable means that a copy failed for want of its source.
+var errUnreadable = errors.New("no copy that answers has")
+
+// fill makes p hold all of a sealed segment. It takes each node's part by itself,
+// so as to know which is to blame for a failure, but they share what is read.
+func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placement) error {
+	store, err := k.logs.Protocols.Store(p.Protocol)
+	if err != nil {
+		return err
+	}
+	var parts []loglet.Placement
+	for _, node := range p.Nodes() {
+		parts = append(parts, p.On(node))
+	}
+	if len(parts) == 0 {
+		parts = append(parts, p)
+	}
+	source, wrote := k.source(w, s), false
+	if len(parts) > 1 {
+		source = source.Shared(4 * maxChunkBytes)
+	}
+	err = loop.Each(t, parts, func(t *loop.Task, _ int, part loglet.Placement) error {
+		var unread error
+		err := store.Fill(t, part, s.End.Offset, func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
+			batches, err := source(t, from, to)
+			unread, wrote = cmp.Or(unread, err), true
+			return batches, err
+		})
+		for _, m := range part.AllMembers() {
+			if err == nil {
+				delete(k.strikes, m.Copy)
+			} else if unread == nil {
+				k.strikes[m.Copy]++
+			}
+		}
+		return cmp.Or(unread, err)
+	})
+	if wrote {
+		k.condemnLateWrites(t, w, s.Number, p)
+	}
+	return err
+}
+
+// source reads a sealed segment, checked and at the keeper's pace, for as long as
+// that edition is in the chain.
+func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
+	last, resumed, chunk := s.Beginning(), k.Now(), chunkBytes
+	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
+		if !w.has(s) {
+			return nil, errOvertaken
+		}
+		batches, err := k.read(t, s, loglet.Range{From: from, To: to, Limit: chunk}, w.Chain.ID)
+		if err != nil {
+			return nil, fmt.Errorf("%w batch %d: %w", errUnreadable, from, err)
+		}
+		if last.Offset == from && batches[0].Start() != last {
+			return nil, fmt.Errorf("batch %d does not match the segment's checksum", from)
+		}
+		last = batches[len(batches)-1].End()
+		bytes, took := last.Bytes-batches[0].Start().Bytes, t.Since(resumed)
+		t.Sleep(max(restAfter(bytes, took, k.options.Rate), k.spend(bytes)))
+		resumed, chunk = t.Now(), chunkAfter(took, k.options.Rate)
+		return raw(batches), nil
+	}
+}
+
+// read reads a segment of the log with that ID, if it is known, in the class of repair. It waits
+// out refusals, since its callers take any error for a sign that the batches are lost.
+func (k *Keeper) read(t *loop.Task, s *chain.Segment, r loglet.Range, log uint64) ([]batch.Batch, error) {
+	r.Priority = loglet.Priority{Class: loglet.Repair, Log: log}
+	for ; ; t.Sleep(maxRest) {
+		if batches, err := k.logs.ReadSegment(t, s, r); !errors.Is(err, loglet.ErrOverloaded) {
+			return batches, err
+		}
+	}
+}
+
+func raw(batches []batch.Batch) [][]byte {
+	all := make([][]byte, len(batches))
+	for i, b := range batches {
+		all[i] = b
+	}
+	return all
+}
+
+// spend returns how long this node must wait to copy some more bytes. Idle time earns
+// no credit, because it is the bursts that appends feel.
+func (k *Keeper) spend(bytes uint64) time.Duration {
+	k.Copied += bytes
+	wait := max(0, -k.Since(k.paidUntil))
+	k.paidUntil = k.Now().Add(wait + time.Duration(bytes*uint64(time.Second)/k.options.Rate))
+	return wait
+}
+
+// verify reads all of a segment from a placement in another protocol, before every
+// old copy is given up for it. Another node must be able to read it too: a folder
+// that only this machine has is no archive.
+func (k *Keeper) verify(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placement) error {
+	moved := *s
+	moved.Placement, moved.Moving = p, nil
+	for at, source := loglet.Offset(0), k.source(w, &moved); at < s.End.Offset; {
+		batches, err := source(t, at, s.End.Offset)
+		if err != nil {
+			return fmt.Errorf("%w: %v", loglet.ErrSpoiled, err) // The segment itself is not unreadable.
+		}
+		at += loglet.Offset(len(batches))
+	}
+	others := slices.DeleteFunc(slices.Clone(k.view.up), func(name string) bool { return name == k.Name })
+	if len(others) == 0 {
+		return nil
+	}
+	_, err := confirmMethod.Call(t, k.Endpoint, others[t.Rand.IntN(len(others))], &moved, confirmTimeout)
+	return err
+}
+
+const confirmTimeout = 10 * time.Second
+
+var confirmMethod = rpc.Method[chain.Segment, rpc.Nothing]{Name: "keeper.confirm"}
+
+func (k *Keeper) serveConfirm(t *loop.Task, _ string, s *chain.Segment) (*rpc.Nothing, error) {
+	if s.End == nil || s.Empty() {
+		return nil, errors.New("the segment has no last batch")
+	}
+	_, err := k.read(t, s, loglet.Range{From: s.End.Offset - 1, To: s.End.Offset, Limit: 1}, 0)
+	return &rpc.Nothing{}, err
+}

@@ -1,0 +1,77 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// deletesAtOnce is how many placements are deleted together.
+const deletesAtOnce = 16
+
+// collectGarbage has each node delete its own dead copies. So those of a node that
+// is away cost nobody anything, and go when it returns.
+func (k *Keeper) collectGarbage() {
+	own := metastore.NodeBin(k.Name)
+	empty := func(bin metastore.Bin) func(*loop.Task) error {
+		return func(t *loop.Task) error { return k.empty(t, bin) }
+	}
+	chores := map[metastore.Bin]*chore{
+		metastore.Unsorted: k.newChore("sorting garbage", k.inTurn, k.logs.Store.SortGarbage),
+		metastore.Shared:   k.newChore("deleting garbage", k.inTurn, empty(metastore.Shared)),
+		own:                k.newChore("deleting garbage", after(100*time.Millisecond), empty(own)),
+	}
+	k.logs.Store.OnGarbage(func(bin metastore.Bin) {
+		if c := chores[bin]; c != nil {
+			c.poke()
+		}
+	})
+}
+
+// empty deletes what is in a bin. It tries a place that fails no further, since
+// there may be thousands of items for it and each may cost a timeout.
+func (k *Keeper) empty(t *loop.Task, bin metastore.Bin) error {
+	garbage, failure := k.logs.Store.Garbage(t, bin)
+	if len(garbage) > 0 && bin == metastore.Shared {
+		k.BeforeSharedDelete(t)
+	} else if len(garbage) > 0 {
+		k.BeforeDelete(t)
+	}
+	t.Rand.Shuffle(len(garbage), func(i, j int) { garbage[i], garbage[j] = garbage[j], garbage[i] })
+	failing := map[logPlace]bool{}
+	var notOwned *loglet.NotOwnerError
+	if bin == metastore.Shared {
+		defer func() { k.notOwned = notOwned }()
+	}
+	for some := range slices.Chunk(garbage, deletesAtOnce) {
+		var deleted []metastore.Garbage
+		err := loop.Each(t, some, func(t *loop.Task, _ int, g metastore.Garbage) error {
+			place := destinationOf(g.Placement)
+			if failing[logPlace{place, 0}] || failing[logPlace{place, g.Placement.Log}] {
+				return nil
+			}
+			store, err := k.logs.Protocols.Store(place.Protocol)
+			if err == nil {
+				err = store.Delete(t, g.Placement)
+			}
+			if other, ok := errors.AsType[*loglet.NotOwnerError](err); ok {
+				failing[logPlace{place, g.Placement.Log}], notOwned = true, other
+			} else if err != nil {
+				failing[logPlace{place, 0}] = true
+			} else {
+				deleted = append(deleted, g)
+			}
+			return err
+		})
+		failure = cmp.Or(failure, err)
+		if err := k.logs.Store.Collected(t, deleted); err != nil {
+			return err
+		}
+	}
+	return failure
+}

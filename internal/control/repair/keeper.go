@@ -1,0 +1,208 @@
+// Package repair looks after sealed segments. Nothing waits for it: appends and
+// handovers go on whether or not it keeps up.
+//
+// Repair, retirement, leaving a protocol and archiving are one operation, a move:
+// record a new placement in the chain, fill it, and switch to it. Every node works
+// out from the chains alone which step is next (plan.go) and whether it is the
+// one to take it (view.go), so there is no coordinator and nothing to resume.
+// Nodes that disagree only waste work, because each step is a compare-and-swap.
+package repair
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Options pace a keeper. Zero means the default.
+type Options struct {
+	// RepairAfter is how long a node may be away before its copies are replaced.
+	RepairAfter time.Duration
+	// Rate is the most bytes a second that this node copies.
+	Rate uint64
+	// ScrubEvery is how often each of this node's copies is read and checked.
+	ScrubEvery time.Duration
+	// ScrubArchiveEvery is the same for archived segments. By default it is ScrubEvery.
+	ScrubArchiveEvery time.Duration
+}
+
+// Defaults are the options that suit production.
+var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 128 << 20, ScrubEvery: 24 * time.Hour}
+
+// A Keeper is one node's share of that work.
+type Keeper struct {
+	*rpc.Endpoint
+	// Copied is how many bytes of segments this node has set out to copy.
+	Copied uint64
+	// BeforeDelete is called before this node deletes garbage, once its mirror shows why that is garbage.
+	// BeforeSharedDelete takes its place for garbage that is on no node, such as an archive's.
+	BeforeDelete, BeforeSharedDelete func(*loop.Task)
+
+	logs       *virtuallog.Logs
+	peers      *peers.Table
+	sequencers *sequencer.Host
+	controller *controller.Controller
+	disk       *disk.Store
+	options    Options
+	logger     *slog.Logger
+
+	wards map[*virtuallog.Log]*ward
+	view  view
+	// Filling a fresh segment's holes takes a moment, and must not queue behind moves.
+	fills, moves lane
+	// paidUntil is when the bytes copied so far will have been within the rate.
+	paidUntil time.Time
+	// strikes counts the failures in a row to fill each copy.
+	strikes map[uint64]int
+	// suspects are this node's copies that may lack something.
+	suspects map[uint64]bool
+	// obstacles has, for a retiring node, a segment that needed it at the last look.
+	obstacles map[string]address
+	// notOwned is set if the last attempt to delete garbage met some that another cluster owns.
+	notOwned *loglet.NotOwnerError
+
+	survey, audit, retirement *chore
+	// orphans removes the cursors of deleted logs, and tokens the access tokens that have lapsed.
+	orphans, tokens *chore
+	cursorWriter    cursorWriter
+}
+
+// A ward is the keeper's state for one log.
+type ward struct {
+	*virtuallog.Log
+	changed  time.Time // when this node last heard of a change to its chain
+	trimming *chore
+	dating   *chore
+	followed time.Time // when the trim point was last brought up to the cursors
+	// setbacks are the segments on which this node's last step did not finish the work, by number.
+	setbacks map[uint64]*setback
+	// alarms are set for the segments that time alone will give a job, by number.
+	alarms map[uint64]*alarm
+	// head is that of the chain before the last change.
+	head chain.Head
+}
+
+// An address names a segment.
+type address struct {
+	Log     string
+	Segment uint64
+}
+
+// New starts a node's keeper.
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host,
+	controller *controller.Controller, disk *disk.Store, o Options, logger *slog.Logger,
+) *Keeper {
+	k := &Keeper{
+		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, controller: controller, disk: disk, logger: logger,
+		options: Options{
+			RepairAfter: cmp.Or(o.RepairAfter, Defaults.RepairAfter),
+			Rate:        cmp.Or(o.Rate, Defaults.Rate),
+			ScrubEvery:  cmp.Or(o.ScrubEvery, Defaults.ScrubEvery),
+
+			ScrubArchiveEvery: cmp.Or(o.ScrubArchiveEvery, o.ScrubEvery, Defaults.ScrubEvery),
+		},
+		wards: map[*virtuallog.Log]*ward{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
+	}
+	k.fills, k.moves = newLane(k, true), newLane(k, false)
+	k.survey = k.newChore("surveying the nodes", after(0), k.surveyNodes)
+	k.audit = k.newChore("checking copies", after(auditDelay), k.auditSuspects)
+	k.retirement = k.newChore("retiring a node", k.inTurn, k.finishRetirements)
+	k.orphans = k.newChore("removing a deleted log's cursors", k.inTurn, k.forgetCursors)
+	k.tokens = k.newChore("deleting access tokens", k.inTurn, k.deleteLapsedTokens)
+	k.collectGarbage()
+	k.orphans.poke()
+
+	logs.OnChange(k.chainChanged)
+	logs.Store.OnNodes(k.survey.poke)
+	peers.OnChange(k.survey.poke)
+	logs.Store.OnAccessTokens(k.tokens.poke)
+	cursorsMethod.Handle(e, k.takeCursors)
+	disk.OnMiss(k.suspect)
+	confirmMethod.Serve(e, k.serveConfirm)
+	lacksMethod.Handle(e, k.takeLack)
+	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
+	e.Go(k.scrub)
+	e.Go(k.settleExtents)
+	e.Go(k.scrubArchives)
+	e.Go(k.writeCursors)
+	return k
+}
+
+func (k *Keeper) chainChanged(log *virtuallog.Log) {
+	if log.Deleted {
+		if w := k.wards[log]; w != nil {
+			w.forget(log.Chain.Open().Number)
+			k.review(w) // so that the lanes let go of it
+		}
+		delete(k.wards, log)
+		k.orphans.poke()
+	} else {
+		w := k.wards[log]
+		if w == nil {
+			w = &ward{Log: log, head: log.Chain.Head, alarms: map[uint64]*alarm{}}
+			w.trimming = k.newChore("trimming a log", after(0), func(t *loop.Task) error { return k.trim(t, w) })
+			w.dating = k.newChore("dating segments", after(0), func(t *loop.Task) error { return k.date(t, w) })
+			k.wards[log] = w
+		}
+		w.changed = k.Now()
+		was, now := w.head, log.Chain.Head
+		if now.Goal.Destination != was.Goal.Destination || now.Policy.Archive != was.Policy.Archive {
+			w.setbacks = nil
+		}
+		if now.Goal != was.Goal || now.Policy != was.Policy || now.Layout.Replicas != was.Layout.Replicas || now.Hold == nil && was.Hold != nil {
+			k.reviewAll(w)
+		}
+		w.forget(now.First)
+		w.head = now
+		k.review(w)
+	}
+	if k.view.retiring {
+		k.retirement.poke()
+	}
+}
+
+// forget lets go of the segments below a number.
+func (w *ward) forget(below uint64) {
+	for number := w.head.First; number < below; number++ {
+		w.alarms[number].cancel()
+		delete(w.alarms, number)
+		delete(w.setbacks, number)
+	}
+}
+
+// review has a log looked at again soon, but only those of its segments that have changed.
+func (k *Keeper) review(w *ward) {
+	k.fills.add(w)
+	k.moves.add(w)
+	k.reviewTrim(w)
+}
+
+func (k *Keeper) reviewSegment(w *ward, number uint64) {
+	for _, ticket := range []*ticket{k.fills.add(w), k.moves.add(w)} {
+		ticket.doubted = append(ticket.doubted, number)
+	}
+}
+
+func (k *Keeper) reviewAll(w *ward) {
+	k.fills.add(w).seen, k.moves.add(w).seen = chain.Segments{}, chain.Segments{}
+	k.reviewTrim(w)
+}
+
+// allWards returns the logs in order of name.
+func (k *Keeper) allWards() []*ward {
+	var all []*ward
+	for _, c := range k.logs.Store.Chains() {
+		all = append(all, k.wards[k.logs.Get(c.Name)])
+	}
+	return all
+}

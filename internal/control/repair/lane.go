@@ -1,0 +1,182 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// laneWidth is how many logs a lane works on at once.
+	laneWidth = 2
+	// gatherFor lets changes share a look at a chain, and the last writes of a
+	// segment reach its slowest member before anyone asks what that lacks.
+	gatherFor = 100 * time.Millisecond
+	// A round takes segments until they have this many bytes.
+	roundBytes = 64 << 20
+)
+
+// A lane is a queue of logs that may have work for this node. Each gets one round
+// and goes to the back, so that a long chain keeps no other log waiting.
+type lane struct {
+	keeper  *Keeper
+	fills   bool // it takes the fill steps, or else the others
+	queue   []*ticket
+	tickets map[*ward]*ticket
+	workers int
+}
+
+// A ticket is a log's place in a lane.
+type ticket struct {
+	*ward
+	due    time.Time // or zero, if nothing has happened since its last round began
+	active bool      // it is queued, or in a round
+
+	// Every segment that has a job for this lane is listed under its step, in order of
+	// number, unless it is doubted, has changed since it was seen, or has an alarm set.
+	listed  [replace + 1][]uint64
+	doubted []uint64
+	seen    chain.Segments
+}
+
+func newLane(k *Keeper, fills bool) lane {
+	return lane{keeper: k, fills: fills, tickets: map[*ward]*ticket{}}
+}
+
+func (l *lane) add(w *ward) *ticket {
+	if l.tickets[w] == nil {
+		l.tickets[w] = &ticket{ward: w}
+	}
+	l.enqueue(l.tickets[w])
+	return l.tickets[w]
+}
+
+func (l *lane) enqueue(next *ticket) {
+	if next.due.IsZero() {
+		next.due = l.keeper.Now().Add(gatherFor)
+	}
+	if next.active {
+		return
+	}
+	next.active, l.queue = true, append(l.queue, next)
+	if l.workers < laneWidth {
+		l.workers++
+		l.keeper.Go(l.work)
+	}
+}
+
+func (l *lane) work(t *loop.Task) {
+	defer func() { l.workers-- }()
+	for len(l.queue) > 0 {
+		next := l.queue[0]
+		l.queue = l.queue[1:]
+		t.Sleep(max(0, -t.Since(next.due)))
+		next.due = time.Time{}
+		if jobs := l.pick(t, next); len(jobs) > 0 {
+			l.keeper.round(t, next.ward, jobs)
+			next.due = t.Now().Add(quietFor)
+			for _, j := range jobs {
+				l.keeper.reviewSegment(next.ward, j.Number) // A failure may have made work for the other lane.
+			}
+		}
+		switch next.active = false; {
+		case next.Deleted:
+			delete(l.tickets, next.ward)
+		case !next.due.IsZero():
+			l.enqueue(next)
+		}
+	}
+}
+
+// A job is a step, and the edition of the segment that needs it.
+type job struct {
+	*chain.Segment
+	step step
+}
+
+// pick returns a round's worth of this node's most urgent jobs on a log.
+// It costs what has changed since the last time, however long the chain is.
+func (l *lane) pick(t *loop.Task, log *ticket) (jobs []job) {
+	looks := 0
+	look := func(number uint64) job {
+		looks++
+		t.Breathe(looks)
+		return l.jobAt(log.ward, number)
+	}
+	changed, doubted := log.Chain.Segments.ChangedSince(log.seen), log.doubted
+	log.seen, log.doubted = log.Chain.Segments, nil
+	for s := range changed {
+		log.list(look(s.Number))
+	}
+	for _, number := range doubted {
+		log.list(look(number))
+	}
+	for bytes := uint64(0); len(jobs) < chain.MaxRevised && bytes < roundBytes; {
+		step := log.mostUrgent()
+		if step == rest || len(jobs) > 0 && step != jobs[0].step {
+			break
+		}
+		if j := look(log.take(step)); j.step == step {
+			jobs, bytes = append(jobs, j), bytes+j.End.Bytes
+		} else {
+			log.list(j)
+		}
+	}
+	return jobs
+}
+
+func (log *ticket) list(j job) {
+	if j.step == rest {
+		return
+	}
+	if i, found := slices.BinarySearch(log.listed[j.step], j.Number); !found {
+		log.listed[j.step] = slices.Insert(log.listed[j.step], i, j.Number)
+	}
+}
+
+// take unlists the segment that is next for a step. Repair begins with the newest: fewest
+// readers have had it, and trimming, which comes from the other end, may spare it the rest.
+func (log *ticket) take(step step) (number uint64) {
+	list := log.listed[step]
+	if last := len(list) - 1; step == relocate {
+		number, log.listed[step] = list[0], list[1:]
+	} else {
+		number, log.listed[step] = list[last], list[:last]
+	}
+	return number
+}
+
+func (log *ticket) mostUrgent() step {
+	step := replace
+	for step > rest && len(log.listed[step]) == 0 {
+		step--
+	}
+	return step
+}
+
+// jobAt returns what this lane has to do for a segment now. If time alone will make
+// that more, it sets an alarm.
+func (l *lane) jobAt(w *ward, number uint64) job {
+	k, s := l.keeper, w.Chain.Segment(number)
+	if s == nil || s.End == nil || w.Deleted || k.caretaker(s) != k.Name {
+		return job{}
+	}
+	var wait time.Duration
+	switch step := k.nextStep(w, s); {
+	case step == rest && !l.fills && k.awaitsArchive(w.Chain, s) && !k.outOfReach(s.Placement):
+		// It looks again within the hour, since the clocks may have been corrected by then.
+		wait = min(max(w.Chain.Policy.ArchiveAfter-s.Age(k.peers.Reached()), time.Second), time.Hour)
+	case step != rest && (step == fill) == l.fills:
+		if wait = w.setback(s).left(k.Now()); wait <= 0 {
+			return job{s, step}
+		}
+	}
+	if wait > 0 {
+		w.alarms[number] = cmp.Or(w.alarms[number], new(alarm))
+		w.alarms[number].set(k.Loop, wait, func() { k.reviewSegment(w, number) })
+	}
+	return job{}
+}

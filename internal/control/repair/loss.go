@@ -1,0 +1,159 @@
+package repair
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A batch is taken for lost after this many attempts to read it, this far apart.
+const (
+	salvageAttempts = 3
+	salvagePause    = 100 * time.Millisecond
+)
+
+// A Loss is what cannot be read of one segment.
+type Loss struct {
+	From, To batch.Position
+	// Batches counts those of a sealed segment. A batch without entries holds no position, so there may
+	// be some although From equals To. Replay, repair and readers wait for those like for any others.
+	Batches uint64
+}
+
+// Any reports whether there is something to give up.
+func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
+
+// AcceptLoss returns what is lost if a segment ends where its readable
+// batches do. Given a position from which all may be given up, it makes
+// that so. Only an operator calls it: no node can tell a machine that is gone from
+// one that is cut off.
+func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (lost Loss, err error) {
+	rebuild := log.Chain.Rebuild
+	if err := k.surveyed(log.Chain); err != nil {
+		return Loss{}, err
+	}
+	var (
+		successor = log.Chain.Successor
+		ended     = true
+	)
+	if s.End == nil {
+		if ended, err = k.controller.EndSuccessor(t, log); err != nil {
+			return Loss{}, err
+		}
+	}
+	// An earlier forfeit has allowed for a successor that it gave up, and for any that came after one.
+	end := k.salvage(t, log, s, !ended && successor.Forfeit == nil && !s.Contested)
+	if lost.From = end.Position; s.End == nil {
+		lost.To = log.Chain.Resumption(end, ended)
+	} else if lost.To, lost.Batches = s.End.Position, uint64(s.End.Offset-end.Offset); end == *s.End {
+		return lost, nil
+	}
+	if err := k.sureOfLoss(s); err != nil {
+		return Loss{}, err
+	}
+	if giveUp == nil {
+		return lost, nil
+	}
+	if end.Position < *giveUp {
+		return Loss{}, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", end.Position, *giveUp, s.Number)
+	}
+	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+		switch now := c.Segment(s.Number); {
+		case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end:
+			return nil, nil
+		case now != nil && now.End == nil && now.Forfeit != nil && *now.Forfeit == end && (ended || c.Successor == nil || c.Successor.Forfeit != nil):
+			return nil, nil
+		case c.Rebuild != rebuild || now.Edition != s.Edition || (now.End == nil) != (s.End == nil),
+			now.End == nil && (now.Forfeit != nil && now.Forfeit.Offset < end.Offset || c.SuccessorID() != successor.Identity()):
+			return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
+		case s.End == nil:
+			return c.Forfeit(end, ended), nil
+		}
+		return c.Cut(s, end), nil
+	})
+	if err == nil {
+		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To)
+	}
+	return lost, err
+}
+
+// surveyed fails if a restored log is disabled, or may be about to gain what a node has not yet listed.
+func (k *Keeper) surveyed(c *chain.Chain) error {
+	if err := c.Readable(); err != nil || !c.Held() {
+		return err
+	}
+	if i := slices.IndexFunc(c.Hold.Unanswered, func(name string) bool { return k.peers.Get(name).Up }); i >= 0 {
+		return api.Errorf(api.Error_REFUSED, "%s is up, and has not yet listed its copies: wait for it, or stop it", c.Hold.Unanswered[i])
+	}
+	return nil
+}
+
+// sureOfLoss fails if what this node could not read may only be out of its own reach.
+func (k *Keeper) sureOfLoss(s *chain.Segment) error {
+	doubt := func(format string, args ...any) error {
+		return api.Errorf(api.Error_REFUSED, "%s may be cut off, so ask another node: %s", k.Name, fmt.Sprintf(format, args...))
+	}
+	members, heard := 0, 0
+	for _, n := range k.logs.Store.Nodes() {
+		if n.Metadata {
+			if members++; k.peers.Get(n.Name).Up {
+				heard++
+			}
+		}
+	}
+	if members > 0 && heard < (members+1)/2 {
+		return doubt("it hears only %d of the metadata store's %d members", heard, members)
+	}
+	for _, holder := range s.Nodes() {
+		for _, p := range k.peers.All() {
+			if !k.peers.Get(holder).Up && p.Up && p.Name != k.Name && k.stillHears(p, holder) {
+				return doubt("%s still hears %s", p.Name, holder)
+			}
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) stillHears(p *peers.Peer, name string) bool {
+	node, known := k.logs.Store.Node(name)
+	return known && node.State != metastore.Retired && !slices.Contains(p.Unreachable, name)
+}
+
+// salvage returns the edge up to which a segment can be read.
+func (k *Keeper) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, contested bool) batch.Edge {
+	read, limit := s.Beginning(), batch.Edge{Offset: math.MaxInt64}
+	if s.End != nil {
+		limit = *s.End
+	} else if s.Restored != nil {
+		limit = *s.Restored
+	} else if contested {
+		// The successor may have given the positions beyond the commit point to other entries.
+		limit = log.Mark()
+		if protocol, err := k.logs.Protocols.Store(s.Placement.Protocol); err == nil {
+			limit.Offset = max(limit.Offset, loglet.Committed(t, protocol, s.Placement))
+		}
+	}
+	if s.End == nil && s.Forfeit != nil {
+		limit.Offset = min(limit.Offset, s.Forfeit.Offset) // What has been given up does not come back.
+	}
+	for failures := 0; read.Offset < limit.Offset && failures < salvageAttempts; {
+		batches, err := k.read(t, s, loglet.Range{From: read.Offset, To: limit.Offset, Limit: chunkBytes}, 0)
+		if err != nil {
+			failures++
+			t.Sleep(salvagePause)
+			continue
+		}
+		read, failures = batches[len(batches)-1].End(), 0
+	}
+	return read
+}

@@ -1,0 +1,160 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// The keeper changes a chain only after it has been left alone this long, and
+	// while no handover is due. It gives way for maxDeference at most.
+	quietFor     = 20 * time.Millisecond
+	maxDeference = time.Second
+)
+
+// errOvertaken means that a segment was dropped or revised during a step.
+var errOvertaken = errors.New("the segment has changed")
+
+// round takes some segments of a log one step further, with at most two changes
+// to its chain. It may stop at any line: the chain says what is left to do.
+func (k *Keeper) round(t *loop.Task, w *ward, jobs []job) {
+	// 1. Record the new placements, before a byte is written to them.
+	var editions []*chain.Segment
+	for i, j := range jobs {
+		b := w.setback(j.Segment)
+		if j.step == fill || k.onCourse(w.Chain, j.Segment, j.step) && !b.spoiledTarget(j.Segment) || !w.has(j.Segment) {
+			continue
+		}
+		target, err := k.target(w.Chain, j.Segment)
+		if target != nil || j.Moving != nil {
+			jobs[i].Segment = j.Revised(func(s *chain.Segment) { s.Moving = target })
+			editions = append(editions, jobs[i].Segment)
+			if b.spoiledTarget(j.Segment) {
+				b.edition, b.spoilsBorne = jobs[i].Edition, 2*b.spoils
+			}
+		} else if err != nil {
+			k.setBack(w, j.Segment, err)
+		}
+		t.Sleep(0) // Ranking a hundred nodes takes a millisecond.
+	}
+	k.revise(t, w, editions)
+
+	// 2. Fill them. If another node's choice won, that is as good as ours.
+	editions = nil
+	for _, j := range jobs {
+		s := w.Chain.Segment(j.Number)
+		if s == nil || w.Deleted || s.Edition != j.Edition || j.step != fill && s.Moving == nil {
+			continue
+		}
+		changes := k.view.changes
+		next, err := k.carry(t, w, s, j.step)
+		if next != nil {
+			editions = append(editions, next)
+			delete(w.setbacks, s.Number)
+		} else if w.has(s) && changes == k.view.changes {
+			k.setBack(w, s, err)
+		}
+		if err != nil {
+			k.logger.Debug("cannot copy a segment yet", "log", w.Name(), "segment", s.Number, "error", err)
+			break // It may have taken a timeout, and so might each of the rest.
+		}
+	}
+
+	// 3. Switch to them, which condemns what they replace.
+	k.revise(t, w, editions)
+}
+
+// has reports whether s is still the chain's edition of its segment.
+func (w *ward) has(s *chain.Segment) bool {
+	current := w.Chain.Segment(s.Number)
+	return !w.Deleted && current != nil && current.Edition == s.Edition
+}
+
+// carry does the copying of a step, and returns the edition that records it. That
+// is nil, with no error, if the step cannot be finished until some node is back.
+func (k *Keeper) carry(t *loop.Task, w *ward, s *chain.Segment, step step) (*chain.Segment, error) {
+	target := s.Placement
+	if step != fill {
+		target = *s.Moving
+	}
+	// Only a member that the segment has already may be passed over. So a switch
+	// gives up a copy only for a whole one, and never loses a batch.
+	whole := true
+	reachable := target.Filter(func(m loglet.Member) bool {
+		if k.fillable(m) || !s.Placement.Has(m) {
+			return true
+		}
+		whole = whole && s.Whole && !k.broken(m)
+		return false
+	})
+	if err := k.fill(t, w, s, reachable); err != nil {
+		return nil, err
+	}
+	if target.ID != s.Placement.ID {
+		for _, site := range target.Sites() {
+			if err := k.verify(t, w, s, site); err != nil {
+				return nil, fmt.Errorf("reading the new copy back: %w", err)
+			}
+		}
+	}
+	if step == fill && !whole {
+		return nil, nil
+	}
+	return s.Revised(func(s *chain.Segment) {
+		if s.Whole = whole; step != fill {
+			s.Placement, s.Moving = target, nil
+		}
+	}), nil
+}
+
+// condemnLateWrites is called after writing to p. If p died meanwhile, it may have
+// been deleted before the last of those writes landed.
+func (k *Keeper) condemnLateWrites(t *loop.Task, w *ward, number uint64, p loglet.Placement) {
+	current := w.Chain.Segment(number)
+	if w.Deleted {
+		current = nil
+	}
+	if rest, ok := current.Leftover(p); ok {
+		_ = metastore.Persist(t, func() error { return k.logs.Store.CondemnAgain(t, rest) })
+	}
+}
+
+func (k *Keeper) revise(t *loop.Task, w *ward, editions []*chain.Segment) {
+	// It fails only if the log is gone, or a node has retired; either brings a new look.
+	_ = k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Revise(editions) })
+}
+
+// update changes a chain until edit finds nothing to do, keeping out of the way of
+// handovers: appends wait for their compare-and-swap, and for a second if it loses.
+func (k *Keeper) update(t *loop.Task, w *ward, edit func(*chain.Chain) *chain.Change) error {
+	for began := t.Now(); edit(w.Chain) != nil; {
+		for t.Since(began) < maxDeference && (t.Since(w.changed) < quietFor || k.handoverDue(w)) {
+			t.Sleep(quietFor/4 + time.Duration(t.Rand.Int64N(int64(quietFor/2))))
+		}
+		version := w.Chain.Version
+		err := w.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+			if c.Version != version {
+				return nil, nil // Whoever won may have more to do.
+			}
+			return edit(c), nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) handoverDue(w *ward) bool {
+	if own := k.sequencers.Sequencer(w.Log); own != nil && (own.Err != nil || own.Full()) {
+		return true
+	}
+	open := w.Chain.Open()
+	return w.Chain.Wish != nil || k.peers.Lost(open.Sequencer, open.Run, w.Opened)
+}

@@ -1,0 +1,130 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A restored cluster reads its archives, but the cluster that it was restored from still owns them: see
+// [loglet.Owned]. Only an operator knows whether that one is gone for good, or whether this is a rehearsal.
+
+const takeOverAdvice = "if that cluster is gone for good, see 'switchyard metadata take-archives'"
+
+// A logPlace is one log's part of a destination.
+type logPlace struct {
+	chain.Destination
+	log uint64
+}
+
+// A Claim is the outcome of claiming one log at one location.
+type Claim struct {
+	// Log is its name, or empty if it has been deleted.
+	Log, Location string
+	// Owner is the other cluster that has it, or is empty if this one does.
+	Owner string
+}
+
+// ClaimArchives claims each log wherever it has segments or garbage, or is to have segments. It takes over
+// those that the cluster named from owns, if any is named. It goes on past a location that fails.
+func (k *Keeper) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
+	places, err := k.ownedPlaces(t)
+	if err != nil {
+		return nil, err
+	}
+	names := map[uint64]string{}
+	for _, c := range k.logs.Store.Chains() {
+		names[c.ID] = c.Name
+	}
+	claims := make([]Claim, 0, len(places))
+	for some := range slices.Chunk(places, deletesAtOnce) {
+		err = cmp.Or(loop.Each(t, some, func(t *loop.Task, _ int, place logPlace) error {
+			claim, err := Claim{Log: names[place.log], Location: place.Location}, k.claim(t, place, from)
+			if other, ok := errors.AsType[*loglet.NotOwnerError](err); ok {
+				claim.Owner = other.Owner
+			} else if err != nil {
+				return fmt.Errorf("%s: %w", place.Location, err)
+			}
+			claims = append(claims, claim)
+			return nil
+		}), err)
+	}
+	slices.SortFunc(claims, func(a, b Claim) int { return cmp.Or(cmp.Compare(a.Log, b.Log), cmp.Compare(a.Location, b.Location)) })
+	return claims, err
+}
+
+// Reserve claims a log at a destination that it has yet to use, so that no cluster restored from a backup of
+// this one gets there first. It does not wait. If it fails, the first segment that is moved there tries again.
+func (k *Keeper) Reserve(c *chain.Chain, to chain.Destination) {
+	for _, place := range k.placesAt(to, c.ID) {
+		k.Go(func(t *loop.Task) { _ = k.claim(t, place, "") })
+	}
+}
+
+func (k *Keeper) claim(t *loop.Task, place logPlace, from string) error {
+	site := loglet.Placement{Protocol: place.Protocol, Location: place.Location, Log: place.log}
+	return k.logs.Protocols[place.Protocol].(loglet.Owned).Claim(t, site, from)
+}
+
+// placesAt lists a log's part of each of a destination's locations, if they have owners.
+func (k *Keeper) placesAt(d chain.Destination, log uint64) (places []logPlace) {
+	if _, owned := k.logs.Protocols[d.Protocol].(loglet.Owned); !owned {
+		return nil
+	}
+	for _, location := range []string{d.Location, d.Mirror} {
+		if location != "" {
+			places = append(places, logPlace{chain.Destination{Protocol: d.Protocol, Location: location}, log})
+		}
+	}
+	return places
+}
+
+// ownedPlaces reads the chains before the garbage, which is the order in which a placement passes through them.
+func (k *Keeper) ownedPlaces(t *loop.Task) ([]logPlace, error) {
+	store, found := k.logs.Store, map[logPlace]bool{}
+	add := func(d chain.Destination, log uint64) {
+		for _, place := range k.placesAt(d, log) {
+			found[place] = true
+		}
+	}
+	if err := cmp.Or(store.Sync(t), store.Surveyed()); err != nil {
+		return nil, err
+	}
+	for _, c := range store.Chains() {
+		add(c.Policy.Archive, c.ID)
+	}
+	for _, s := range k.Segments(t) {
+		for _, p := range s.Placements() {
+			add(destinationOf(p), p.Log)
+		}
+	}
+	if err := store.SortGarbage(t); err != nil {
+		return nil, err
+	}
+	garbage, err := store.Garbage(t, metastore.Shared)
+	for _, g := range garbage {
+		add(destinationOf(g.Placement), g.Placement.Log)
+	}
+	return slices.SortedFunc(maps.Keys(found), func(a, b logPlace) int {
+		return cmp.Or(cmp.Compare(a.Location, b.Location), cmp.Compare(a.log, b.log))
+	}), err
+}
+
+func destinationOf(p loglet.Placement) chain.Destination {
+	return chain.Destination{Protocol: p.Protocol, Location: p.Location, Mirror: p.Mirror}
+}
+
+// Warnings says if this node leaves garbage in an archive because another cluster owns it.
+func (k *Keeper) Warnings() []string {
+	if k.notOwned == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("segments that were trimmed or deleted stay in %s, because cluster %s owns them: %s", k.notOwned.Location, k.notOwned.Owner, takeOverAdvice)}
+}

@@ -1,0 +1,189 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A step is what a sealed segment needs next. Later ones are more urgent.
+type step int
+
+const (
+	rest step = iota
+	// relocate moves it to another protocol, or gives up a move that is no longer wanted.
+	relocate
+	// spread moves one of its copies to a zone that has fewer, or gives a single copy two more.
+	spread
+	// fill makes its copies whole, where they are.
+	fill
+	// replace moves it to a placement that differs only in its unwanted members.
+	replace
+)
+
+func (k *Keeper) nextStep(w *ward, s *chain.Segment) step {
+	switch {
+	case s.End == nil || s.Empty() || s.Unplaced() || w.Chain.Hold != nil || k.outOfReach(s.Placement):
+		return rest
+	case replacing(s) || anyGroup(s.Placement, k.improvable):
+		return replace
+	case !s.Whole && anyMember(s.Placement, k.fillable) && !w.setback(s).filledForNow():
+		return fill
+	case s.Moving != nil || k.destination(w.Chain, s) != chain.Destination{}:
+		return relocate
+	case k.spreadable(w.Chain, s):
+		return spread
+	case k.damagedInArchive(s): // It comes after relocate, which is the way out of a location that is gone for good.
+		return fill
+	}
+	return rest
+}
+
+func replacing(s *chain.Segment) bool { return s.Moving != nil && s.Moving.ID == s.Placement.ID }
+
+// outOfReach reports whether no node answers for some part of p. One with another
+// identity counts: its old files may be there, and "I have it" is always good.
+func (k *Keeper) outOfReach(p loglet.Placement) bool {
+	return anyGroup(p, func(group []loglet.Member) bool {
+		return !slices.ContainsFunc(group, func(m loglet.Member) bool { return k.view.nodes[m.Node].up })
+	})
+}
+
+// improvable reports whether a group has an unwanted member, and a node could take its place.
+func (k *Keeper) improvable(group []loglet.Member) bool {
+	return slices.ContainsFunc(group, k.unwanted) &&
+		slices.ContainsFunc(k.view.targets, func(name string) bool { return !slices.Contains(k.staying(group), name) })
+}
+
+// staying names the nodes of a group's wanted members.
+func (k *Keeper) staying(group []loglet.Member) []string {
+	var names []string
+	for _, m := range group {
+		if !k.unwanted(m) {
+			names = append(names, m.Node)
+		}
+	}
+	return names
+}
+
+// destination is where the log's goal or policy wants a sealed segment, or zero if it may stay.
+func (k *Keeper) destination(c *chain.Chain, s *chain.Segment) chain.Destination {
+	if to := k.goal(c, s); to != (chain.Destination{}) {
+		return to
+	}
+	if k.awaitsArchive(c, s) && s.Age(k.peers.Reached()) >= c.Policy.ArchiveAfter {
+		return c.Policy.Archive
+	}
+	return chain.Destination{}
+}
+
+// goal is the part of destination that an operator asked for. It never brings a
+// segment back from an archive, to which the policy would only return it.
+func (k *Keeper) goal(c *chain.Chain, s *chain.Segment) chain.Destination {
+	if s.Number >= c.Goal.Below || s.Empty() || c.Goal.Holds(s.Placement) ||
+		k.isArchive(s.Placement.Protocol) && !k.isArchive(c.Goal.Protocol) {
+		return chain.Destination{}
+	}
+	return c.Goal.Destination
+}
+
+func (k *Keeper) awaitsArchive(c *chain.Chain, s *chain.Segment) bool {
+	return c.Policy.Archive.Protocol != "" && !s.Empty() && !k.isArchive(s.Placement.Protocol)
+}
+
+func (k *Keeper) isArchive(protocol string) bool {
+	store, known := k.logs.Protocols[protocol]
+	_, appends := store.(loglet.Loglet)
+	return known && !appends
+}
+
+// onCourse reports whether a segment has a move that suits the step, and can still be finished.
+func (k *Keeper) onCourse(c *chain.Chain, s *chain.Segment, step step) bool {
+	if s.Moving == nil || anyMember(*s.Moving, func(m loglet.Member) bool { return !s.Placement.Has(m) && k.unwanted(m) }) {
+		return false
+	}
+	if step == replace {
+		return replacing(s)
+	}
+	return k.destination(c, s).Holds(*s.Moving)
+}
+
+// target chooses a segment's next placement. It is nil if the segment should stay.
+func (k *Keeper) target(c *chain.Chain, s *chain.Segment) (*loglet.Placement, error) {
+	if anyGroup(s.Placement, k.improvable) {
+		return new(k.improve(s.Placement)), nil
+	}
+	if to := k.destination(c, s); to != (chain.Destination{}) {
+		return k.place(to, c, k.candidates())
+	}
+	if k.spreadable(c, s) {
+		return new(k.spread(c, s.Placement)), nil
+	}
+	return nil, nil
+}
+
+// improve replaces as many of the unwanted members as there are nodes for. The
+// rest keep their copies, so only what is missing is written.
+func (k *Keeper) improve(p loglet.Placement) loglet.Placement {
+	p.Members, p.Children = slices.Clone(p.Members), slices.Clone(p.Children)
+	for i, child := range p.Children {
+		p.Children[i] = k.improve(child)
+	}
+	if !k.improvable(p.Members) {
+		return p
+	}
+	spares := k.candidates(k.staying(p.Members)...)
+	give := func(i, spare int) {
+		p.Members[i] = loglet.Member{Node: spares[spare].Node, Disk: spares[spare].Disk, Copy: k.NewID()}
+		spares = slices.Delete(spares, spare, spare+1)
+	}
+	// A node that is listed and takes copies gets its own place back, so that none is listed twice.
+	for i, m := range p.Members {
+		if own := slices.IndexFunc(spares, func(spare loglet.Member) bool { return spare.Node == m.Node }); own >= 0 {
+			give(i, own)
+		}
+	}
+	// A copy that is missing is replaced before one that is merely leaving.
+	for _, present := range []bool{false, true} {
+		for i, m := range p.Members {
+			if len(spares) > 0 && k.unwanted(m) && k.fillable(m) == present {
+				give(i, 0)
+			}
+		}
+	}
+	return p
+}
+
+// place chooses a placement at a destination.
+func (k *Keeper) place(to chain.Destination, c *chain.Chain, candidates []loglet.Member) (*loglet.Placement, error) {
+	store, err := k.logs.Protocols.Store(to.Protocol)
+	if err != nil {
+		return nil, err
+	}
+	request := loglet.Request{
+		Replicas: c.Layout.Replicas, Stripes: c.Layout.Stripes, Location: to.Location, Mirror: to.Mirror, Log: c.ID,
+		Candidates: candidates, Zones: map[string]string{},
+	}
+	for _, n := range k.logs.Store.Nodes() {
+		request.Zones[n.Name] = n.Zone
+	}
+	p, err := store.Place(request)
+	if err != nil {
+		return nil, fmt.Errorf("placing it in %s: %w", to.Protocol, err)
+	}
+	p.Protocol = to.Protocol
+	return &p, nil
+}
+
+// candidates ranks the nodes that take new copies, as companions of some others.
+func (k *Keeper) candidates(beside ...string) []loglet.Member {
+	var members []loglet.Member
+	for _, c := range k.controller.Candidates(beside...) {
+		if k.view.nodes[c.Node].target && !slices.Contains(beside, c.Node) {
+			members = append(members, c.Member)
+		}
+	}
+	return members
+}

@@ -1,0 +1,104 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/control/zones"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Redundancy is what the cluster could lose, beyond the repairs that [Keeper.Repair] counts.
+type Redundancy struct {
+	// Copies has, for each log that nodes hold, the fewest copies that any segment has within reach.
+	Copies             map[string]int
+	Problems, Warnings []string
+}
+
+// Redundancy finds the logs that the loss of one machine or one zone would stop.
+func (k *Keeper) Redundancy(t *loop.Task) Redundancy {
+	r := Redundancy{Copies: map[string]int{}}
+	say := func(format string, args ...any) { r.Problems = append(r.Problems, fmt.Sprintf(format, args...)) }
+	var serving, members []string
+	for _, n := range k.logs.Store.Nodes() {
+		if n.State == metastore.Serving {
+			serving = append(serving, n.Zone)
+		}
+		if n.Metadata {
+			members = append(members, n.Zone)
+		}
+	}
+	// With fewer than three zones no placement survives the loss of each, so there is nothing to wait for.
+	count := zones.Count(serving)
+	if count == 2 {
+		r.Warnings = append(r.Warnings, "the nodes are in only two zones, and the loss of one can stop logs: add a node in a third")
+	} else if zone := zones.Fatal(members); zone != "" && count > 2 {
+		say("the loss of zone %s would stop the metadata store: bring back the nodes of the other zones, and its members move there", zone)
+	}
+
+	var single []string
+	crowded, fatal := 0, ""
+	for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return !s.Empty() }) {
+		exposed := false
+		for _, group := range k.groups(s) {
+			if copies, known := r.Copies[c.Name]; !known || group.reachable < copies {
+				r.Copies[c.Name] = group.reachable
+			}
+			if len(group.zones) == 1 && group.placed && !slices.Contains(single, c.Name) {
+				single = append(single, c.Name)
+			}
+			if zone := zones.Fatal(group.zones); zone != "" && count > 2 {
+				exposed, fatal = true, zone
+			}
+		}
+		if exposed {
+			crowded++
+		}
+	}
+	for _, name := range single {
+		say("log %q has entries with only one copy, which one lost disk destroys: run 'switchyard swap %[1]s --replicas 3', and wait for the copies", name)
+	}
+	if crowded > 0 {
+		say("%d segments have most of their copies in one zone, such as %s: bring back or add nodes in the other zones, and wait for the copies to move", crowded, fatal)
+	}
+	return r
+}
+
+// A group is nodes that hold copies of the same batches.
+type group struct {
+	zones     []string
+	reachable int
+	// placed is set if the log's layout chose their number, and not a protocol that repairs itself.
+	placed bool
+}
+
+func (k *Keeper) groups(s *chain.Segment) (groups []group) {
+	if h, ok := k.holders(s.Placement); ok {
+		var g group
+		for _, name := range h.Nodes {
+			n := k.view.nodes[name]
+			if g.zones = append(g.zones, n.zone); n.up && !n.failed {
+				g.reachable++
+			}
+		}
+		return []group{g}
+	}
+	anyGroup(s.Placement, func(members []loglet.Member) bool {
+		g := group{placed: true}
+		for _, m := range members {
+			writes := m.Run != 0 && m.Run == k.peers.Get(m.Node).Run
+			if g.zones = append(g.zones, k.view.nodes[m.Node].zone); k.present(m) && (s.End != nil || writes) {
+				g.reachable++
+			}
+		}
+		if g.reachable == len(members) && k.UnderReplicated(s) && s.End != nil {
+			g.reachable-- // All answer, but one has holes.
+		}
+		groups = append(groups, g)
+		return false
+	})
+	return groups
+}

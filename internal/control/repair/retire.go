@@ -1,0 +1,141 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+func noSuchNode(name string) error {
+	return api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %.200q", name)
+}
+
+// Retire has everything moved off a node, live or dead. The mark in the store is
+// all that it takes: every keeper acts on it, and any of them finishes.
+func (k *Keeper) Retire(t *loop.Task, name string) error {
+	return k.logs.Store.UpdateNode(t, name, func(n *metastore.Node) error {
+		if n.Name == "" {
+			return noSuchNode(name)
+		}
+		if n.State == metastore.Serving {
+			n.State = metastore.Retiring
+		}
+		return nil
+	})
+}
+
+// CancelRetirement puts a node back into service. What has moved stays where it is.
+func (k *Keeper) CancelRetirement(t *loop.Task, name string) error {
+	return k.logs.Store.UpdateNode(t, name, func(n *metastore.Node) error {
+		switch {
+		case n.Name == "":
+			return noSuchNode(name)
+		case n.State == metastore.Retired:
+			return api.Errorf(api.Error_INVALID, "%s has retired already; add the machine again under a new name", name)
+		}
+		n.State = metastore.Serving
+		return nil
+	})
+}
+
+var errNeeded = errors.New("the node is still needed")
+
+func (k *Keeper) finishRetirements(t *loop.Task) error {
+	for _, n := range k.logs.Store.Nodes() {
+		if !k.mayRetire(t, n.Name) {
+			continue
+		}
+		err := k.logs.Store.UpdateNode(t, n.Name, func(n *metastore.Node) error {
+			if n.State == metastore.Retired {
+				return nil
+			}
+			if !k.mayRetire(t, n.Name) {
+				return errNeeded
+			}
+			n.State = metastore.Retired
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		k.logger.Info("a node has retired", "name", n.Name)
+		// Its dead copies go with it. Should this fail, only their records are left.
+		garbage, _ := k.logs.Store.Garbage(t, metastore.NodeBin(n.Name))
+		_ = k.logs.Store.Collected(t, garbage)
+	}
+	return nil
+}
+
+func (k *Keeper) mayRetire(t *loop.Task, name string) bool {
+	if n, _ := k.logs.Store.Node(name); n.State != metastore.Retiring || n.Metadata || n.EtcdMember || k.logs.Store.Holding() {
+		return false
+	}
+	about, last := topic{Node: name}, k.obstacles[name]
+	if c := k.logs.Store.Chain(last.Log); c != nil && c.Segment(last.Segment) != nil && about.covers(c, c.Segment(last.Segment)) {
+		return false
+	}
+	for _, c := range k.logs.Store.Chains() {
+		if c.Successor != nil && slices.Contains(c.Successor.Nodes(), name) {
+			return false
+		}
+	}
+	// Older segments move first, so the newest spares the most looks at the rest.
+	empty := true
+	for c, s := range k.segments(t, about.covers) {
+		empty, k.obstacles[name] = false, address{c.Name, s.Number}
+	}
+	return empty
+}
+
+// Retirement says how far a node's retirement has got.
+func (k *Keeper) Retirement(t *loop.Task, name string) (Progress, error) {
+	if err := k.logs.Store.Sync(t); err != nil {
+		return Progress{}, err
+	}
+	n, ok := k.logs.Store.Node(name)
+	if !ok {
+		return Progress{}, noSuchNode(name)
+	}
+	if n.State == metastore.Serving {
+		return Progress{}, api.Errorf(api.Error_INVALID, "%s is not retiring; its retirement may have been cancelled", name)
+	}
+	var (
+		p     Progress
+		short int
+	)
+	for c, s := range k.segments(t, topic{Node: name}.covers) {
+		p.add(s)
+		if anyGroup(s.Placement, func(group []loglet.Member) bool {
+			return slices.ContainsFunc(group, func(m loglet.Member) bool { return m.Node == name }) && !k.improvable(group)
+		}) {
+			short++
+		} else if k.outOfReach(s.Placement) && len(p.Stuck) < maxProblems {
+			p.Stuck = append(p.Stuck, k.describeMissing(c, s, s))
+		}
+	}
+	if short > 0 {
+		p.Stuck = append(p.Stuck, fmt.Sprintf("too few nodes: %d segments have nowhere to go, as only %d nodes take copies; add a node", short, len(k.view.targets)))
+	}
+	if n.Metadata && p.Segments == 0 {
+		p.Stuck = append(p.Stuck, name+" is still a member of the metadata store, until another node has taken its place")
+	}
+	for c, s := range k.segments(t, k.heldBy(name)) {
+		if !(topic{Node: name}).covers(c, s) {
+			p.add(s)
+		}
+	}
+	if n.EtcdMember {
+		p.Stuck = append(p.Stuck, name+" is still a member of the etcd protocol, until another node has taken its place and its entries")
+	}
+	if k.logs.Store.Holding() {
+		p.Stuck = append(p.Stuck, "no node retires while a restored log is held, since the node may have copies that the log needs: see 'switchyard status'")
+	}
+	p.Stuck = append(p.Stuck, k.gather(t, topic{Node: name})...)
+	p.Done = n.State == metastore.Retired && p.Segments == 0
+	return p, nil
+}

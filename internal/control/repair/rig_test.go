@@ -1,0 +1,316 @@
+package repair_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
+	"github.com/switchyard-log/switchyard/internal/loglets/striped"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore/metastoretest"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+	"github.com/switchyard-log/switchyard/loop/looptest"
+)
+
+const (
+	repairAfter = 5 * time.Second
+	entryBytes  = 10 << 10
+)
+
+var theLog = engine.Ref{Name: "log"}
+
+// A rig is a cluster of engines on one simulated clock, with a log named "log".
+// Stories reach it through the first node, which they therefore never kill.
+type rig struct {
+	*loop.Task
+	t       *testing.T
+	options repair.Options
+	store   metastoretest.Store
+	nodes   map[string]*node
+	// requests counts the calls to the metadata store.
+	requests int
+	tail     batch.Position
+	// entryBytes, if set, shortens or lengthens the entries.
+	entryBytes int
+	// isolated names a node that reaches only the metadata store.
+	isolated string
+}
+
+// A node is a machine, and the engine that runs on it unless that is nil.
+type node struct {
+	*engine.Engine
+	name, zone string
+	fs         *memfs.FS
+	identity   uint64
+	run        *run
+	// clockError is how wrong the wall clock of its next run will be.
+	clockError time.Duration
+}
+
+// story starts a node for each zone given, named n1, n2 and so on.
+func story(t *testing.T, options repair.Options, zones []string, body func(*rig)) {
+	t.Parallel()
+	looptest.Run(t, func(task *loop.Task) {
+		options.RepairAfter = repairAfter
+		r := &rig{Task: task, t: t, options: options, nodes: map[string]*node{}}
+		for i, zone := range zones {
+			name := fmt.Sprint("n", i+1)
+			r.nodes[name] = &node{name: name, zone: zone, fs: memfs.New(), identity: task.NewID()}
+			r.start(name)
+			defer r.kill(name)
+		}
+		task.Sleep(time.Second)
+		body(r)
+	})
+}
+
+func nodes(n int) []string { return make([]string, n) }
+
+// A run is the driver of one engine, which can end or have its disk stall.
+type run struct {
+	loop.Driver
+	ended, stalled bool
+	// readings counts the looks at the clock.
+	readings   int
+	clockError time.Duration
+}
+
+func (d *run) Now() time.Time {
+	d.readings++
+	return d.Driver.Now().Add(d.clockError)
+}
+
+func (d *run) guard(f func()) func() {
+	return func() {
+		if !d.ended {
+			f()
+		}
+	}
+}
+
+func (d *run) Soon(f func()) { d.Driver.Soon(d.guard(f)) }
+
+func (d *run) After(delay time.Duration, f func()) func() { return d.Driver.After(delay, d.guard(f)) }
+
+func (d *run) Offload(work func(context.Context), done func()) {
+	d.After(time.Millisecond, func() {
+		if d.stalled {
+			d.After(100*time.Millisecond, func() { d.Offload(work, done) })
+			return
+		}
+		work(context.Background())
+		done()
+	})
+}
+
+// A port is a run's way to the others and to the store.
+type port struct {
+	metastoretest.Client
+	*rig
+	from string
+	run  *run
+}
+
+func (p *port) Send(to string, f rpc.Frame) {
+	p.run.After(100*time.Microsecond, func() {
+		if n := p.nodes[to]; n.Engine != nil && (to == p.isolated) == (p.from == p.isolated) {
+			n.Receive(p.from, f)
+		}
+	})
+}
+
+func (p *port) Range(t *loop.Task, prefix string, since metastore.Revision) ([]metastore.Pair, metastore.Revision, error) {
+	p.requests++
+	return p.Client.Range(t, prefix, since)
+}
+
+func (r *rig) start(name string) {
+	n := r.nodes[name]
+	n.run = &run{Driver: r.Driver, clockError: n.clockError}
+	l := loop.New(n.run, rand.NewPCG(r.NewID(), 0))
+	store, err := disk.Open(l, n.fs, memfs.SmallOptions())
+	require.NoError(r.t, err)
+	p := &port{metastoretest.Client{Store: &r.store}, r, name, n.run}
+	n.Engine = engine.New(engine.Config{
+		Self:     metastore.Node{Name: name, Zone: n.zone, Disk: n.identity},
+		Endpoint: rpc.NewEndpoint(l, name, p), KV: p, Disk: store,
+		Limits: dedup.DefaultLimits, Upkeep: r.options, Logger: slog.New(slog.DiscardHandler),
+		Protocols: func(e *engine.Engine) virtuallog.Protocols {
+			(&quorum.Replica{Run: e.Run, Disk: n.identity, Store: store}).Serve(e.Endpoint)
+			fast := quorum.New(e.Endpoint, e.Peers)
+			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": archive.New(l, "cluster")}
+		},
+	})
+	require.NoError(r.t, n.Join(r.Task))
+}
+
+func (r *rig) kill(name string) {
+	if n := r.nodes[name]; n.Engine != nil {
+		n.run.ended, n.fs = true, n.fs.Clone()
+		n.Halt()
+		n.Engine = nil
+	}
+}
+
+func (r *rig) home() *node          { return r.nodes["n1"] }
+func (r *rig) log() *virtuallog.Log { return r.home().Logs.Get("log") }
+func (r *rig) chain() *chain.Chain  { return r.log().Chain }
+func (r *rig) sealed() []*chain.Segment {
+	return slices.Collect(r.chain().Segments.All())[:r.chain().Segments.Len()-1]
+}
+
+func (r *rig) create(layout chain.Layout, on ...string) {
+	require.NoError(r.t, r.home().CreateLog(r.Task, "log", chain.Wish{ID: r.NewID(), Layout: layout, Nodes: on}))
+}
+
+func (r *rig) swap(on ...string) {
+	_, err := r.home().Swap(r.Task, "log", chain.Wish{ID: r.NewID(), Nodes: on})
+	require.NoError(r.t, err)
+}
+
+// grow adds sealed segments of some entries each.
+func (r *rig) grow(segments, entries int, on ...string) {
+	for range segments {
+		r.append(entries)
+		r.swap(on...)
+	}
+}
+
+func (r *rig) entry(p batch.Position) []byte {
+	return bytes.Repeat([]byte{byte(p)}, cmp.Or(r.entryBytes, entryBytes))
+}
+
+func (r *rig) append(entries int) {
+	r.t.Helper()
+	for range entries {
+		require.NoError(r.t, r.tryAppend())
+	}
+}
+
+// tryAppend may be repeated after a failure, and still lands once.
+func (r *rig) tryAppend() error {
+	record := batch.Record{Writer: batch.NameWriter("", "w"), Sequence: uint64(r.tail), Count: 1, Entries: batch.PackEntries([][]byte{r.entry(r.tail)})}
+	record.Sign()
+	answers, err := loop.Await(r.Task, func(done func([]dedup.Answer, error)) {
+		r.home().Gateway.Append(r.log(), []batch.Record{record}, done)
+	})
+	if err == nil {
+		require.Equal(r.t, dedup.Answer{Value: uint64(r.tail)}, answers[0])
+		r.tail++
+	}
+	return err
+}
+
+func (r *rig) trim(before batch.Position) {
+	_, err := r.home().Trim(r.Task, theLog, before)
+	require.NoError(r.t, err)
+}
+
+func (r *rig) requireReadable() {
+	r.t.Helper()
+	next := r.chain().Trim
+	for chunk, err := range r.home().Gateway.Read(r.Task, r.log(), gateway.Range{}) {
+		require.NoError(r.t, err)
+		next += batch.Position(chunk.Count)
+	}
+	require.Equal(r.t, r.tail, next)
+}
+
+func (r *rig) await(what string, condition func() bool) {
+	r.t.Helper()
+	for began := r.Now(); !condition(); r.Sleep(10 * time.Millisecond) {
+		if r.Since(began) > 2*time.Minute {
+			segments, _ := json.Marshal(r.chain().Segments)
+			r.t.Fatalf("gave up waiting until %s\n%q\n%s", what, r.home().Problems(r.Task), segments)
+		}
+	}
+}
+
+func (r *rig) awaitRepaired() {
+	r.t.Helper()
+	r.Sleep(time.Second) // for the loss to be noticed
+	r.await("every segment is whole and at rest", func() bool {
+		return r.home().Keeper.Repair(r.Task).Done &&
+			!slices.ContainsFunc(r.sealed(), func(s *chain.Segment) bool { return s.Moving != nil || !s.Whole && !s.Empty() })
+	})
+}
+
+// awaitTidy waits until the running nodes hold exactly the copies that the chain names.
+func (r *rig) awaitTidy() {
+	r.t.Helper()
+	r.awaitRepaired()
+	for _, name := range slices.Sorted(maps.Keys(r.nodes)) {
+		n := r.nodes[name]
+		r.await(name+" holds just what the chain names", func() bool {
+			named, held := r.named(name), n.copies()
+			if successor := r.chain().Successor; successor != nil { // Its file is removed while it is unused.
+				for _, m := range successor.Placement.AllMembers() {
+					held = slices.DeleteFunc(held, func(id string) bool { return id == fmt.Sprintf("%016x", m.Copy) })
+				}
+			}
+			if r.chain().Layout.Protocol == "striped" { // A stripe that got no batch needs no file.
+				named = slices.DeleteFunc(named, func(id string) bool { return !slices.Contains(held, id) })
+			}
+			return n.Engine == nil || slices.Equal(named, held)
+		})
+	}
+}
+
+func (r *rig) named(node string) (copies []string) {
+	for s := range r.chain().Segments.All() {
+		for _, p := range s.Placements() {
+			for _, m := range p.On(node).AllMembers() {
+				copies = append(copies, fmt.Sprintf("%016x", m.Copy))
+			}
+		}
+	}
+	slices.Sort(copies)
+	return copies
+}
+
+func (n *node) copies() (ids []string) {
+	files, _ := n.fs.List()
+	for _, f := range files {
+		if strings.HasSuffix(f.Name, ".copy") {
+			ids = append(ids, f.Name[:16])
+		}
+	}
+	return ids
+}
+
+func (r *rig) garbage() []string {
+	return slices.DeleteFunc(r.store.Keys(), func(key string) bool { return !strings.HasPrefix(key, "dead/") })
+}
+
+// damage flips a bit of each of the node's copies, about so many entries in.
+func (n *node) damage(entries int) {
+	files, _ := n.fs.List()
+	for _, f := range files {
+		if at := int64(entries * entryBytes); strings.HasSuffix(f.Name, ".copy") && at < f.Size {
+			n.fs.FlipBit(f.Name, 8*at)
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// auditDelay lets suspects gather, since finding them takes a pass over every chain.
+	auditDelay = time.Second
+	auditAgain = 10 * time.Second
+	// settleEvery bounds the extents that a node saves with each count to a few seconds' copies.
+	settleEvery = 5 * time.Second
+	// A scrub's period has at least minSlots, none longer than maxSlot.
+	minSlots, maxSlot = 4, 5 * time.Minute
+)
+
+// A holding is one of this node's copies.
+type holding struct {
+	*ward
+	segment *chain.Segment
+	copy    uint64
+}
+
+// holdings lists those of this node's copies, under any identity, that keep accepts.
+// A successor's count too: it takes appends before the chain shows it as open.
+func (k *Keeper) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
+	var found []holding
+	seen := 0
+	for _, w := range k.allWards() {
+		for s := range w.Chain.All() {
+			seen++
+			t.Breathe(seen)
+			for _, p := range s.Placements() {
+				for _, m := range p.AllMembers() {
+					if m.Node == k.Name && keep(m.Copy) {
+						found = append(found, holding{w, s, m.Copy})
+					}
+				}
+			}
+		}
+	}
+	return found
+}
+
+// scrub reads each of this node's copies once in every period.
+func (k *Keeper) scrub(t *loop.Task) {
+	k.takeStock(t)
+	inSlots(t, k.options.ScrubEvery, func(due func(id uint64) bool) {
+		for _, h := range k.holdings(t, due) {
+			_, _ = loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Scrub(h.copy, done) }) // The audit sees what it found.
+			k.suspect(h.copy)
+		}
+	})
+}
+
+// inSlots calls visit for ever, such that each ID is due once in every period, at a time that
+// the ID picks. So a scrub needs no memory, and restarts do not keep it from getting round.
+func inSlots(t *loop.Task, period time.Duration, visit func(due func(id uint64) bool)) {
+	for done := t.Now(); ; {
+		t.Sleep(min(period/minSlots, maxSlot))
+		from, length := time.Duration(done.UnixNano())%period, t.Since(done)
+		done = t.Now()
+		visit(func(id uint64) bool { return (time.Duration(id%uint64(period))-from+period)%period < length })
+	}
+}
+
+// takeStock compares the disk with the chains, once after each start.
+func (k *Keeper) takeStock(t *loop.Task) {
+	// A copy is recorded before it is written, so one that was here before the
+	// chains were read, and is not in them, never will be.
+	copies, unnamed := k.disk.Copies(), map[uint64]bool{}
+	for _, id := range copies {
+		unnamed[id] = true
+	}
+	for k.logs.Store.AwaitLoaded(t); k.logs.Store.Restoring(); {
+		t.Sleep(auditDelay) // The chains do not yet name all the copies that they need.
+	}
+	held := k.holdings(t, func(uint64) bool { return true })
+	for _, h := range held {
+		k.suspect(h.copy) // Its files may be gone, or have been put back from a backup.
+		delete(unnamed, h.copy)
+	}
+
+	// A folder that has been given a new identity may be an old one, with copies whose
+	// deaths have been forgotten. In any other, an unnamed copy may be all that is left
+	// of what a restored metadata store has forgotten, and it stays.
+	self := k.awaitJoined(t)
+	if self.Swept == self.Disk {
+		return
+	}
+	for _, id := range copies {
+		if unnamed[id] && t.Wait(func(done func(error)) { k.disk.Delete(id, done) }) != nil {
+			return // until the next start
+		}
+	}
+	_ = k.logs.Store.UpdateNode(t, k.Name, func(n *metastore.Node) error {
+		n.Swept = self.Disk
+		return nil
+	})
+}
+
+// settleExtents keeps the disk's extents to the copies of open segments. A copy is recorded
+// before it is written, so one that was written before the chains were read, and is not
+// open in them, never will be.
+func (k *Keeper) settleExtents(t *loop.Task) {
+	closed := func(copies []uint64) []uint64 {
+		open := map[uint64]bool{}
+		for _, c := range k.logs.Store.Chains() {
+			for _, m := range c.Open().Placement.AllMembers() {
+				open[m.Copy] = true
+			}
+			if c.Successor != nil { // It is written before the chain shows it as open.
+				for _, m := range c.Successor.Placement.AllMembers() {
+					open[m.Copy] = true
+				}
+			}
+		}
+		return slices.DeleteFunc(copies, func(id uint64) bool { return open[id] })
+	}
+	for {
+		t.Sleep(t.UntilBeat(settleEvery))
+		if copies := closed(k.disk.Unsettled()); len(copies) > 0 && k.logs.Store.Sync(t) == nil {
+			for _, id := range closed(copies) {
+				k.disk.Settled(id)
+			}
+		}
+	}
+}
+
+// awaitJoined returns this node's record, once that has the identity of its folder.
+func (k *Keeper) awaitJoined(t *loop.Task) metastore.Node {
+	for backoff := (loop.Backoff{Min: 100 * time.Millisecond, Max: time.Minute}); ; backoff.Wait(t) {
+		if self, ok := k.logs.Store.Node(k.Name); ok && self.Disk == k.peers.Get(k.Name).Disk {
+			return self
+		}
+	}
+}
+
+func (k *Keeper) suspect(copy uint64) {
+	k.suspects[copy] = true
+	k.audit.poke()
+}
+
+func (k *Keeper) auditSuspects(t *loop.Task) error {
+	k.logs.Store.AwaitLoaded(t)
+	suspects := k.suspects
+	k.suspects = map[uint64]bool{}
+	for _, h := range k.holdings(t, func(copy uint64) bool { return suspects[copy] }) {
+		_ = k.auditCopy(t, h) // It fails only if the log is gone.
+	}
+	return nil
+}
+
+var errLacking = errors.New("the copy lacks a batch")
+
+// lacking is a source with which a Fill succeeds only if it has nothing to write.
+func lacking(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) { return nil, errLacking }
+
+// auditCopy says in the chain if a copy is not whole. Mending it is then like
+// filling the holes of a fresh segment, and until then everyone can see the risk.
+func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
+	s := h.Chain.Segment(h.segment.Number)
+	if s == nil {
+		return nil
+	}
+	own := s.Placement.Filter(func(m loglet.Member) bool { return m.Copy == h.copy && k.present(m) })
+	if !hasMembers(own) {
+		return nil
+	}
+	if s.End == nil {
+		contents, _ := loop.Await(t, func(done func(disk.Contents, error)) { k.disk.Inspect(h.copy, done) })
+		if !contents.Damaged {
+			return nil
+		}
+		return k.roll(t, h.ward, s, "the copy on "+k.Name+" was damaged")
+	}
+	store, err := k.logs.Protocols.Store(own.Protocol)
+	if err != nil || s.Empty() {
+		return err
+	}
+	// Only the protocol knows what each copy should hold, and it asks for what is missing.
+	err = store.Fill(t, own, s.End.Offset, lacking)
+	if err == nil {
+		return nil
+	}
+	if s.Whole {
+		k.logger.Warn("a copy is damaged, and will be repaired", "log", h.Name(), "segment", s.Number, "error", err)
+		k.revise(t, h.ward, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
+	} else if caretaker := k.caretaker(s); caretaker != "" {
+		lacksMethod.Go(k.Endpoint, caretaker, &address{h.Name(), s.Number}, askPatience, func(*rpc.Nothing, error) {})
+	}
+	// Look again until it is mended: whoever fills it may have asked before the damage was found.
+	k.suspects[h.copy] = true
+	k.audit.pokeIn(auditAgain)
+	return nil
+}
+
+// lacksMethod tells a segment's caretaker, which may be waiting for an absent node,
+// that there is more to fill meanwhile. A new edition would say so too, but would
+// also overtake any move that is under way.
+var lacksMethod = rpc.Method[address, rpc.Nothing]{Name: "keeper.lacks"}
+
+func (k *Keeper) takeLack(_ string, l *address, reply func(*rpc.Nothing, error)) {
+	if w := k.wards[k.logs.Get(l.Log)]; w != nil && w.setbacks[l.Segment].filledForNow() {
+		w.setbacks[l.Segment].filled = false
+		k.reviewSegment(w, l.Segment)
+	}
+	reply(&rpc.Nothing{}, nil)
+}

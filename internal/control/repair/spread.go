@@ -1,0 +1,59 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/control/zones"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A segment that was opened or repaired while a zone was away has two copies in another.
+// Once the zone is back, one of those moves there, after any repair that is due.
+
+// crowded returns the index of the member of a group that should move to another zone, or -1.
+// A group with a copy out of reach waits for that copy or its repair.
+func (k *Keeper) crowded(group []loglet.Member) int {
+	var own, spares []string
+	for _, m := range group {
+		if !k.present(m) || k.unwanted(m) {
+			return -1
+		}
+		own = append(own, k.view.nodes[m.Node].zone)
+	}
+	for _, name := range k.view.targets {
+		if !slices.ContainsFunc(group, func(m loglet.Member) bool { return m.Node == name }) {
+			spares = append(spares, k.view.nodes[name].zone)
+		}
+	}
+	return zones.Crowded(own, spares)
+}
+
+// single reports whether a group is the one copy of a log that now wants more, and there are nodes for them.
+func (k *Keeper) single(c *chain.Chain, group []loglet.Member) bool {
+	return len(group) == 1 && c.Layout.Replicas > 1 && k.present(group[0]) && !k.unwanted(group[0]) && len(k.view.targets) >= 3
+}
+
+func (k *Keeper) spreadable(c *chain.Chain, s *chain.Segment) bool {
+	return anyGroup(s.Placement, func(group []loglet.Member) bool {
+		return k.single(c, group) || k.view.zoned && k.crowded(group) >= 0
+	})
+}
+
+// spread moves one copy of each crowded group to the zone that has the fewest, and makes three of a single one.
+func (k *Keeper) spread(c *chain.Chain, p loglet.Placement) loglet.Placement {
+	p.Members, p.Children = slices.Clone(p.Members), slices.Clone(p.Children)
+	for i, child := range p.Children {
+		p.Children[i] = k.spread(c, child)
+	}
+	spares := k.candidates(k.staying(p.Members)...)
+	spare := func(i int) loglet.Member {
+		return loglet.Member{Node: spares[i].Node, Disk: spares[i].Disk, Copy: k.NewID()}
+	}
+	if k.single(c, p.Members) && len(spares) >= 2 {
+		p.Members = append(p.Members, spare(0), spare(1))
+	} else if i := k.crowded(p.Members); i >= 0 && len(spares) > 0 {
+		p.Members[i] = spare(0)
+	}
+	return p
+}

@@ -1,0 +1,208 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// A segment that all its members took part in is given this long to be found whole.
+	freshFor = 3 * time.Second
+	// maxProblems bounds a list of things that are wrong.
+	maxProblems = 8
+	askPatience = 500 * time.Millisecond
+)
+
+// Progress is what is left of some work on segments.
+type Progress struct {
+	Done     bool
+	Segments int
+	// Bytes is the size of those that are sealed.
+	Bytes uint64
+	Stuck []string
+	// Impossible, if set, says why the work cannot finish until an operator acts.
+	Impossible string
+}
+
+func (p *Progress) add(s *chain.Segment) {
+	if p.Segments++; s.End != nil {
+		p.Bytes += s.End.Bytes
+	}
+}
+
+// Segments yields the segments of every log, and lets the loop get on between them.
+func (k *Keeper) Segments(t *loop.Task) iter.Seq2[*chain.Chain, *chain.Segment] {
+	return k.segments(t, topic{}.covers)
+}
+
+// segments yields those that keep accepts.
+func (k *Keeper) segments(t *loop.Task, keep func(*chain.Chain, *chain.Segment) bool) iter.Seq2[*chain.Chain, *chain.Segment] {
+	return func(yield func(*chain.Chain, *chain.Segment) bool) {
+		seen := 0
+		for _, c := range k.logs.Store.Chains() {
+			for s := range c.Segments.All() {
+				seen++
+				if t.Breathe(seen); keep(c, s) && !yield(c, s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// UnderReplicated reports whether one of a segment's copies is out of reach or incomplete.
+func (k *Keeper) UnderReplicated(s *chain.Segment) bool {
+	if h, ok := k.holders(s.Placement); ok {
+		return !s.Empty() && !h.Whole
+	}
+	return s.Unplaced() || k.damagedInArchive(s) || !s.Empty() && anyMember(s.Placement, func(m loglet.Member) bool {
+		switch {
+		case !k.present(m):
+			return true
+		case s.End == nil:
+			return m.Run == 0 || k.peers.Get(m.Node).Run != m.Run
+		}
+		fresh := s.Edition == 0 && m.Run == k.peers.Get(m.Node).Run && k.Since(s.Sealed).Abs() < freshFor
+		return !s.Whole && !fresh
+	})
+}
+
+// Repair counts the under-replicated segments, and says what keeps them so.
+func (k *Keeper) Repair(t *loop.Task) Progress {
+	type stretch struct {
+		c           *chain.Chain
+		first, last *chain.Segment
+	}
+	var (
+		p       Progress
+		missing []stretch
+		damaged []stretch // in an archive
+		short   int
+	)
+	for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return k.UnderReplicated(s) }) {
+		p.add(s)
+		switch n := len(missing) - 1; {
+		case k.damagedInArchive(s):
+			damaged = append(damaged, stretch{c, s, s})
+		case !k.missing(s):
+			if anyGroup(s.Placement, func(g []loglet.Member) bool { return slices.ContainsFunc(g, k.unwanted) && !k.improvable(g) }) {
+				short++
+			}
+		case n >= 0 && missing[n].c == c && missing[n].last.End.Position == s.Start:
+			missing[n].last = s
+		default:
+			missing = append(missing, stretch{c, s, s})
+		}
+	}
+	for _, m := range missing[:min(len(missing), maxProblems)] {
+		p.Stuck = append(p.Stuck, k.describeMissing(m.c, m.first, m.last))
+	}
+	if more := len(missing) - maxProblems; more > 0 {
+		p.Stuck = append(p.Stuck, fmt.Sprintf("%d more ranges of positions are out of reach: mend those above first", more))
+	}
+	if len(damaged) > 0 {
+		p.Stuck = append(p.Stuck, describeDamage(damaged[0].c, damaged[0].first, len(damaged)))
+	}
+	if short > 0 {
+		p.Stuck = append(p.Stuck, fmt.Sprintf("%d segments cannot be repaired, as only %d nodes take copies: add a node", short, len(k.view.targets)))
+	}
+	p.Done = p.Segments == 0
+	return p
+}
+
+// missing reports whether too little of a segment answers: for a sealed one, no
+// copy, and for the open one, too few to say where it ends.
+func (k *Keeper) missing(s *chain.Segment) bool {
+	if h, ok := k.holders(s.Placement); ok {
+		return k.holdersMissing(s, h)
+	}
+	if s.End != nil {
+		return s.Unplaced() || k.outOfReach(s.Placement)
+	}
+	sequencer := k.peers.Get(s.Sequencer)
+	return (!sequencer.Up || sequencer.Run != s.Run) && anyGroup(s.Placement, func(group []loglet.Member) bool {
+		return len(slices.DeleteFunc(slices.Clone(group), k.present)) > len(group)/2
+	})
+}
+
+func (k *Keeper) describeMissing(c *chain.Chain, first, last *chain.Segment) string {
+	nodes := strings.Join(k.Nodes(first), ", ")
+	if first.Unplaced() && last.End != nil {
+		return fmt.Sprintf("log %q is missing positions %d to %d, because its restore found no copy of them: restore again with the node or archive that has one, %s",
+			c.Name, first.Start, last.End.Position, remedy(c, first, last))
+	}
+	if last.End == nil {
+		return fmt.Sprintf("log %q may be missing positions from %d on, because too few of their copies answer (%s): bring those nodes back, %s",
+			c.Name, first.Start, nodes, remedy(c, first, last))
+	}
+	return fmt.Sprintf("log %q is missing positions %d to %d, because none of their copies answers (%s): bring one of those nodes back, %s",
+		c.Name, first.Start, last.End.Position, nodes, remedy(c, first, last))
+}
+
+func remedy(c *chain.Chain, first, last *chain.Segment) string {
+	command := fmt.Sprintf("switchyard log accept-loss %s --from %d", c.Name, first.Start)
+	if last.End != nil {
+		command += fmt.Sprint(" --to ", last.End.Position)
+	}
+	return fmt.Sprintf("or if they are gone for good see '%s'", command)
+}
+
+// A topic narrows problems to one log's segments, or one node's.
+type topic struct{ Log, Node string }
+
+func (o topic) covers(c *chain.Chain, s *chain.Segment) bool {
+	return (o.Log == "" || o.Log == c.Name) && (o.Node == "" || slices.Contains(s.Nodes(), o.Node))
+}
+
+var problemsMethod = rpc.Method[topic, []string]{Name: "keeper.problems"}
+
+// gather asks every node that is up for its problems.
+func (k *Keeper) gather(t *loop.Task, about topic) []string {
+	all := make([][]string, len(k.view.up))
+	_ = loop.Each(t, k.view.up, func(t *loop.Task, i int, name string) error {
+		reply, err := problemsMethod.Call(t, k.Endpoint, name, &about, askPatience)
+		if err == nil {
+			all[i] = *reply
+		}
+		return err // Whoever does not answer will soon be relieved of its segments.
+	})
+	problems := slices.Concat(all...)
+	return problems[:min(len(problems), maxProblems)]
+}
+
+// Problems describes the copying that this node keeps failing at, one segment for each log.
+func (k *Keeper) Problems() []string { return k.problems(topic{}) }
+
+func (k *Keeper) problems(about topic) []string {
+	var problems []string
+	for _, w := range k.allWards() {
+		for _, number := range slices.Sorted(maps.Keys(w.setbacks)) {
+			s, b := w.Chain.Segment(number), w.setbacks[number]
+			if s == nil || s.Edition != b.edition || b.err == nil || b.failures < maxStrikes ||
+				!about.covers(w.Chain, s) || k.nextStep(w, s) == rest {
+				continue
+			}
+			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)
+			if errors.Is(b.err, errUnreadable) {
+				problem += "; bring its copies back, " + remedy(w.Chain, s, s)
+			} else if _, ok := errors.AsType[*loglet.NotOwnerError](b.err); ok {
+				problem += "; " + takeOverAdvice
+			} else {
+				problem += "; check the disks or the archive that they are copied to"
+			}
+			problems = append(problems, strings.ReplaceAll(problem, "\n", "; "))
+			break
+		}
+	}
+	return problems[:min(len(problems), maxProblems)]
+}

@@ -1,0 +1,136 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// retainEvery is how often a log's policy is applied.
+	retainEvery = time.Second
+	// A segment that waits to be deleted or archived rolls at idleAge, if nothing says
+	// otherwise. One that is worth freeing rolls at trimmedAge.
+	idleAge, trimmedAge = 10 * time.Minute, 2 * time.Second
+	worthFreeing        = 1 << 20
+)
+
+// reviewTrim is cheap, because every node calls it at every change of every chain.
+func (k *Keeper) reviewTrim(w *ward) {
+	c := w.Chain
+	if k.trims(w) && (k.watchful(w) || c.Drop(c.Open().Number) != nil) {
+		w.trimming.poke()
+	}
+	if c.Undated() < c.Open().Number && k.trims(w) {
+		w.dating.poke()
+	}
+}
+
+// trims reports whether it falls to this node to trim a log. That is its sequencer,
+// but a log that has none must still be able to free the disks that keep it so.
+func (k *Keeper) trims(w *ward) bool {
+	if w.Chain.Hold != nil {
+		return false
+	}
+	open := w.Chain.Open()
+	return k.sequencers.Sequencer(w.Log) != nil ||
+		k.peers.Lost(open.Sequencer, open.Run, w.Opened) && k.caretaker(open) == k.Name
+}
+
+// watchful reports whether appends, cursors or time alone can call for a trim or a roll.
+func (k *Keeper) watchful(w *ward) bool {
+	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start || w.Chain.TrimWish > w.Chain.Trim
+}
+
+func (k *Keeper) trim(t *loop.Task, w *ward) error {
+	err := k.update(t, w, func(c *chain.Chain) *chain.Change {
+		if change := k.drop(w, c); change != nil {
+			return change
+		}
+		return c.Retain(k.peers.Reached(), w.Mark())
+	})
+	// Each change to the chain brings another run, so cursors that never rest would have it written all the time.
+	if err == nil && t.Since(w.followed) >= retainEvery {
+		w.followed = t.Now()
+		err = k.followCursors(t, w)
+	}
+	if own := k.sequencers.Sequencer(w.Log); err == nil && own != nil {
+		if reason := k.overdue(w, own); reason != "" {
+			err = k.roll(t, w, own.Segment, reason)
+		}
+	}
+	if w.Deleted {
+		return nil
+	}
+	// A sequencer that is starting will soon be able to drop one more.
+	own := k.sequencers.Sequencer(w.Log)
+	if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.Mark().Checkpointed() {
+		w.trimming.pokeIn(retainEvery)
+	}
+	return err
+}
+
+var errNoDate = errors.New("no majority of the nodes' clocks agrees")
+
+// date records when a log's segments were sealed. The handover cannot do so itself, because it would
+// have to wait for the other nodes' clocks. A log with no policy is dated too, since it may get one.
+func (k *Keeper) date(t *loop.Task, w *ward) error {
+	open, seen := w.Chain.Open().Number, t.Now()
+	t.Sleep(retainEvery) // Meanwhile every node is pinged.
+	if w.Deleted || !k.trims(w) {
+		return nil
+	}
+	date := k.peers.DateOf(seen)
+	if date.IsZero() {
+		return errNoDate
+	}
+	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.SetDate(open, date) })
+}
+
+// drop removes the segments that trimming has passed, but for the newest committed
+// checkpoint. Only a sequencer knows whether that is its own.
+func (k *Keeper) drop(w *ward, c *chain.Chain) *chain.Change {
+	if own := k.sequencers.Sequencer(w.Log); own != nil && own.Mark().Checkpointed() {
+		return c.Drop(own.Segment.Number)
+	}
+	checkpoint, _ := c.LastCheckpoint()
+	return c.Drop(checkpoint)
+}
+
+// overdue says why the open segment should be sealed before it is full, if it
+// should. Only sealed segments are deleted or archived, and an idle one never fills.
+func (k *Keeper) overdue(w *ward, own *sequencer.Sequencer) string {
+	c, start, mark, age := w.Chain, own.Segment.Start, own.Mark(), k.Since(w.Opened)
+	if mark.Position == start || age < retainEvery {
+		return ""
+	}
+	footprint := own.Segment.Footprint(mark)
+	trimmed := c.Trim > start && c.Trim-start >= (mark.Position-start+1)/2
+	if trimmed && (age >= idleAge || age >= trimmedAge && footprint >= worthFreeing) {
+		return "most of the segment was trimmed"
+	}
+	limits := []chain.Limit{c.Policy.Retain}
+	if c.TrimWish > c.Trim {
+		limits = append(limits, c.Policy.Cursors)
+	}
+	// A log holds its limit, the segment that straddles it, and an open segment that has yet to roll.
+	for _, l := range limits {
+		if l.Bytes > 0 && footprint >= l.Bytes/4 || l.Age > 0 && age >= l.Age/2 {
+			return "retention"
+		}
+	}
+	if c.Policy.Archive.Protocol != "" && age >= cmp.Or(c.Policy.ArchiveAfter, idleAge) && !k.logs.Store.Crowds(c) {
+		return "archiving"
+	}
+	return ""
+}
+
+// roll asks for a segment to be sealed, if it is still open.
+func (k *Keeper) roll(t *loop.Task, w *ward, open *chain.Segment, reason string) error {
+	wish := chain.Wish{ID: t.NewID(), By: k.Name, Reason: reason}
+	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Roll(open.ID, wish) })
+}

@@ -1,0 +1,158 @@
+package repair_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+func TestTrimmingFreesDisksThatAreAllFull(t *testing.T) {
+	for name, segmentBytes := range map[string]uint64{"of sealed segments": 200 << 10, "of the open segment": 1 << 30} {
+		for _, restart := range []bool{false, true} {
+			if restart {
+				name += ", whose sequencer has restarted"
+			}
+			t.Run(name, func(t *testing.T) {
+				story(t, repair.Options{}, nodes(3), func(r *rig) {
+					for _, n := range r.nodes {
+						n.fs.SetCapacity(2 << 20)
+					}
+					r.create(chain.Layout{SegmentBytes: segmentBytes}, "n2")
+					for r.tryAppend() == nil {
+						r.Sleep(300 * time.Millisecond)
+					}
+					if restart {
+						r.kill("n2")
+						r.start("n2")
+					}
+					r.Sleep(10 * time.Second)
+					r.trim(r.tail)
+					r.await("appends work again", func() bool { return r.tryAppend() == nil })
+					r.Sleep(10 * time.Second)
+					r.append(50)
+					r.requireReadable()
+				})
+			})
+		}
+	}
+}
+
+func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing.T) {
+	story(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{})
+		require.NoError(t, r.home().SetCursor(r.Task, theLog, "slow", 5))
+		r.grow(10, 4)
+		trimPoint := func(policy chain.Policy) int {
+			require.NoError(t, r.home().SetPolicy(r.Task, theLog, policy))
+			r.Sleep(5 * time.Second)
+			r.requireReadable()
+			return int(r.chain().Trim)
+		}
+		const entryOnDisk = 12 << 10 // in whole blocks
+		retain, cursors := chain.Limit{Bytes: 10 * entryOnDisk}, chain.Limit{Bytes: 22 * entryOnDisk}
+		require.Equal(t, 0, trimPoint(chain.Policy{Cursors: cursors}), "a limit on cursors trimmed by itself")
+		require.Equal(t, 5, trimPoint(chain.Policy{Retain: retain}))
+		require.Equal(t, 16, trimPoint(chain.Policy{Retain: retain, Cursors: cursors}))
+		require.NoError(t, r.home().DeleteCursor(r.Task, theLog, "slow"))
+		require.Equal(t, 28, trimPoint(chain.Policy{Retain: retain}))
+		r.awaitTidy()
+	})
+}
+
+// An operator types the wrong limit, and puts it right while a cursor still holds the entries.
+func TestWhatACursorSavedFromAWrongPolicyIsKeptOnceThatIsUndone(t *testing.T) {
+	for _, asked := range []int{0, 9} {
+		t.Run(fmt.Sprint("with a trim to ", asked), func(t *testing.T) {
+			story(t, repair.Options{}, nodes(3), func(r *rig) {
+				r.create(chain.Layout{})
+				require.NoError(t, r.home().SetCursor(r.Task, theLog, "slow", 5))
+				r.grow(10, 4)
+				require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: 1}}))
+				r.Sleep(5 * time.Second)
+				_, err := r.home().Trim(r.Task, theLog, batch.Position(asked))
+				require.NoError(t, err)
+
+				require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{}))
+				require.NoError(t, r.home().SetCursor(r.Task, theLog, "slow", 40))
+				r.Sleep(5 * time.Second)
+				require.EqualValues(t, max(5, asked), r.chain().Trim)
+				r.requireReadable()
+			})
+		})
+	}
+}
+
+// A disk pads each write to whole blocks, and here every append is a write of its own.
+func TestRetentionBySizeBoundsWhatIsOnTheDisk(t *testing.T) {
+	const limit = 4 << 20
+	for _, size := range []int{100, 4100, 20_000} {
+		t.Run(fmt.Sprint(size, " bytes an entry"), func(t *testing.T) {
+			story(t, repair.Options{}, nodes(3), func(r *rig) {
+				r.entryBytes = size
+				r.create(chain.Layout{})
+				require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: limit}}))
+				var most, last int64
+				for range 5 * limit / (size + 4096) {
+					r.append(1)
+					r.Sleep(time.Duration(size+4096) * time.Second / (limit / 8))
+					files, _ := r.home().fs.List()
+					last = 0
+					for _, f := range files {
+						last += f.Size
+					}
+					most = max(most, last)
+				}
+				t.Logf("at most %d KiB, and at last %d KiB", most>>10, last>>10)
+				require.Less(t, most, int64(5*limit/2))
+				require.Greater(t, last, int64(limit))
+				r.requireReadable()
+			})
+		})
+	}
+}
+
+func TestRetentionByAgeNeverTrimsEarlyAndLetsAnIdleLogRest(t *testing.T) {
+	story(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{})
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Age: time.Minute}}))
+		r.append(3)
+		r.Sleep(59 * time.Second)
+		require.Zero(t, r.chain().Trim)
+		r.await("the entries have aged out", func() bool { return r.chain().Trim == 3 })
+		r.awaitTidy()
+		version := r.chain().Version
+		r.Sleep(3 * time.Minute)
+		require.Equal(t, version, r.chain().Version)
+	})
+}
+
+// Under this policy, every look at a segment reads the clock to find its age.
+func TestAChangeCostsNoMoreLooksAtALongChainThanAtAShortOne(t *testing.T) {
+	story(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{}, "n1")
+		archive := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
+		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Archive: archive, ArchiveAfter: 5 * time.Minute}))
+		cost := func(more int) int {
+			r.grow(more, 1, "n1")
+			r.Sleep(10 * time.Second)
+			before := r.home().run.readings
+			r.grow(1, 1, "n1")
+			r.Sleep(time.Second)
+			return r.home().run.readings - before
+		}
+		short := cost(10)
+		require.InEpsilon(t, short, cost(500), 0.25)
+
+		r.Sleep(5 * time.Minute)
+		r.await("time alone has archived them", func() bool {
+			return !slices.ContainsFunc(r.sealed(), func(s *chain.Segment) bool { return !archive.Holds(s.Placement) })
+		})
+	})
+}

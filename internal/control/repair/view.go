@@ -1,0 +1,162 @@
+package repair
+
+import (
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// maxStrikes failures in a row to fill a copy have it replaced.
+const maxStrikes = 3
+
+// A view is what this node makes of the others, in a form that is cheap to
+// consult for every segment. Whenever it changes, every log is looked at again.
+type view struct {
+	nodes map[string]standing
+	// up and targets name the nodes that answer, and those of them that take new copies.
+	up, targets []string
+	retiring    bool // some node is
+	zoned       bool // some node has a zone
+	changes     int
+}
+
+// A standing is the view of one node. That of an unknown node is zero.
+type standing struct {
+	up   bool
+	disk uint64 // if it is up
+	zone string
+	// failed is set if its disk is hung or dead, and sick for that or any lesser fault.
+	sick, failed bool
+	// target is set if it takes new copies, and leaving if its copies are to be replaced.
+	target, leaving bool
+	seed            uint64
+}
+
+// surveyNodes brings the view up to date.
+func (k *Keeper) surveyNodes(*loop.Task) error {
+	v := view{nodes: map[string]standing{}, changes: k.view.changes}
+	for _, name := range k.logs.Store.Retired() {
+		v.nodes[name] = standing{leaving: true}
+	}
+	for _, n := range k.logs.Store.Nodes() {
+		p, hash := k.peers.Get(n.Name), fnv.New64a()
+		hash.Write([]byte(n.Name))
+		s := standing{up: p.Up, zone: n.Zone, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
+		if p.Up {
+			s.disk, s.sick, s.failed = p.Disk, p.Sick != "", p.DiskState == peers.DiskFailed
+			s.target = !s.leaving && !s.sick && !p.Draining
+			v.up = append(v.up, n.Name)
+		}
+		if v.zoned = v.zoned || n.Zone != ""; !s.leaving && (!p.Up || s.sick) {
+			k.survey.pokeIn(k.options.RepairAfter / 16)
+		}
+		if s.target {
+			v.targets = append(v.targets, n.Name)
+		}
+		v.nodes[n.Name], v.retiring = s, v.retiring || n.State == metastore.Retiring
+	}
+	changed := !maps.Equal(v.nodes, k.view.nodes)
+	if k.view = v; v.retiring {
+		k.retirement.poke()
+	}
+	if changed {
+		k.view.changes++
+		clear(k.strikes)
+		for _, w := range k.allWards() {
+			w.setbacks = nil
+			k.reviewAll(w)
+		}
+	}
+	return nil
+}
+
+// away reports whether a node has for long had a bad disk, or been down, and not only to this one.
+func (k *Keeper) away(p *peers.Peer) bool {
+	if !p.Down || k.Since(p.Since) < k.options.RepairAfter {
+		return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter
+	}
+	votes := 0
+	for _, witness := range k.peers.All() {
+		if witness.Up && slices.Contains(witness.Unreachable, p.Name) {
+			votes++
+		} else if witness.Up {
+			votes--
+		}
+	}
+	return votes > 0
+}
+
+// Leaving reports whether a node is retiring, or has been away for so long that its copies are replaced.
+func (k *Keeper) Leaving(name string) bool { return k.view.nodes[name].leaving }
+
+// present reports whether a member answers, from the disk that it was given.
+func (k *Keeper) present(m loglet.Member) bool {
+	s := k.view.nodes[m.Node]
+	return s.up && s.disk == m.Disk && !s.failed
+}
+
+// broken reports whether a copy has proved that it cannot be filled.
+func (k *Keeper) broken(m loglet.Member) bool {
+	strikes := k.strikes[m.Copy]
+	return strikes >= maxStrikes || strikes > 0 && k.view.nodes[m.Node].sick
+}
+
+func (k *Keeper) fillable(m loglet.Member) bool { return k.present(m) && !k.broken(m) }
+
+// unwanted reports whether a member should give way to another.
+func (k *Keeper) unwanted(m loglet.Member) bool {
+	s := k.view.nodes[m.Node]
+	return s.leaving || s.up && s.disk != m.Disk || k.broken(m)
+}
+
+// caretaker names the node that works on a segment: of those that hold it, if any
+// is up, the one that a hash picks. That spreads the work as evenly as the data.
+func (k *Keeper) caretaker(s *chain.Segment) string {
+	var holders []string
+	for _, m := range s.Placement.AllMembers() {
+		if k.present(m) && !k.view.nodes[m.Node].sick {
+			holders = append(holders, m.Node)
+		}
+	}
+	if len(holders) == 0 {
+		holders = k.view.up
+	}
+	var (
+		best string
+		top  uint64
+	)
+	for _, name := range holders {
+		if draw := mix(k.view.nodes[name].seed ^ s.ID); draw >= top {
+			best, top = name, draw
+		}
+	}
+	return best
+}
+
+// mix is the finalizer of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// anyGroup reports whether f holds for the members of p, or of one of its children.
+// The members of a group are copies of each other.
+func anyGroup(p loglet.Placement, f func([]loglet.Member) bool) bool {
+	return len(p.Members) > 0 && f(p.Members) ||
+		slices.ContainsFunc(p.Children, func(child loglet.Placement) bool { return anyGroup(child, f) })
+}
+
+func anyMember(p loglet.Placement, f func(loglet.Member) bool) bool {
+	return anyGroup(p, func(group []loglet.Member) bool { return slices.ContainsFunc(group, f) })
+}
+
+func hasMembers(p loglet.Placement) bool {
+	return anyGroup(p, func([]loglet.Member) bool { return true })
+}

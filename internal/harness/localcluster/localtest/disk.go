@@ -1,0 +1,49 @@
+package localtest
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+)
+
+// DiskRig returns the path of tools/diskrig, for [local.Config.DiskRig]. It skips the test where FUSE is unavailable.
+func DiskRig(t testing.TB) string {
+	t.Helper()
+	rig, err := BuildDiskRig(t)
+	if err != nil {
+		t.Skipf("this test needs Linux, /dev/fuse, and root or fusermount: %v", err)
+	}
+	return rig
+}
+
+// BuildDiskRig is [DiskRig] for a test that can do without.
+func BuildDiskRig(t testing.TB) (string, error) {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		return "", localcluster.ErrNoFUSE
+	}
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	require.NoError(t, err)
+	dir := t.TempDir()
+	rig, source := filepath.Join(dir, "diskrig"), filepath.Join(filepath.Dir(strings.TrimSpace(string(module))), "tools", "diskrig")
+	build := exec.Command("go", "-C", source, "build", "-buildvcs=false", "-o", rig, ".")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "building the disk rig: %s", output)
+
+	trial, err := localcluster.MountDisk(rig, filepath.Join(dir, "trial"))
+	if errors.Is(err, localcluster.ErrNoFUSE) {
+		return "", err
+	}
+	require.NoError(t, err)
+	trial.Unmount()
+	return rig, nil
+}

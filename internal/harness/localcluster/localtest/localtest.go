@@ -1,0 +1,139 @@
+// Package localtest gives tests the switchyard binary, and clusters of it.
+package localtest
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+)
+
+// Start starts a cluster that ends with the test. It fills in config's Binary and
+// Dir if they are empty. The test fails if a process has reported a data race or
+// a panic, and a failed test shows the end of each process's output.
+func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
+	t.Helper()
+	if config.Binary == "" {
+		config.Binary = Binary(t)
+	}
+	if config.Dir == "" {
+		config.Dir = t.TempDir()
+	}
+	t.Cleanup(func() { checkLogs(t, config.Dir) })
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, config)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		cluster.Kill()
+		cluster.Stop()
+	})
+	return cluster
+}
+
+// Ports reserves a range of ports until the test ends, and returns the first.
+func Ports(t testing.TB) int {
+	t.Helper()
+	ports, err := localcluster.ReservePorts()
+	require.NoError(t, err)
+	t.Cleanup(ports.Release)
+	return ports.First
+}
+
+// Race reports whether the test, and so each of its nodes, has the race detector.
+func Race() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )(.*\n){1,80}`)
+
+func checkLogs(t testing.TB, dir string) {
+	paths, err := filepath.Glob(filepath.Join(dir, "*.log"))
+	require.NoError(t, err)
+	outputs := make([]string, len(paths))
+	for i, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		outputs[i] = string(content)
+		if report := crash.FindString(outputs[i]); report != "" {
+			t.Errorf("in %s:\n%s", filepath.Base(path), report)
+		}
+	}
+	if t.Failed() {
+		for i, path := range paths {
+			lines := strings.SplitAfter(outputs[i], "\n")
+			t.Logf("%s ends with:\n%s", filepath.Base(path), strings.Join(lines[max(0, len(lines)-30):], ""))
+		}
+	}
+}
+
+// Binary returns the path of a switchyard binary built from this tree, with the
+// race detector if the test has it.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	require.NoError(t, err)
+	return path
+}
+
+// build keeps the binary in the tree's bin folder, where the go command finds it
+// up to date for all but the first of a suite's packages.
+var build = sync.OnceValues(func() (string, error) {
+	os.Setenv("GOGC", "100") // A suite has too many nodes for each to keep a large heap warm.
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	root := filepath.Dir(strings.TrimSpace(string(module)))
+	if err := dependOnSources(root); err != nil {
+		return "", err
+	}
+
+	path, flags := filepath.Join(root, "bin", "test", "switchyard"), []string{"build", "-buildvcs=false"}
+	if Race() {
+		path, flags = path+"-race", append(flags, "-race")
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return "", err
+	}
+	lock := flock.New(path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return "", err
+	}
+	defer lock.Close()
+
+	cmd := exec.Command("go", append(flags, "-o", path, "./cmd/switchyard")...)
+	cmd.Dir = root
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building the binary: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// dependOnSources lists the tree's folders. The go command caches a test's result
+// until something that the test imported or opened changes, and would otherwise
+// report a pass for a binary that has changed since.
+func dependOnSources(root string) error {
+	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && path != root && strings.HasPrefix(entry.Name(), ".") {
+			return filepath.SkipDir
+		}
+		return nil // a folder that vanished or cannot be read holds no source
+	})
+}

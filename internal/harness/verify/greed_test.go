@@ -1,0 +1,27 @@
+package verify
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+)
+
+// A short run of all the kinds seldom draws this one.
+func TestAGreedyNeighbourStopsNobody(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("a run needs /proc")
+	}
+	h, err := Run(t.Context(), Config{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Progress: t.Output(),
+		Seed: 1, Duration: 2 * time.Second, Patience: 2 * time.Minute,
+		Nodes: 4, Rate: 500, Size: 256, Protocols: []string{"quorum"}, Faults: []string{"greedy-neighbour"},
+	})
+	require.NoError(t, err)
+	result := Judge(h)
+	require.Empty(t, result.Examples)
+	require.Positive(t, result.Faults)
+}

@@ -1,0 +1,153 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
+)
+
+// A reader makes a read, and hands over the entries as they come.
+type reader func(ctx context.Context, request *api.ReadRequest, got func(position uint64, entries [][]byte, spans []checker.Span)) error
+
+// readHere reads from this node alone.
+func (g *gateway) readHere(ctx context.Context, request *api.ReadRequest, got func(uint64, [][]byte, []checker.Span)) error {
+	stream, err := g.Read(ctx, request)
+	for err == nil {
+		var response *api.ReadResponse
+		if response, err = stream.Recv(); len(response.GetEntries()) > 0 {
+			var spans []checker.Span
+			for _, s := range response.Spans {
+				spans = append(spans, checker.Span{Count: int(s.Count), Time: s.Time.AsTime(), Fence: s.Fence, BatchStart: s.BatchStart, BatchSize: uint64(s.BatchSize)})
+			}
+			got(response.GetPosition(), response.GetEntries(), spans)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// readAnywhere reads through package client.
+func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, got func(uint64, [][]byte, []checker.Span)) error {
+	var options []client.ReadOption
+	if request.From != nil {
+		options = append(options, client.From(request.GetFrom()))
+	}
+	if request.To != nil {
+		options = append(options, client.To(request.GetTo()))
+	}
+	if request.Since != nil {
+		options = append(options, client.Since(request.Since.AsTime()))
+	}
+	if request.Last != nil {
+		options = append(options, client.Last(request.GetLast()))
+	}
+	if request.Limit != nil {
+		options = append(options, client.Limit(request.GetLimit()))
+	}
+	if request.GetFollow() {
+		options = append(options, client.Follow())
+	}
+	for chunk, err := range g.client.Log(request.GetLog()).ReadChunks(ctx, options...) {
+		if err != nil {
+			return err
+		}
+		spans := make([]checker.Span, 0, len(chunk.Entries))
+		for e := range chunk.All() {
+			spans = append(spans, checker.Span{Count: 1, Time: e.Time, Fence: e.Fence, BatchStart: e.BatchStart, BatchSize: e.BatchEnd - e.BatchStart})
+		}
+		got(chunk.Position, chunk.Entries, spans)
+	}
+	return nil
+}
+
+// read makes and records a read, and keeps reached at the next position due.
+func (w *workload) read(ctx context.Context, t *target, read reader, request *api.ReadRequest, reached *atomic.Uint64) error {
+	request.Log = t.name
+	id := t.BeginRead(w.now(), request)
+	err := read(ctx, request, func(position uint64, entries [][]byte, spans []checker.Span) {
+		t.Got(id, w.now(), position, entries, spans)
+		if len(spans) > 0 {
+			t.lastTime.Store(spans[len(spans)-1].Time.UnixMicro())
+		}
+		reached.Store(position + uint64(len(entries)))
+	})
+	if !w.gaveUp() {
+		t.EndRead(id, w.now(), err)
+	}
+	return err
+}
+
+// startFollowers follows the log at every node, whatever happens to it, since
+// that is where an entry would be shown too early. One more follower moves on
+// when its node fails.
+func (w *workload) startFollowers(t *target) {
+	follow := func(name string, read reader) {
+		reached := new(atomic.Uint64)
+		t.followed[name] = reached
+		w.followers.Go(func() {
+			for sleep.For(w.following, 5*time.Millisecond) {
+				err := w.read(w.following, t, read, &api.ReadRequest{From: new(reached.Load()), Follow: true}, reached)
+				if e := api.AsError(err); e.GetCode() == api.Error_TRIMMED {
+					reached.Store(e.GetValue())
+				}
+			}
+		})
+	}
+	for _, g := range w.gateways {
+		follow(g.name, g.readHere)
+	}
+	follow("any node", oneOf(w.seeds, w.gateways).readAnywhere)
+}
+
+// catchUp reads a short range, most often across the trim point or the tail, or since a time, or the last entries.
+func (w *workload) catchUp(t *target, rng *rand.Rand) {
+	trimmed, tail := t.trimmed.Load(), t.tail.Load()
+	from := oneOf(rng, []uint64{trimmed, tail, trimmed + rng.Uint64N(max(tail, trimmed)-trimmed+1)})
+	from = max(from+rng.Uint64N(20), 10) - 10
+	request := &api.ReadRequest{From: &from, To: new(from + 1 + rng.Uint64N(2000))}
+	if oneIn(rng, 8) {
+		request = &api.ReadRequest{To: new(trimmed + 2000)}
+	} else if oneIn(rng, 8) {
+		request = &api.ReadRequest{Last: new(rng.Uint64N(100))}
+	} else if oneIn(rng, 4) {
+		// The time is at or just beside that of an entry, or some way back.
+		back := oneOf(rng, []int64{-1, 0, 1, rng.Int64N(w.now().Microseconds() + 1)})
+		request = &api.ReadRequest{Since: timestamppb.New(time.UnixMicro(t.lastTime.Load() - back)), Limit: new(rng.Uint64N(100))}
+	}
+	g := oneOf(rng, w.gateways)
+	if oneIn(rng, 4) {
+		_ = w.read(w.waiting, t, g.readAnywhere, request, new(atomic.Uint64))
+		return
+	}
+	ctx, cancel := w.briefly(rng)
+	defer cancel()
+	_ = w.read(ctx, t, g.readHere, request, new(atomic.Uint64))
+}
+
+func (w *workload) checkTailAt(g *gateway, t *target, rng *rand.Rand) {
+	ctx, cancel := w.briefly(rng)
+	defer cancel()
+	_, _ = w.checkTail(ctx, g, t)
+}
+
+func (w *workload) checkTail(ctx context.Context, g *gateway, t *target) (uint64, error) {
+	id := t.BeginTail(w.now())
+	answer, err := g.Tail(ctx, &api.TailRequest{Log: t.name})
+	t.EndTail(id, w.now(), answer, err)
+	if err == nil {
+		t.tail.Store(answer.GetTail())
+	}
+	return answer.GetTail(), err
+}

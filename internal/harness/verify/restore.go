@@ -1,0 +1,133 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
+)
+
+// loseMetadata kills every node under load, destroys the metadata store, and restores it from a backup that
+// is seconds or many rounds old, or from none. Some nodes come back late, and the round's other faults hit
+// the rebuild. Every disk is intact, so nothing may be lost, and no loss may need accepting.
+func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
+	if !n.calm() {
+		return "", nil
+	}
+	// A restore may bring back a log that was deleted after the backup, so none is made or deleted meanwhile.
+	n.workload.betweenLives.Lock()
+	if n.backup == "" || oneIn(rng, 2) || n.Secure {
+		file := filepath.Join(n.Dir, "backup.json.gz")
+		if err := n.operate("metadata", "backup", file); err != nil {
+			n.sayf("cannot back up the metadata: %v", err)
+			n.workload.betweenLives.Unlock()
+			return "", nil
+		}
+		n.backup = file
+	}
+	// The logs leave the backup behind: they roll, swap, and move what it names.
+	stop := repeat(rng, 1, func(ctx context.Context, rng *rand.Rand) {
+		n.workload.swapAtRandom(ctx, rng)
+		sleep.For(ctx, between(rng, 10*time.Millisecond, 300*time.Millisecond))
+	})
+	time.Sleep(between(rng, 1500*time.Millisecond, 3*time.Second))
+	n.lost = n.now()
+	n.kill(n.cluster.Nodes())
+	stop()
+
+	what, args := "with no backup", []string{"metadata", "restore"}
+	if oneIn(rng, 2) || n.Secure { // The clients' access token is only in the backup.
+		what, args = "from a backup", append(args, n.backup)
+	}
+	for _, p := range n.cluster.Nodes() {
+		err := os.RemoveAll(filepath.Join(p.Dir, "metadata"))
+		if err == nil {
+			err = n.command(slices.Concat(args, []string{"--name", p.Name, "--dir", p.Dir})...)
+		}
+		if err != nil {
+			n.violate(checker.ServiceResumes, "restoring %s: %v", p.Name, err)
+		}
+	}
+	var late []*localcluster.Process
+	for _, p := range n.cluster.Nodes() {
+		if oneIn(rng, 3) {
+			late = append(late, p)
+		} else {
+			n.start(p)
+		}
+	}
+	if len(late) > 0 {
+		what += ", and " + names(late) + " late"
+	}
+	return what, func() {
+		for _, p := range late {
+			if n.killed[p] {
+				n.start(p)
+			}
+		}
+	}
+}
+
+// finishRestore does the operator's part of a restore, if this round had one, and reports whether the cluster is whole again.
+func (n *nemesis) finishRestore() bool {
+	if n.lost == 0 {
+		return true
+	}
+	defer func() {
+		for _, t := range n.workload.targets() {
+			t.Restored(n.lost, n.now())
+		}
+		n.lost = 0
+		n.workload.betweenLives.Unlock()
+	}()
+	return n.workload.patiently(checker.ServiceResumes, "the restored logs did not go on", func(ctx context.Context) error {
+		if err := n.cluster.WaitReady(ctx); err != nil {
+			return err
+		}
+		if n.Secure {
+			if err := n.operate("access", "confirm", "--all"); err != nil {
+				return err
+			}
+		}
+		for _, t := range n.workload.targets() {
+			log := n.workload.gateways[0].client.Log(t.name)
+			if _, err := log.Tail(ctx); err != nil {
+				return fmt.Errorf("%s: %w", t.name, err)
+			}
+			if err := log.SetCursor(ctx, cursor, t.trimmed.Load()); err != nil {
+				return fmt.Errorf("setting the cursor of %s again: %w", t.name, err)
+			}
+			if err := log.Confirm(ctx); err != nil {
+				return fmt.Errorf("confirming %s: %w", t.name, err)
+			}
+		}
+		if err := n.operate("metadata", "take-archives", "--yes"); err != nil {
+			return err
+		}
+		return n.workload.deleteRevived(ctx)
+	})
+}
+
+// operate runs a command against the cluster, with a node's own rights.
+func (n *nemesis) operate(args ...string) error {
+	first := n.cluster.Nodes()[0]
+	if args = append(args, "--endpoints", first.Endpoint); n.Secure {
+		args = append(args, "--as-node", first.Certs)
+	}
+	return n.command(args...)
+}
+
+func (n *nemesis) command(args ...string) error {
+	if output, err := exec.Command(n.Binary, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}

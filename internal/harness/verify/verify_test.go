@@ -1,0 +1,33 @@
+package verify
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+)
+
+func TestAClusterKeepsItsPromisesThroughFaults(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("cutting links needs /proc")
+	}
+	rig, err := localtest.BuildDiskRig(t)
+	if err != nil {
+		t.Log("no disk will hang, die or limp:", err)
+	}
+	h, err := Run(t.Context(), Config{
+		DiskRig: rig,
+		Binary:  localtest.Binary(t), Dir: t.TempDir(), Progress: t.Output(),
+		Seed: 1, Duration: 20 * time.Second, Patience: 2 * time.Minute,
+		Nodes: 4, Rate: 500, Size: 256, Protocols: []string{"quorum", "etcd"}, Faults: FaultKinds(),
+	})
+	require.NoError(t, err)
+	result := Judge(h)
+	t.Logf("%+v, %d faults, %d swaps", *result.Report, result.Faults, result.Swaps)
+	require.Empty(t, result.Examples)
+	require.Positive(t, result.Appends)
+	require.Positive(t, result.Faults)
+}

@@ -1,0 +1,57 @@
+package dedup
+
+import (
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// An Answer is what a writer is told about one append.
+type Answer struct {
+	// Code is zero if the append landed.
+	Code api.Error_Code
+	// Value is the position, or else the number that the code describes.
+	Value uint64
+}
+
+var verdictCodes = [...]api.Error_Code{
+	batch.WrongTail: api.Error_WRONG_TAIL, batch.Fenced: api.Error_FENCED, batch.Forbidden: api.Error_FORBIDDEN,
+}
+
+func (r remembered) answer() Answer { return Answer{Code: verdictCodes[r.verdict], Value: r.value} }
+
+// Err explains an answer that is not a position.
+func (a Answer) Err() *api.Error {
+	fail := func(format string, args ...any) *api.Error { return api.Errorf(a.Code, format, args...).With(a.Value) }
+	switch a.Code {
+	case api.Error_CODE_UNSPECIFIED:
+		return nil
+	case api.Error_WRONG_TAIL:
+		return fail("the tail was %d, not the one expected", a.Value)
+	case api.Error_FENCED:
+		return fail("another writer has raised the fence to %d, or it is in a later generation", a.Value)
+	case api.Error_FORBIDDEN:
+		return fail("to raise the fence above %d takes an access token that grants fence on the log", a.Value)
+	case api.Error_STOPPED:
+		return fail("this batch was not appended, because an earlier one in its pipeline failed")
+	case api.Error_TOKEN_REUSED:
+		return fail("this writer and sequence number were used for a different append; the next free number is %d", a.Value)
+	case api.Error_OUT_OF_SEQUENCE:
+		return fail("this writer's next sequence number is %d", a.Value)
+	case api.Error_ALREADY_LANDED:
+		return fail("this token was used long ago, and its position is forgotten; the next free number is %d", a.Value)
+	case api.Error_EXPIRED:
+		return fail("the log has forgotten this writer; start a new one")
+	case api.Error_REFUSED:
+		return fail("the log's deduplication table has no room for more of this principal's writers or unsettled answers; " +
+			"try again later, and reuse writers and settle their answers").With(1)
+	}
+	return fail("the writer's birth is beyond the latest that this log has given, %d", a.Value)
+}
+
+// Failed reports whether the answer is anything but a position.
+func (a Answer) Failed() bool { return a.Code != api.Error_CODE_UNSPECIFIED }
+
+// Temporary reports whether the append was turned down for now, so that the same record may land later.
+func (a Answer) Temporary() bool {
+	return a.Code == api.Error_REFUSED || a.Code == api.Error_OUT_OF_SEQUENCE || a.Code == api.Error_INVALID
+}

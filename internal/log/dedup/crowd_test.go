@@ -1,0 +1,69 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// BenchmarkCrowd times what 60,000 writers cost the sequencer's loop. As on a node,
+// the table grows among other objects, and is not in the caches when it is needed.
+func BenchmarkCrowd(b *testing.B) {
+	const crowd = 60_000
+	var (
+		table     = NewTable(DefaultLimits)
+		draft     = NewDraft(table)
+		at        batch.Edge
+		sequences [crowd]uint64
+		others    [][]*byte
+		elsewhere = make([]byte, 512<<20)
+	)
+	evict := func() {
+		for i := 0; i < len(elsewhere); i += 64 {
+			elsewhere[i]++
+		}
+	}
+	appendFrom := func(writers []int) {
+		records := make([]batch.Record, len(writers))
+		for i, w := range writers {
+			records[i] = batch.Record{Born: true, Sequence: sequences[w], Settled: sequences[w], Count: 1, Entries: batch.Entries("\x0a\x00")}
+			binary.LittleEndian.PutUint64(records[i].Writer[:], uint64(w)<<32)
+			sequences[w]++
+		}
+		draft.Prefetch(records)
+		for i := range records {
+			draft.Decide(&records[i])
+		}
+		encoded := batch.Encode(1, at, time.Now(), records)
+		draft.Commit(encoded.Heads())
+		at = encoded.End()
+	}
+	for w := range crowd {
+		appendFrom([]int{w})
+		for size := range 32 {
+			others = append(others, make([]*byte, 1+size/2))
+		}
+	}
+	var appending, checkpointing time.Duration
+	for b.Loop() {
+		order := rand.Perm(crowd)
+		evict()
+		began := time.Now()
+		for i := 0; i < crowd; i += 100 {
+			appendFrom(order[i : i+100])
+		}
+		appending += time.Since(began)
+		evict()
+		began = time.Now()
+		table.Checkpoint()
+		checkpointing += time.Since(began)
+	}
+	b.ReportMetric(float64(appending)/float64(b.N*crowd), "ns/append")
+	b.ReportMetric(checkpointing.Seconds()*1000/float64(b.N), "ms/checkpoint")
+	b.ReportMetric(0, "ns/op")
+	runtime.KeepAlive(others)
+}

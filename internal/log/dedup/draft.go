@@ -1,0 +1,171 @@
+package dedup
+
+import (
+	"math"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// A Draft is a table together with the decisions that are not yet committed.
+// None of its answers is true until the batch being built commits.
+type Draft struct {
+	table   *Table
+	state   State
+	pending map[batch.WriterID]pending
+	// records counts the pending records, and reserved those of each principal.
+	records  int
+	reserved map[batch.PrincipalID]int
+
+	// OnFull, if set, is called for each append that is refused because the table is short of room.
+	OnFull func()
+}
+
+// pending is one writer's uncommitted decisions.
+type pending struct {
+	history
+	stoppedBelow uint64
+}
+
+// NewDraft starts to decide where the table ends. From now on the table must be
+// moved only through [Draft.Commit].
+func NewDraft(t *Table) *Draft {
+	return &Draft{table: t, state: t.State, pending: map[batch.WriterID]pending{}, reserved: map[batch.PrincipalID]int{}}
+}
+
+// State is the state after all the decisions so far.
+func (d *Draft) State() State { return d.state }
+
+// Decide answers an append. If fresh is set it has used up its token: the
+// record now carries its verdict, and must go into the log, in this order.
+func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
+	w := d.table.writers.get(r.Writer)
+	known := w != nil
+	p, busy := d.pending[r.Writer]
+	if !known {
+		// As far as the table can tell, the writer starts with its oldest pending record.
+		w = &writer{named: r.Named, first: p.sequence - uint64(len(p.answers))}
+	}
+	stranger := !known && !busy
+	next, stoppedBelow := max(w.sequence, p.sequence), max(w.stoppedBelow, p.stoppedBelow)
+
+	switch {
+	case r.Born && r.Birth > d.state.Age:
+		return Answer{Code: api.Error_INVALID, Value: d.state.Age}, false
+	case stranger && r.Born && r.Birth < d.table.horizon, r.Sequence < w.first:
+		return Answer{Code: api.Error_EXPIRED}, false
+	case stranger && d.table.horizon > 0 && r.Settled >= r.Sequence && r.Sequence <= math.MaxInt64:
+		// A named writer that was idle for long goes on with its numbering. It has
+		// the answers to all its earlier appends, so none of them can be overtaken.
+		// From a number in the lower half it can never count far enough to wrap around.
+		next = r.Sequence
+	}
+
+	switch {
+	case r.Sequence < next:
+		return repeat(r, w, &p, next, stoppedBelow), false
+	case r.PipelineStart < stoppedBelow:
+		return Answer{Code: api.Error_STOPPED}, false
+	case r.Sequence > next:
+		return Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: next}, false
+	case !d.hasRoom(r, w, stranger):
+		return Answer{Code: api.Error_REFUSED}, false
+	}
+
+	if r.Verdict = d.state.judge(r); r.Verdict != batch.Landed {
+		r.Count, r.Entries, p.stoppedBelow = 0, nil, r.Sequence+1
+	} else if stranger {
+		p.stoppedBelow = min(r.PipelineStart, r.Sequence)
+	}
+	r.Generation = d.state.Generation
+	decided := d.state.advance(r)
+	p.stoppedBelow = max(p.stoppedBelow, stoppedBelow)
+	p.push(r.Sequence, decided)
+	d.pending[r.Writer] = p
+	d.records++
+	d.reserved[r.Writer.Principal()]++
+	return decided.answer(), true
+}
+
+// repeat answers a record whose token is used up.
+func repeat(r *batch.Record, w *writer, p *pending, next, stoppedBelow uint64) Answer {
+	// A stopped append leaves its sequence number free, so a later pipeline may have used it.
+	if r.PipelineStart < stoppedBelow && (w.failedBetween(r.PipelineStart, r.Sequence) || p.failedBetween(r.PipelineStart, r.Sequence)) {
+		return Answer{Code: api.Error_STOPPED}
+	}
+	original, ok := p.find(r.Sequence)
+	if !ok {
+		original, ok = w.find(r.Sequence)
+	}
+	switch {
+	case !ok:
+		return Answer{Code: api.Error_ALREADY_LANDED, Value: next}
+	case original.digest != r.Digest:
+		return Answer{Code: api.Error_TOKEN_REUSED, Value: next}
+	}
+	return original.answer()
+}
+
+// judge checks a record's conditions.
+func (s *State) judge(r *batch.Record) batch.Verdict {
+	switch {
+	case r.HasGeneration && r.Generation != s.Generation:
+		return batch.Fenced
+	case r.EndsGeneration:
+		return batch.Landed
+	case r.Fence < s.Fence:
+		return batch.Fenced
+	case r.Fence > s.Fence && r.MayNotRaise:
+		return batch.Forbidden
+	case r.Conditional && r.ExpectTail != s.Tail:
+		return batch.WrongTail
+	}
+	return batch.Landed
+}
+
+// hasRoom reports whether the table can remember the answer to a fresh record.
+//
+// An account may grow while it holds less than three times what is still free, so one
+// account alone gets most of the table and leaves room for a second. The last eighth is
+// only for accounts that hold next to nothing. A known writer that has all its earlier
+// answers only replaces them, so no writer that is in the table is ever starved.
+func (d *Draft) hasRoom(r *batch.Record, w *writer, stranger bool) bool {
+	t := d.table
+	switch {
+	case !stranger && r.Settled >= r.Sequence:
+		return true
+	case r.Settled > 0 && r.Settled < r.Sequence && r.Sequence-r.Settled >= uint64(t.limits.Answers):
+		return false // It would push out an answer that the writer says it lacks.
+	case w.unsettled() == t.limits.Answers:
+		return true // A writer that never settles has a sliding window of answers.
+	}
+	const recordBytes = writerBytes + answerBytes // the most that an uncommitted record can add
+	principal := r.Writer.Principal()
+	free := t.limits.Bytes - t.Bytes() - (d.records+1)*recordBytes
+	used := t.used[account{principal, w.named}] + d.reserved[principal]*recordBytes
+	room := used < 3*(free-t.limits.Bytes/8) || used <= t.limits.Bytes/4096 && free >= 0
+	if !room && d.OnFull != nil {
+		d.OnFull()
+	}
+	return room
+}
+
+// Commit moves the oldest batch of decisions into the table.
+func (d *Draft) Commit(b batch.Heads) {
+	d.table.Apply(b)
+	for r := range b.Records() {
+		if r.Verdict == batch.Tick {
+			continue
+		}
+		d.records--
+		if d.reserved[r.Writer.Principal()]--; d.reserved[r.Writer.Principal()] == 0 {
+			delete(d.reserved, r.Writer.Principal())
+		}
+		if p := d.pending[r.Writer]; len(p.answers) > 1 {
+			p.answers = p.answers[1:]
+			d.pending[r.Writer] = p
+		} else {
+			delete(d.pending, r.Writer)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package dedup
+
+import (
+	"hash/maphash"
+
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// An index finds a table's writers by ID. It is a hash table with linear probing, where Go's
+// own map would do but for one thing: a lookup's cache misses can be started ahead of it. See [prefetchGroup].
+//
+// Nothing may depend on the order of its slots, which differs from one process to the next.
+type index struct {
+	slots []slot // a power of two of them, at most half in use
+	count int
+}
+
+type slot struct {
+	hash   uint64
+	writer *writer // nil if the slot is free
+}
+
+// Clients choose their writers' names, so they must not know which collide.
+var indexSeed = maphash.MakeSeed()
+
+func hashOf(id batch.WriterID) uint64 { return maphash.Comparable(indexSeed, id) }
+
+func newIndex() index { return index{slots: make([]slot, 8)} }
+
+func (x *index) wrap(i uint64) uint64 { return i & uint64(len(x.slots)-1) }
+
+// place returns the slot that has the writer, or else the free one where it belongs.
+func (x *index) place(hash uint64, id batch.WriterID) uint64 {
+	i := x.wrap(hash)
+	for s := x.slots[i]; s.writer != nil && (s.hash != hash || s.writer.id != id); s = x.slots[i] {
+		i = x.wrap(i + 1)
+	}
+	return i
+}
+
+func (x *index) get(id batch.WriterID) *writer { return x.slots[x.place(hashOf(id), id)].writer }
+
+// guess returns the writer that has the hash, without reading any writer to make sure.
+func (x *index) guess(hash uint64) *writer {
+	i := x.wrap(hash)
+	for x.slots[i].writer != nil && x.slots[i].hash != hash {
+		i = x.wrap(i + 1)
+	}
+	return x.slots[i].writer
+}
+
+// put adds a writer, or replaces the one that has its ID.
+func (x *index) put(w *writer) {
+	if old := x.slots; 2*x.count >= len(old) {
+		x.slots = make([]slot, 2*len(old))
+		for _, s := range old {
+			if s.writer != nil {
+				i := x.wrap(s.hash)
+				for x.slots[i].writer != nil {
+					i = x.wrap(i + 1)
+				}
+				x.slots[i] = s
+			}
+		}
+	}
+	hash := hashOf(w.id)
+	s := &x.slots[x.place(hash, w.id)]
+	if s.writer == nil {
+		x.count++
+	}
+	*s = slot{hash, w}
+}
+
+// remove takes a writer that the index has. Each later writer that had to pass its slot moves back, so no search ends early at the hole.
+func (x *index) remove(w *writer) {
+	hole := x.place(hashOf(w.id), w.id)
+	for i := x.wrap(hole + 1); x.slots[i].writer != nil; i = x.wrap(i + 1) {
+		if x.wrap(i-x.slots[i].hash) >= x.wrap(i-hole) {
+			x.slots[hole], hole = x.slots[i], i
+		}
+	}
+	x.slots[hole] = slot{}
+	x.count--
+}

@@ -1,0 +1,206 @@
+// Package dedup is a log's deduplication table. It decides what becomes of each
+// append: whether it lands, fails its condition, or repeats an earlier one.
+//
+// A [Table] is a function of the log's committed prefix and of nothing else, so
+// every node that replays that prefix holds the same one. A [Draft] lays a
+// sequencer's uncommitted decisions over it, and is thrown away at a handover.
+//
+// The table is bounded, but never by evicting an answer that a client may still
+// need. A writer leaves only after it has been idle for the whole window. When
+// the table is short of room, appends that would enlarge it are refused instead.
+package dedup
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// Limits bound a table's memory. They are part of the log's format: a checkpoint
+// carries them, and a tick changes them, so that every node forgets the same writers.
+type Limits struct {
+	// Window is the least time for which an idle writer is remembered.
+	Window time.Duration
+	// Bytes bounds the writers and their unsettled answers. See [Draft.hasRoom].
+	Bytes int
+	// Answers bounds the answers of one writer.
+	Answers int
+	// Settled bounds the answers that named writers have settled, all together.
+	// Those are kept only so that a program can replay its input after a restart.
+	Settled int
+}
+
+// DefaultLimits are the ones that the API documents.
+var DefaultLimits = Limits{Window: 10 * time.Minute, Bytes: api.MaxDedupBytes, Answers: api.MaxUnanswered, Settled: 1 << 20}
+
+// A Table is the writers and the fence, as of some tail.
+type Table struct {
+	State
+
+	limits Limits
+	// horizon is above the birth of every forgotten writer, and never above Age.
+	// It is zero until a writer has been forgotten.
+	horizon uint64
+	// clock is the sum of all ticks, so no machine's time of day has a part in it.
+	clock   time.Duration
+	commits recentMax
+
+	writers index
+	// Named writers may come back after a restart, so they outstay the window
+	// while they take little room. Unnamed writers leave when it ends.
+	named, unnamed lru
+	// used is what each account holds of limits.Bytes. It has no zeros.
+	used map[account]int
+	// depth is how many settled answers a named writer may keep. See [Table.shed].
+	depth int
+
+	// Writers are made in blocks, since visiting 60,000 that are strewn over the heap
+	// is one cache miss after another. Those not in use are listed in spare.
+	blocks []*[blockWriters]writer
+	spare  *writer
+
+	group []batch.Record // scratch; see [prefetchGroup]
+}
+
+// State is what an append's conditions are checked against.
+type State struct {
+	Tail batch.Position
+	// Fence starts again from the value of the record that begins a Generation.
+	Fence, Generation uint64
+	// Age is what a new writer takes as its birth. It is the tail, plus one for
+	// each record without entries, so it moves even while the tail stands still.
+	Age uint64
+}
+
+// advance moves the state past a record, and returns the record's answer.
+func (s *State) advance(r *batch.Record) remembered {
+	answer := remembered{value: uint64(s.Tail), digest: r.Digest, verdict: r.Verdict}
+	s.Age += uint64(max(r.Count, 1))
+	switch r.Verdict {
+	case batch.Landed:
+		s.Tail += batch.Position(r.Count)
+		s.Fence = r.Fence
+		if r.EndsGeneration {
+			s.Generation++
+		}
+	case batch.Fenced, batch.Forbidden:
+		answer.value = s.Fence
+	}
+	return answer
+}
+
+// NewTable returns the table of an empty log.
+func NewTable(limits Limits) *Table {
+	return &Table{limits: limits, depth: limits.Answers, writers: newIndex(), used: map[account]int{}}
+}
+
+// Len is how many writers the table holds.
+func (t *Table) Len() int { return t.writers.count }
+
+// Bytes is how much of its limit the table uses.
+func (t *Table) Bytes() int { return t.named.bytes + t.unnamed.bytes }
+
+// Limits returns the limits that are in force.
+func (t *Table) Limits() Limits { return t.limits }
+
+// Apply moves the table past the next committed batch. One without records changes nothing.
+func (t *Table) Apply(b batch.Heads) {
+	if len(b) == 0 {
+		return
+	}
+	for r := range b.Records() {
+		if t.group = append(t.group, *r); len(t.group) == prefetchGroup {
+			t.applyGroup()
+		}
+	}
+	t.applyGroup()
+	t.forget()
+	t.shed()
+}
+
+func (t *Table) applyGroup() {
+	t.prefetch(t.group, true)
+	for i := range t.group {
+		if r := &t.group[i]; r.Verdict == batch.Tick {
+			t.tick(r)
+		} else {
+			t.remember(r)
+		}
+	}
+	t.group = t.group[:0]
+}
+
+func (t *Table) remember(r *batch.Record) {
+	w, charged := t.writers.get(r.Writer), 0
+	if w == nil {
+		// This may be a writer that was forgotten while the record was in flight. Its
+		// earlier pipelines then stay stopped, because they began before this one.
+		w = t.add(r.Writer)
+		w.named, w.first, w.settled, w.stoppedBelow = r.Named, r.Sequence, r.Sequence, min(r.PipelineStart, r.Sequence)
+	} else {
+		charged = w.bytes()
+		t.unlink(w)
+	}
+	if r.Born {
+		w.pastBirth = max(w.pastBirth, r.Birth+1)
+	}
+	if r.Verdict != batch.Landed {
+		w.stoppedBelow = r.Sequence + 1
+	}
+	w.lastUsed, w.settled = t.clock, max(w.settled, min(r.Settled, r.Sequence))
+	w.push(r.Sequence, t.advance(r))
+	t.trim(w)
+	t.link(w)
+	t.charge(w, w.bytes()-charged)
+}
+
+// trim drops the answers that a writer need not keep. It must not be linked.
+func (t *Table) trim(w *writer) {
+	keep := w.unsettled()
+	if w.named {
+		keep += t.depth
+	}
+	w.keep(min(keep, t.limits.Answers))
+}
+
+// forget drops the writers that have been idle for the whole window. A writer's last use
+// is stamped up to a tick and a commit early, so the window is that much longer.
+func (t *Table) forget() {
+	idle := func(w *writer) bool {
+		return w != nil && t.clock-w.lastUsed > t.limits.Window+TickEvery+t.commits.get()
+	}
+	for idle(t.unnamed.oldest) {
+		t.drop(t.unnamed.oldest)
+	}
+	for idle(t.named.oldest) && t.named.bytes > t.limits.Bytes/8 {
+		t.drop(t.named.oldest)
+	}
+}
+
+// shed keeps the settled answers within their limit by halving the depth, so the
+// writers that keep the most lose first, and one that keeps few loses nothing.
+func (t *Table) shed() {
+	if t.named.settled <= t.limits.Settled/4 {
+		t.depth = min(max(2*t.depth, 1), t.limits.Answers)
+	}
+	for t.named.settled > t.limits.Settled {
+		t.depth /= 2
+		for _, block := range t.blocks { // In order of address, which is far faster than the list's.
+			for i := range block {
+				if w, before := &block[i], len(block[i].answers); w.named && before > t.depth {
+					t.trim(w)
+					t.named.settled -= before - len(w.answers)
+				}
+			}
+		}
+	}
+}
+
+// Skip moves the table past positions whose batches are lost. Any writer may have
+// appended there, so all are forgotten. The fence is the last one known.
+func (t *Table) Skip(to batch.Position) {
+	state := State{Tail: to, Fence: t.Fence, Generation: t.Generation, Age: t.Age + uint64(to-t.Tail)}
+	*t = *NewTable(t.limits)
+	t.State, t.horizon = state, state.Age
+}

@@ -1,0 +1,47 @@
+package dedup
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// TickEvery is the resolution of a table's clock. It must be far shorter than the life of
+// a segment, since the time after a segment's last tick is not counted.
+const TickEvery = time.Millisecond
+
+// Tick returns the record by which a sequencer tells every table how much time has
+// passed, by its monotonic clock, and which window and size the log's policy asks for.
+//
+// Only intervals on one machine are ever added up. A sequencer whose time of day is
+// wrong therefore neither shortens the window nor stops writers from leaving.
+//
+// A writer's last use is stamped when its batch is cut, and its window starts only when that
+// commits. So a tick also gives the longest that a batch has waited since the last one.
+func Tick(elapsed, longestCommit time.Duration, limits Limits) batch.Record {
+	return batch.Record{
+		Verdict: batch.Tick, Sequence: uint64(elapsed), Fence: uint64(longestCommit), Birth: uint64(limits.Window), Settled: uint64(limits.Bytes),
+	}
+}
+
+func (t *Table) tick(r *batch.Record) {
+	elapsed := time.Duration(r.Sequence).Truncate(TickEvery) // as a checkpoint keeps it
+	t.clock += elapsed
+	t.limits.Window, t.limits.Bytes = time.Duration(r.Birth), int(r.Settled)
+	t.commits.observe(time.Duration(r.Fence), elapsed, t.limits.Window)
+}
+
+// A recentMax is the longest commit among the batches whose writers may still be within the window.
+type recentMax struct {
+	current, previous time.Duration
+	age               time.Duration // of current
+}
+
+func (m *recentMax) observe(d, elapsed, window time.Duration) {
+	if m.age += elapsed; m.age > window+m.get()+TickEvery {
+		m.previous, m.current, m.age = m.current, 0, 0
+	}
+	m.current = max(m.current, d)
+}
+
+func (m *recentMax) get() time.Duration { return max(m.current, m.previous) }

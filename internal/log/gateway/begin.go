@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/flow/quota"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// reportEvery is how often a reader that waits for a time hears how far the log has got.
+// Its client would otherwise take a node that stays behind the tail for one that is cut off.
+const reportEvery = 100 * time.Millisecond
+
+// limited returns the end of a read that starts at from.
+func (r Range) limited(from, to batch.Position) batch.Position {
+	if r.Limit != nil && from < to && *r.Limit < uint64(to-from) {
+		return from + batch.Position(*r.Limit)
+	}
+	return to
+}
+
+// lastBefore returns the start of a read of the last entries before a position.
+func (r Range) lastBefore(log *virtuallog.Log, end batch.Position) batch.Position {
+	from := end - min(end, batch.Position(*r.Last))
+	if lostTo := log.Chain.LostTo; lostTo <= end {
+		from = max(from, lostTo)
+	}
+	return max(from, log.Chain.Trim)
+}
+
+// begin yields the empty chunk with which a read begins, and returns the position of its first entry. For a read
+// since a time it searches from and to for that. If the read follows, it may have to wait for the log to reach the time.
+func begin(t *loop.Task, log *virtuallog.Log, r Range, from, to batch.Position, yield func(Chunk) bool) (_ batch.Position, more bool, _ error) {
+	chunk := Chunk{LogID: log.Chain.ID}
+	for reached := true; ; chunk.LogID = 0 {
+		if r.Since != nil && from < to {
+			found, ok, err := log.SeekTime(t, *r.Since, quota.Client(r.Client))
+			if err != nil {
+				return from, false, err
+			}
+			from, reached = max(from, min(found, to)), ok
+		}
+		if chunk.Position = from; !r.Follow {
+			chunk.End = new(max(from, r.limited(from, to)))
+		}
+		if more = yield(chunk); !more || reached || r.limited(from, to) <= from {
+			return from, more, nil
+		}
+		if err := log.AwaitTime(t, *r.Since, reportEvery); err != nil {
+			return from, false, err
+		}
+	}
+}

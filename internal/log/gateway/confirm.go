@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// confirmPatience outlasts a swap, so that readers do not then all turn to the store.
+	confirmPatience = 100 * time.Millisecond
+	// Thousands of reads of single entries may begin each second, and a tail check costs six messages, of which
+	// four are the sequencer's. So while one confirmation is out, the next gathers reads for this long.
+	confirmGathering = 3 * time.Millisecond
+)
+
+// confirmations are one log's. A read shares only one that begins after the read did.
+type confirmations struct {
+	gathering *confirmation
+	out       int
+}
+
+type confirmation struct {
+	done  bool
+	err   error
+	ended loop.Signal
+}
+
+// confirm fails if the log was deleted before now, which this node may not have heard.
+func (g *Gateway) confirm(t *loop.Task, log *virtuallog.Log) error {
+	all := &g.door(log).confirmations
+	c := all.gathering
+	if c == nil {
+		c = new(confirmation)
+		all.gathering = c
+		g.endpoint.Go(func(t *loop.Task) {
+			if all.out > 0 {
+				t.Sleep(confirmGathering)
+			}
+			all.gathering = nil
+			all.out++
+			c.err, c.done = g.checkExists(t, log), true
+			all.out--
+			c.ended.Broadcast()
+		})
+	}
+	for !c.done {
+		c.ended.Wait(t)
+	}
+	return c.err
+}
+
+// checkExists is one confirmation. A deletion seals first, so a tail check shows that there
+// was none. So does the store, and history stays readable while either answers.
+func (g *Gateway) checkExists(t *loop.Task, log *virtuallog.Log) error {
+	checking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return g.Tail(t, log) })
+	defer checking.Cancel()
+	if checking.DoneWithin(t, confirmPatience) {
+		if _, err := checking.Wait(t); err == nil {
+			return nil
+		}
+	}
+	asking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return nil, log.Refresh(t) })
+	defer asking.Cancel()
+	_, err := loop.First(t, checking, asking)
+	if log.Deleted {
+		return log.Gone()
+	}
+	return err
+}

@@ -1,0 +1,123 @@
+// Package gateway serves clients on any node, and hides the handover from them:
+// it holds their appends and tail checks until some sequencer has answered.
+//
+// So clients never see the chain, and a swap costs the same however many there are.
+package gateway
+
+import (
+	"cmp"
+	"container/list"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/fanout"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A Gateway is one node's door to every log.
+type Gateway struct {
+	endpoint *rpc.Endpoint
+	peers    *peers.Table
+	feeds    *fanout.Feeds
+	doors    map[*virtuallog.Log]*door
+	traffic  Traffic
+	readers  list.List // of *Reader
+	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
+	full  []string
+	roomy int
+}
+
+// A door is the gateway's state for one log.
+type door struct {
+	confirmations confirmations
+	outbox        outbox
+	tails         tails
+
+	traffic     Traffic
+	looks       []look // oldest first, and never none
+	readFailure readFailure
+}
+
+// New returns a node's gateway.
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, feeds *fanout.Feeds) *Gateway {
+	g := &Gateway{endpoint: e, peers: peers, feeds: feeds, doors: map[*virtuallog.Log]*door{}}
+	logs.OnChange(func(log *virtuallog.Log) {
+		if d := g.doors[log]; d != nil {
+			d.outbox.chainChanged()
+			d.tails.chainChanged()
+		}
+		if log.Deleted {
+			delete(g.doors, log)
+		}
+	})
+	e.Every(time.Second, g.reviewReaders)
+	e.Every(time.Second, g.sampleLoads)
+	e.Every(time.Second, func() { g.reviewRoom(logs) })
+	peers.OnChange(g.surveyDisks)
+	return g
+}
+
+func (g *Gateway) door(log *virtuallog.Log) *door {
+	if g.doors[log] == nil {
+		g.doors[log] = &door{
+			outbox: newOutbox(g, log),
+			tails:  tails{Gateway: g, log: log},
+			looks:  []look{{at: g.endpoint.Now()}},
+		}
+	}
+	return g.doors[log]
+}
+
+// Append calls done once, with an answer for each record or with an error that
+// leaves them all unknown. Appends to a log are decided, and done is called, in
+// the order of these calls. The caller bounds how much is outstanding.
+func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func([]dedup.Answer, error)) {
+	g.AppendAfter(0, log, records, done)
+}
+
+// AppendAfter is [Gateway.Append] for records whose client has already waited so long for them elsewhere.
+func (g *Gateway) AppendAfter(waited time.Duration, log *virtuallog.Log, records []batch.Record, done func([]dedup.Answer, error)) {
+	if log.Deleted {
+		done(nil, log.Gone())
+		return
+	}
+	if err := g.NoRoom(log); err != nil {
+		g.refuse(log, len(records), err)
+		done(nil, err)
+		return
+	}
+	g.door(log).outbox.add(&request{records: records, waited: waited, done: done})
+}
+
+// CheckTail calls done once, with a tail that covers every append acknowledged before now.
+func (g *Gateway) CheckTail(log *virtuallog.Log, done func(*sequencer.Tail, error)) {
+	if log.Deleted {
+		done(nil, log.Gone())
+		return
+	}
+	g.door(log).tails.add(done)
+	g.count(log, func(t *Traffic) { t.TailChecks++ })
+}
+
+// Tail is [Gateway.CheckTail] for a task.
+func (g *Gateway) Tail(t *loop.Task, log *virtuallog.Log) (*sequencer.Tail, error) {
+	return loop.Await(t, func(done func(*sequencer.Tail, error)) { g.CheckTail(log, done) })
+}
+
+func gaveUp(log *virtuallog.Log, cause error) error {
+	cause = cmp.Or(log.Chain.Refusal(), cause)
+	return api.Errorf(api.Error_UNKNOWN, "log %q has made no progress here for %v: %v", log.Name(), timeouts.Hold, cause)
+}
+
+// retryPause spaces out attempts at a sequencer that fails them. It is only a
+// fallback: a new segment ends the pause at once.
+func retryPause(log *virtuallog.Log) time.Duration {
+	return min(5*time.Millisecond+log.Troubled(), 250*time.Millisecond)
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+)
+
+const (
+	// loadSeconds is how far back a [Load] looks, at most.
+	loadSeconds = 3
+	// A burst makes a queue that drains. A log that cannot keep up has one that is long at every
+	// look. Streams are pushed back at a few MiB, and the rest of their backlog waits unseen in the
+	// clients, so the queue of a fast log is long by its size before it is by its age.
+	standingAge   = 250 * time.Millisecond
+	standingBytes = 4 << 20
+)
+
+// A Load is what one log's appends have lately been like, at one gateway or added up over several.
+type Load struct {
+	// Rate is the entries acknowledged in a second.
+	Rate float64
+	// Waits counts the appends that were answered, by their index in [WaitBounds].
+	Waits map[int]uint64
+	// Backlog is the entries that wait for an answer now.
+	Backlog uint64
+	// Saturated is set if the appends that wait have not drained for seconds.
+	Saturated bool
+}
+
+// Add adds another gateway's load.
+func (l *Load) Add(other Load) {
+	l.Rate, l.Backlog, l.Saturated = l.Rate+other.Rate, l.Backlog+other.Backlog, l.Saturated || other.Saturated
+	if l.Waits == nil {
+		l.Waits = map[int]uint64{}
+	}
+	for i, n := range other.Waits {
+		l.Waits[i] += n
+	}
+}
+
+// Latency is a quantile of the waits, rounded up to a bound, or zero if there were none.
+func (l *Load) Latency(quantile float64) time.Duration {
+	var total, below uint64
+	for _, n := range l.Waits {
+		total += n
+	}
+	for i, bound := range WaitBounds {
+		if below += l.Waits[i]; float64(below) >= quantile*float64(total) || i == len(WaitBounds)-1 {
+			return bound * time.Duration(min(total, 1))
+		}
+	}
+	return 0
+}
+
+// A look is a door's counts at one moment.
+type look struct {
+	at      time.Time
+	traffic Traffic
+	long    bool // the queue was
+}
+
+func (d *door) look(now time.Time) look {
+	o := &d.outbox
+	l := look{at: now, traffic: d.traffic}
+	l.long = len(o.queue) > 0 && (now.Sub(o.queue[0].arrived) > standingAge || o.unsentBytes+o.window.Bytes() > standingBytes)
+	return l
+}
+
+// sampleLoads is called once a second.
+func (g *Gateway) sampleLoads() {
+	for _, d := range g.doors {
+		d.looks = append(d.looks[:copy(d.looks, d.looks[max(0, len(d.looks)+1-loadSeconds):])], d.look(g.endpoint.Now()))
+	}
+}
+
+// LoadOf returns a log's load at this gateway.
+func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
+	d := g.doors[log]
+	if d == nil {
+		return load
+	}
+	now := d.look(g.endpoint.Now())
+	first := d.looks[0]
+	load.Rate = float64(now.traffic.Entries-first.traffic.Entries) / max(now.at.Sub(first.at).Seconds(), 1)
+	for i, n := range now.traffic.Waits {
+		if n > first.traffic.Waits[i] {
+			load.Add(Load{Waits: map[int]uint64{i: n - first.traffic.Waits[i]}})
+		}
+	}
+	for _, r := range d.outbox.queue {
+		for i := range r.records {
+			load.Backlog += uint64(r.records[i].Count)
+		}
+	}
+	load.Saturated = now.long && !slices.ContainsFunc(d.looks, func(l look) bool { return !l.long })
+	return load
+}

@@ -1,0 +1,251 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/flow/window"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// These are the settings of the stream's flow window.
+	submissionSpacing = 300 * time.Microsecond
+	windowBytes       = 16 << 20
+	fastWindowBytes   = 36 << 20
+
+	watchEvery = 250 * time.Millisecond
+)
+
+// An outbox holds a log's unanswered appends, and sends them to its sequencer as
+// one ordered stream. Whenever anything goes wrong it starts a new stream from
+// the oldest of them; their tokens make that harmless.
+//
+// In a planned handover, the old sequencer still commits what it has in flight while the new
+// stream begins. So an append is also answered by its acknowledgement on an earlier stream.
+type outbox struct {
+	*Gateway
+	log *virtuallog.Log
+
+	// queue[:sent] has been sent on the current stream. The rest is unsentBytes long.
+	queue       []*request
+	sent        int
+	unsentBytes int
+	window      window.Window
+
+	target   *chain.Segment // where the stream goes
+	step     sequencer.Step // the next
+	nextSend loop.Alarm
+	endPause func() // set while waiting to retry
+
+	// progress is when the last answer came, or work arrived while idle.
+	progress, streamBegan time.Time
+	lastErr               error
+	watchdog              *loop.Task
+	pause                 *pause // of the latest handover
+}
+
+type request struct {
+	records  []batch.Record
+	bytes    int
+	attempts int
+	arrived  time.Time
+	waited   time.Duration // before it arrived
+	done     func([]dedup.Answer, error)
+	// answers wait here until the requests before this one have theirs.
+	answers []dedup.Answer
+	// latest is the highest Attempt of the segments that it has been sent to.
+	latest uint64
+	// inDoubt is set if its answers have a refusal that a later segment may overrule.
+	inDoubt bool
+}
+
+// A standby invites appends before it has ended the open segment. If the gateway then loses the standby, it
+// goes back to that segment, whose refusal says nothing of the copy that the successor holds and may yet land.
+var errHeldBySuccessor = api.Errorf(api.Error_UNKNOWN, "the append was turned down during a takeover, and the next sequencer may yet take it")
+
+func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
+	return outbox{
+		Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()},
+		window: window.Window{Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
+	}
+}
+
+func (o *outbox) add(r *request) {
+	if len(o.queue) == 0 {
+		o.progress, o.lastErr = o.endpoint.Now(), loop.ErrTimeout
+	}
+	r.arrived = o.endpoint.Now()
+	for i := range r.records {
+		r.bytes += r.records[i].MaxSize()
+	}
+	o.queue, o.unsentBytes = append(o.queue, r), o.unsentBytes+r.bytes
+	if !o.watchdog.Running() {
+		o.watchdog = o.endpoint.Go(o.watch)
+	}
+	o.chainChanged()
+	o.sendSoon()
+}
+
+func (o *outbox) chainChanged() {
+	if o.log.Deleted {
+		o.failAll(o.log.Gone())
+	} else if was, to := o.target, o.log.Target(); was == nil || was.ID != to.ID {
+		// A sequencer that hands over to its own node passes its streams on, so what is out need not go again.
+		if o.target = to; was == nil || was.Run != to.Run || o.sent == 0 {
+			o.window.Redirect(o.endpoint.Now())
+			o.rewind()
+		}
+		o.sendSoon()
+	}
+}
+
+// restart begins a new stream in place of one that has failed.
+func (o *outbox) restart() {
+	o.window.Reset()
+	o.rewind()
+}
+
+// rewind makes every request due again, on a new stream.
+func (o *outbox) rewind() {
+	if o.endPause != nil {
+		o.endPause()
+		o.endPause = nil
+	}
+	o.step.Stream, o.step.Index, o.streamBegan = o.step.Stream+1, 0, o.endpoint.Now()
+	for _, r := range o.queue[:o.sent] {
+		r.answers, o.unsentBytes = nil, o.unsentBytes+r.bytes
+	}
+	o.sent = 0
+}
+
+func (o *outbox) sendDelay() time.Duration {
+	if o.sent == len(o.queue) || o.endPause != nil {
+		return window.UntilAnswered
+	}
+	delay := o.window.Delay(o.endpoint.Now(), o.unsentBytes)
+	if delay != window.UntilAnswered && o.target.Sequencer == o.endpoint.Name {
+		return 0 // A call within the node costs next to nothing, and the sequencer does the batching.
+	}
+	return delay
+}
+
+func (o *outbox) sendSoon() {
+	if delay := o.sendDelay(); delay != window.UntilAnswered {
+		o.nextSend.Set(o.endpoint.Loop, delay, o.sendAll)
+	}
+}
+
+func (o *outbox) sendAll() {
+	for o.sendDelay() == 0 {
+		o.send()
+	}
+	o.sendSoon()
+}
+
+func (o *outbox) send() {
+	var records []batch.Record
+	from, bytes := o.sent, 0
+	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.StepBytes); o.sent++ {
+		r := o.queue[o.sent]
+		r.attempts, r.latest = r.attempts+1, max(r.latest, o.target.Attempt)
+		records, bytes = append(records, r.records...), bytes+r.bytes
+	}
+	o.window.Sent(o.endpoint.Now(), bytes)
+	o.unsentBytes -= bytes
+
+	stream, to, requests := o.step.Stream, o.target, slices.Clone(o.queue[from:o.sent])
+	sequencer.Watch(o.peers, to)
+	sequencer.Submit(o.endpoint, o.log, to, o.step, records, func(answers []dedup.Answer, err error) {
+		switch current := stream == o.step.Stream; {
+		case err == nil && current:
+			o.window.Answered(o.endpoint.Now())
+			o.deliver(to, requests, answers)
+		case err == nil && !slices.ContainsFunc(answers, dedup.Answer.Failed):
+			o.deliver(to, requests, answers) // A refusal would say nothing of the attempt on the current stream.
+		case !current:
+		case to.ID != o.target.ID: // The stream was not passed on after all.
+			o.restart()
+			o.sendSoon()
+		default:
+			o.retry(err)
+		}
+	})
+	o.step.Index++
+}
+
+func (o *outbox) retry(err error) {
+	o.lastErr = err
+	o.log.Failed(o.target.ID)
+	o.restart()
+	o.endPause = o.endpoint.After(retryPause(o.log), func() {
+		o.endPause = nil
+		o.chainChanged()
+		o.sendSoon()
+	})
+}
+
+// deliver takes the answers to a submission, and hands out those that have no unanswered append before them.
+func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []dedup.Answer) {
+	for _, r := range requests {
+		if r.answers == nil {
+			r.answers = answers[:len(r.records)]
+			r.inDoubt = from.Attempt < r.latest && slices.ContainsFunc(r.answers, dedup.Answer.Temporary)
+		}
+		answers = answers[len(r.records):]
+	}
+	for now := o.endpoint.Now(); len(o.queue) > 0 && o.queue[0].answers != nil; {
+		r := o.queue[0]
+		if o.queue[0], o.queue = nil, o.queue[1:]; o.sent > 0 {
+			o.sent--
+		} else {
+			o.unsentBytes -= r.bytes
+		}
+		for i := range r.answers {
+			if r.answers[i].Code == api.Error_EXPIRED && r.attempts == 1 {
+				r.answers[i].Value = 1 // No earlier attempt from here can have landed.
+			}
+		}
+		o.progress = now
+		o.log.Progress()
+		o.notePause(r.arrived.Add(-r.waited), now)
+		if r.inDoubt {
+			o.countAppends(r, nil, now)
+			r.done(nil, errHeldBySuccessor)
+		} else {
+			o.countAppends(r, r.answers, now)
+			r.done(r.answers, nil)
+		}
+	}
+	o.sendSoon()
+}
+
+func (o *outbox) watch(t *loop.Task) {
+	for t.Sleep(watchEvery); len(o.queue) > 0; t.Sleep(watchEvery) {
+		switch waited := t.Since(o.progress); {
+		case waited > timeouts.Hold:
+			o.failAll(gaveUp(o.log, o.lastErr))
+		case waited > timeouts.Resend && t.Since(o.streamBegan) > timeouts.Resend:
+			o.retry(loop.ErrTimeout)
+		case waited > watchEvery:
+			o.log.Trouble()
+		}
+	}
+}
+
+func (o *outbox) failAll(err error) {
+	o.restart()
+	failed := o.queue
+	o.queue, o.unsentBytes = nil, 0
+	for _, r := range failed {
+		o.countAppends(r, nil, o.endpoint.Now())
+		r.done(nil, err)
+	}
+}

@@ -1,0 +1,233 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"math"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/quota"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A Range says what to read. A nil From is the trim point, and a nil To is no limit.
+type Range struct {
+	From, To *batch.Position
+	// Instead of From, it may start at the first entry of a time or later, or so many entries before its end.
+	Since *batch.Time
+	Last  *uint64
+	// Limit, if set, is the most entries that it has.
+	Limit *uint64
+	// Follow waits at the tail instead of ending there.
+	Follow bool
+	// Client names the reader to operators. It is also a [quota.Client].
+	Client string
+	// Evict, if set, ends the read. It is called if the client has stalled over a chunk whose memory other readers need.
+	Evict func()
+}
+
+// A Chunk is consecutive entries. Its spans are valid only until the reader asks for the next.
+type Chunk struct {
+	Position batch.Position
+	Pieces   []batch.Entries
+	Spans    batch.Spans
+	Count    int
+	Bytes    int
+	// LogID is set in the first chunk of a read, and so is End unless the read follows.
+	LogID uint64
+	End   *batch.Position
+	// MoveTo, if set, has the addresses of nodes with more room for a follower, best first.
+	MoveTo []string
+}
+
+// chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
+const chunkBytes = 1 << 20
+
+// spanBytes is about the most that a span adds to a message.
+const spanBytes = 64
+
+// Read yields a range of a log without gaps, after one empty chunk that says
+// where it starts. It ends after any error.
+func (g *Gateway) Read(t *loop.Task, log *virtuallog.Log, r Range) iter.Seq2[Chunk, error] {
+	return func(yield func(Chunk, error) bool) {
+		var err error
+		reader := &Reader{Log: log, Client: r.Client}
+		defer func() { g.dismiss(reader, err) }()
+		if err = g.read(t, log, r, func(c Chunk) bool { return g.offer(reader, c, yield) }); err != nil {
+			yield(Chunk{}, err)
+		}
+	}
+}
+
+func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Chunk) bool) error {
+	if err := admit(log, r); err != nil {
+		return err
+	}
+	from, to, err := g.resolve(t, log, r)
+	if err != nil {
+		return err
+	}
+	from, more, err := begin(t, log, r, from, to, yield)
+	if to = r.limited(from, to); !more || from >= to {
+		return err
+	}
+	if r.Follow {
+		follower, deliver := g.feeds.Follow(log, from), yield
+		defer follower.Leave()
+		yield = func(c Chunk) bool {
+			defer follower.Reached(c.Position + batch.Position(c.Count))
+			c.MoveTo = follower.Advice()
+			return deliver(c)
+		}
+	}
+	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Client: quota.Client(r.Client), Evict: r.Evict}); ; {
+		err := stream(t, log, &from, reading, yield)
+		if err == errRebuilt {
+			continue
+		}
+		// A reader at the trim point may have its place at the end of a segment that is dropped.
+		if trimmed := log.Chain.Trimmed(from); !errors.Is(err, trimmed) {
+			return err
+		} else if from < log.Chain.Trim {
+			return trimmed // A read ahead may have failed at an earlier trim point, which the reader had reached.
+		}
+	}
+}
+
+// admit goes by what this node knows already, so that a refusal costs not even a tail check.
+func admit(log *virtuallog.Log, r Range) error {
+	from, to := log.Chain.Trim, batch.Position(math.MaxUint64)
+	if r.From != nil {
+		from = *r.From
+	}
+	if r.To != nil {
+		to = *r.To
+	}
+	if r.Last != nil {
+		from = r.lastBefore(log, min(to, log.Mark().Position))
+	}
+	return log.Admit(from, virtuallog.Reading{To: r.limited(from, to), Follow: r.Follow, Client: quota.Client(r.Client)})
+}
+
+// errRebuilt means that a reader must find its place again. While a restored log is held, a segment that it
+// has passed may turn out to be longer, once the node with the successor's description has answered.
+// And after an accepted loss, its place may be in a successor that was given up, whose number another segment now has.
+var errRebuilt = errors.New("the chain has been rebuilt")
+
+// stream yields the entries up to the reading's end, and moves from past them.
+func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallog.Reading, yield func(Chunk) bool) error {
+	var (
+		ended   bool
+		trimmed error
+		rebuild = log.Chain.Rebuild
+		lostTo  = log.Chain.LostTo
+	)
+	send := func(c Chunk) bool {
+		if c.Position < log.Chain.Trim {
+			ended, trimmed = true, log.Chain.Trimmed(c.Position)
+			return false
+		}
+		*from += batch.Position(c.Count)
+		ended = !yield(c) || *from == r.To
+		return !ended
+	}
+	bookmark, err := log.Seek(t, *from, r, func(p batch.Piece) bool {
+		return send(Chunk{Position: *from, Pieces: []batch.Entries{p.Entries}, Spans: p.Spans, Count: p.Count, Bytes: len(p.Entries)})
+	})
+	if ended || err != nil {
+		return cmp.Or(trimmed, err)
+	}
+	chunk := Chunk{Position: *from}
+	for page, err := range log.Read(t, bookmark, *from, r) {
+		if log.Chain.Rebuild != rebuild || log.Chain.LostTo != lostTo {
+			return errRebuilt
+		} else if err != nil {
+			return err
+		}
+		for i, b := range page.Batches {
+			if start := b.Start().Position; chunk.Count == 0 && chunk.Position < start && start <= log.Chain.LostTo {
+				return log.Chain.Gap(chunk.Position, start)
+			}
+			chunk.add(b, r.To)
+			next := chunk.Position + batch.Position(chunk.Count)
+			if chunk.Count == 0 || next < r.To && chunk.Bytes+len(chunk.Spans)*spanBytes < chunkBytes && i+1 < len(page.Batches) {
+				continue
+			}
+			if !send(chunk) {
+				return trimmed
+			}
+			chunk = Chunk{Position: next, Spans: chunk.Spans[:0]}
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to batch.Position, err error) {
+	if err := log.Chain.Readable(); err != nil {
+		return 0, 0, err
+	}
+	to = math.MaxUint64
+	if r.To != nil {
+		to = *r.To
+	}
+	if r.From != nil {
+		to = r.limited(*r.From, to)
+	}
+	tail := log.Mark().Position
+	if (!r.Follow || r.Last != nil) && to > tail {
+		checked, err := g.Tail(t, log)
+		if err != nil {
+			return 0, 0, err
+		}
+		tail = checked.Mark.Position
+	} else if err := g.confirm(t, log); err != nil {
+		return 0, 0, err
+	}
+	from = log.Chain.Trim
+	if r.From != nil {
+		from = *r.From
+	} else if r.Last != nil {
+		from = r.lastBefore(log, min(to, tail))
+	}
+	switch {
+	case from < log.Chain.Trim:
+		return 0, 0, log.Chain.Trimmed(from)
+	case r.From != nil && from > to:
+		return 0, 0, api.Errorf(api.Error_INVALID, "the range from %d to %d runs backwards", from, to)
+	case r.Follow:
+		return from, to, nil
+	case r.From != nil && from > tail:
+		return 0, 0, PastTail(log, from, tail)
+	}
+	return from, min(to, tail), nil
+}
+
+// PastTail is the error for a position that the log has not reached.
+func PastTail(log *virtuallog.Log, p, tail batch.Position) *api.Error {
+	return api.Errorf(api.Error_PAST_TAIL, "position %d is past the tail of log %q, which is %d", p, log.Name(), tail).
+		With(uint64(tail))
+}
+
+// add takes the batch's entries that follow the chunk and lie before to.
+func (c *Chunk) add(b batch.Batch, to batch.Position) {
+	at := b.Start().Position
+	if at > c.Position+batch.Position(c.Count) {
+		panic("gateway: a reader would skip entries")
+	}
+	for r := range b.Records() {
+		first, end := max(at, c.Position+batch.Position(c.Count)), min(at+batch.Position(r.Count), to)
+		if first < end {
+			entries := r.Entries
+			if int(end-first) < r.Count {
+				_, entries = entries.Cut(int(first - at))
+				entries, _ = entries.Cut(int(end - first))
+			}
+			c.Pieces, c.Count, c.Bytes = append(c.Pieces, entries), c.Count+int(end-first), c.Bytes+len(entries)
+			c.Spans = c.Spans.Add(first, int(end-first), b.Time(), r.Attributes(at))
+		}
+		at += batch.Position(r.Count)
+	}
+}

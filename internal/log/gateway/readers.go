@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"container/list"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+const (
+	// A reader is stuck once it has gone without for this many seconds in a row
+	// while there were entries for it.
+	stuckSeconds = 5
+	// A reader that failed comes back to fail again, or is forgotten after this long.
+	failureMemory = 10 * time.Second
+)
+
+// A Reader is a read in progress.
+type Reader struct {
+	Log    *virtuallog.Log
+	Client string
+	// Position is that of the next entry that the client will be given.
+	Position batch.Position
+
+	element *list.Element // nil until Position is known
+	taking  bool          // the client has yet to take a chunk, so any delay is its own
+	starved int           // seconds
+}
+
+// A readFailure is a committed entry that this node could not fetch.
+type readFailure struct {
+	position batch.Position
+	err      error
+	time     time.Time
+}
+
+// Readers yields the reads in progress, oldest first.
+func (g *Gateway) Readers() iter.Seq[*Reader] {
+	return func(yield func(*Reader) bool) {
+		for e := g.readers.Front(); e != nil && yield(e.Value.(*Reader)); e = e.Next() {
+		}
+	}
+}
+
+// offer gives a reader a chunk, and notes its progress.
+func (g *Gateway) offer(r *Reader, c Chunk, yield func(Chunk, error) bool) bool {
+	if r.element == nil {
+		r.element = g.readers.PushBack(r)
+	}
+	r.Position, r.starved = c.Position+batch.Position(c.Count), 0
+	if !r.Log.Deleted {
+		if d := g.door(r.Log); c.Position <= d.readFailure.position && d.readFailure.position < r.Position {
+			d.readFailure = readFailure{}
+		}
+	}
+	g.count(r.Log, func(t *Traffic) {
+		t.ReadEntries += uint64(c.Count)
+		t.ReadBytes += uint64(c.Bytes)
+	})
+	r.taking = true
+	defer func() { r.taking = false }()
+	return yield(c, nil)
+}
+
+func (g *Gateway) dismiss(r *Reader, err error) {
+	if r.element == nil {
+		return
+	}
+	g.readers.Remove(r.element)
+	if d := g.doors[r.Log]; d != nil && r.behind() && api.AsError(err).GetCode() == api.Error_UNKNOWN {
+		d.readFailure = readFailure{r.Position, err, g.endpoint.Now()}
+	}
+}
+
+func (r *Reader) behind() bool { return r.Position < r.Log.Mark().Position }
+
+func (g *Gateway) reviewReaders() {
+	for r := range g.Readers() {
+		if r.behind() && !r.taking {
+			r.starved++
+		}
+	}
+}
+
+// Problems describes the readers that this node is failing. One that is slow by itself is not among them.
+func (g *Gateway) Problems() []string {
+	var problems []string
+	say := func(log *virtuallog.Log, p batch.Position, why any) {
+		problems = append(problems, fmt.Sprintf("%s cannot read log %q at position %d (%v): bring back the nodes that hold it", g.endpoint.Name, log.Name(), p, why))
+	}
+	for r := range g.Readers() {
+		if r.starved > stuckSeconds {
+			say(r.Log, r.Position, "no copy answers")
+		}
+	}
+	for log, d := range g.doors {
+		if f := d.readFailure; f.err != nil && g.endpoint.Since(f.time) < failureMemory {
+			say(log, f.position, f.err)
+		}
+	}
+	slices.Sort(problems)
+	return slices.Compact(problems)
+}

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+)
+
+// A disk reports that it is full while it still has room for what is in flight, and for the
+// checkpoints of new segments. If appends went on until writes failed, the sequencer would
+// stop and no other could start. So the gateways refuse them from that report on.
+
+// NoRoom says that too few disks have room for a log's appends, if that is so. While enough
+// others have room, the log is about to move to those, and its appends can wait for that.
+func (g *Gateway) NoRoom(log *virtuallog.Log) error {
+	if len(g.full) == 0 {
+		return nil
+	}
+	nodes := log.Chain.Open().Placement.Nodes()
+	if g.roomy > log.Chain.Layout.Replicas/2 || !slices.ContainsFunc(nodes, func(name string) bool { return slices.Contains(g.full, name) }) {
+		return nil
+	}
+	return api.Errorf(api.Error_REFUSED, "log %q takes no appends, because the disks of %v are full: trim a log, free some space or add nodes", log.Name(), g.full)
+}
+
+func (g *Gateway) surveyDisks() {
+	g.full, g.roomy = nil, 0
+	for _, p := range g.peers.All() {
+		if p.Up && p.DiskState == peers.DiskFull {
+			g.full = append(g.full, p.Name)
+		} else if !p.Down && p.DiskState != peers.DiskFailed {
+			g.roomy++
+		}
+	}
+}
+
+// refuse fails a log's appends for lack of room. Those that the gateway already holds may yet land.
+func (g *Gateway) refuse(log *virtuallog.Log, appends int, why error) {
+	if outbox := &g.door(log).outbox; len(outbox.queue) > 0 {
+		outbox.failAll(api.Errorf(api.Error_UNKNOWN, "%v", why))
+	}
+	g.count(log, func(t *Traffic) { t.Rejected += uint64(appends) })
+}
+
+// reviewRoom answers the appends that were caught by disks which filled up without warning.
+func (g *Gateway) reviewRoom(logs *virtuallog.Logs) {
+	if len(g.full) == 0 {
+		return
+	}
+	for _, c := range logs.Store.Chains() {
+		if log := logs.Get(c.Name); g.doors[log] != nil {
+			if err := g.NoRoom(log); err != nil {
+				g.refuse(log, 0, err)
+			}
+		}
+	}
+}

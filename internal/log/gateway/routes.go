@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/flow/silence"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+)
+
+// A node that is cut off from its peers can still answer its clients, so it never looks silent to
+// them, and they would wait seconds for progress. But the node knows, and can say where to go.
+//
+// That is only ever advice. From the inside, being cut off looks just like the death of the other
+// nodes, so the node goes on holding its requests, and a client leaves only once another node has answered it.
+
+// secondOpinion is how long after this node has lost a sequencer another must still hear it, for the fault
+// to be this node's. The other is asked to watch the sequencer at once, and needs a timeout of its own.
+const secondOpinion = 2 * silence.Floor
+
+// Routes say which nodes this node's clients should know of.
+type Routes struct {
+	// Settled is set while no node is down. The routes then change only when the peers do.
+	Settled bool
+	// Up names the nodes that answer and are not stopping.
+	Up []string
+	// Elsewhere names the nodes that might serve a log which this node cannot. It is empty for a log that is served here.
+	Elsewhere map[string][]string
+	// Otherwise is the same for the logs that are not in Elsewhere.
+	Otherwise []string
+}
+
+// Routes works out the routes as they are now.
+func (g *Gateway) Routes() Routes {
+	var (
+		r    Routes
+		down []string
+	)
+	for _, p := range g.peers.All() {
+		if p.Down {
+			down = append(down, p.Name)
+		} else if p.Up && !p.Draining {
+			r.Up = append(r.Up, p.Name)
+		}
+	}
+	if r.Settled = len(down) == 0; r.Settled {
+		return r
+	}
+	if 2*len(down) >= len(g.peers.All()) {
+		r.Otherwise = down
+	}
+	r.Elsewhere = map[string][]string{}
+	blocked := false
+	for log := range g.doors {
+		var to []string
+		if target := log.Target(); g.outOfReach(target, r.Otherwise != nil) {
+			if blocked, to = true, r.Otherwise; to == nil {
+				to = g.inTouchWith(g.peers.Get(target.Sequencer))
+			}
+		}
+		if to != nil || r.Otherwise != nil {
+			r.Elsewhere[log.Name()] = to
+		}
+	}
+	if blocked { // Nodes that nothing depends on are pinged only twice a second.
+		for _, p := range g.peers.All() {
+			g.peers.Watch(p.Name)
+		}
+	}
+	return r
+}
+
+// outOfReach reports whether this node has lost a segment's sequencer, or is its sequencer and has lost its majority.
+func (g *Gateway) outOfReach(s *chain.Segment, inMinority bool) bool {
+	if s.Sequencer != g.endpoint.Name {
+		return g.peers.Get(s.Sequencer).Down
+	}
+	nodes := s.Placement.Nodes()
+	all := len(nodes)
+	if all == 0 { // The protocol chooses its own members.
+		return inMinority
+	}
+	return 2*len(slices.DeleteFunc(nodes, func(name string) bool { return g.peers.Get(name).Down })) <= all
+}
+
+// inTouchWith names the nodes that still hear one which this node has lost.
+func (g *Gateway) inTouchWith(lost *peers.Peer) (names []string) {
+	if !lost.Down {
+		return nil
+	}
+	for _, p := range g.peers.All() {
+		if p.Up && g.peers.Hears(p, lost.Name) && p.Asked.Sub(lost.Since) > secondOpinion {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}

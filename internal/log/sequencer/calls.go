@@ -1,0 +1,199 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Each function here calls the sequencer of a log's open segment, from any node.
+
+var (
+	submitMethod = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
+	tailMethod   = rpc.Method[address, Tail]{Name: "sequencer.tail"}
+	markMethod   = rpc.Method[markRequest, batch.Edge]{Name: "sequencer.mark"}
+	probeMethod  = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
+)
+
+type address struct {
+	Log     string
+	Segment uint64
+}
+
+func addressOf(log *virtuallog.Log) *address { return &address{log.Name(), log.Chain.Open().ID} }
+
+type submitRequest struct {
+	To   address
+	Step Step
+	// Heads are the records without their entries, which are the blobs.
+	Heads []byte
+	rpc.Payload
+}
+
+// A submitReply has a code and a value for each answer, as varints. Reflection would take longer than deciding them did.
+type submitReply struct {
+	Answers []byte
+}
+
+func packAnswers(answers []dedup.Answer) *submitReply {
+	packed := make([]byte, 0, 7*len(answers))
+	for _, a := range answers {
+		packed = binary.AppendUvarint(binary.AppendUvarint(packed, uint64(a.Code)), a.Value)
+	}
+	return &submitReply{packed}
+}
+
+func (r *submitReply) unpack(count int) ([]dedup.Answer, error) {
+	answers, rest := make([]dedup.Answer, 0, count), r.Answers
+	for len(rest) > 0 {
+		code, n := binary.Uvarint(rest)
+		value, m := binary.Uvarint(rest[max(n, 0):])
+		if n <= 0 || m <= 0 {
+			return nil, batch.ErrMalformed
+		}
+		answers, rest = append(answers, dedup.Answer{Code: api.Error_Code(code), Value: value}), rest[n+m:]
+	}
+	if len(answers) != count {
+		return nil, fmt.Errorf("%d answers to %d records", len(answers), count)
+	}
+	return answers, nil
+}
+
+type markRequest struct {
+	To    address
+	After loglet.Offset
+}
+
+// Submit has records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
+func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, step Step, records []batch.Record, done func([]dedup.Answer, error)) {
+	request := &submitRequest{To: address{log.Name(), to.ID}, Step: step, Heads: make([]byte, 0, 40*len(records))}
+	request.Blobs = make([][]byte, len(records))
+	for i := range records {
+		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
+	}
+	count := len(records)
+	submitMethod.Go(e, to.Sequencer, request, timeouts.Submit, func(reply *submitReply, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(reply.unpack(count))
+		}
+	})
+}
+
+// CheckTail returns a tail that covers every append acknowledged before the call.
+func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error) {
+	to := addressOf(log)
+	tail, err := tailMethod.Call(t, e, log.Chain.Open().Sequencer, to, timeouts.Ask)
+	if err == nil {
+		log.Publish(to.Segment, tail.Mark)
+	}
+	return tail, err
+}
+
+// A Source is how a node's readers and gateways follow sequencers.
+type Source struct {
+	Endpoint *rpc.Endpoint
+	Peers    *peers.Table
+}
+
+// Mark implements [virtuallog.Source].
+func (s Source) Mark(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
+	open := log.Chain.Open()
+	mark, err := markMethod.Call(t, s.Endpoint, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+timeouts.Ask)
+	if err != nil {
+		return batch.Edge{}, err
+	}
+	if mark.Offset > after {
+		Watch(s.Peers, open)
+	}
+	return *mark, nil
+}
+
+// AskSuccessor implements [virtuallog.Source].
+func (s Source) AskSuccessor(t *loop.Task, log *virtuallog.Log) {
+	if successor := log.Chain.Successor; successor != nil {
+		_, _ = Ask(t, s.Endpoint, log, successor) // If the trouble lasts, so does the asking.
+	}
+}
+
+// Watch is for the sequencer of a segment that has work. The standby is watched with it, so
+// that if both are lost, the next node in line learns of both at once.
+func Watch(peers *peers.Table, open *chain.Segment) {
+	peers.Watch(open.Sequencer)
+	peers.Watch(open.Standby)
+}
+
+// Probe succeeds if the sequencer is working, or still replaying in order to.
+func Probe(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) error {
+	_, err := probeMethod.Call(t, e, log.Chain.Open().Sequencer, addressOf(log), timeouts.Ask)
+	return err
+}
+
+func (h *Host) serve() {
+	submitMethod.Handle(h.Endpoint, func(_ string, req *submitRequest, reply func(*submitReply, error)) {
+		s, err := h.findInbox(&req.To)
+		var records []batch.Record
+		if err == nil {
+			records, err = req.records()
+		}
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		s.submit(req.Step, records, func(answers []dedup.Answer, err error) { reply(packAnswers(answers), err) })
+	})
+	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
+		with(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
+	})
+	markMethod.Handle(h.Endpoint, func(_ string, req *markRequest, reply func(*batch.Edge, error)) {
+		with(h, &req.To, reply, func(s *Sequencer) { s.follow(req.After, reply) })
+	})
+	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
+		with(h, req, reply, func(s *Sequencer) {
+			if s.Err == nil && s.Stalled() > timeouts.Coping {
+				reply(nil, fmt.Errorf("nothing has committed for %v", s.Stalled()))
+			} else {
+				reply(&rpc.Nothing{}, s.Err)
+			}
+		})
+	})
+}
+
+// with calls f with the addressed sequencer, or replies that it is not here.
+func with[Resp any](h *Host, a *address, reply func(*Resp, error), f func(*Sequencer)) {
+	if s, err := h.find(a); err != nil {
+		reply(nil, err)
+	} else {
+		f(s)
+	}
+}
+
+func (req *submitRequest) records() ([]batch.Record, error) {
+	records, heads := make([]batch.Record, len(req.Blobs)), req.Heads
+	for i, entries := range req.Blobs {
+		size, rest, err := records[i].ParseHead(heads)
+		if err != nil || size != len(entries) {
+			return nil, batch.ErrMalformed
+		}
+		records[i].Entries, heads = entries, rest
+	}
+	// Entries that no reader could take apart must not be committed, since they would stay
+	// for good. This is a loop of its own so that its cache misses, one for each record, overlap.
+	for i, entries := range req.Blobs {
+		if leading, count, _ := batch.LeadingEntries(entries); len(leading) != len(entries) || count != records[i].Count {
+			return nil, batch.ErrMalformed
+		}
+	}
+	return records, nil
+}

@@ -1,0 +1,45 @@
+package sequencer
+
+import (
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// Each segment has a checkpoint of the writers' table as of its start, so that a node
+// with no table need not replay the segments before it, and those can be trimmed.
+//
+// A small table goes in the segment's first batch, if no appends are waiting. Otherwise it must not
+// delay them, so it follows in parts between them, one part in flight at a time. A segment
+// may therefore end before its checkpoint does, and the one before it then stays.
+const partBytes = 64 << 10
+
+// sendBegin sends the segment's first batch, which has its description.
+func (s *Sequencer) sendBegin(description []byte) {
+	s.ledger.encode(s.host.Loop, func(checkpoint []byte, _ virtuallog.Bookmark) {
+		s.unwritten, s.checkpointBytes = checkpoint, uint64(len(checkpoint))
+		s.sendPart()
+	})
+	if s.cutDelay() == 0 {
+		s.cut(description) // Appends that are waiting already share the begin's fsync.
+		return
+	}
+	whole := len(s.unwritten) <= partBytes && s.unwritten != nil
+	var body []byte
+	if whole {
+		body, s.unwritten = s.unwritten, nil
+	}
+	s.partOut = true
+	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), description, body, whole), nil)
+}
+
+// sendPart sends the next part of the checkpoint, if it is due.
+func (s *Sequencer) sendPart() {
+	if s.Started.IsZero() || s.partOut || s.unwritten == nil || s.Err != nil || s.drainingFor != 0 {
+		return
+	}
+	part, last := s.unwritten[:min(len(s.unwritten), partBytes)], len(s.unwritten) <= partBytes
+	if s.unwritten, s.partOut = s.unwritten[len(part):], true; last {
+		s.unwritten = nil
+	}
+	s.send(batch.Checkpoint(s.Segment.ID, s.next, s.host.peers.Time(), nil, part, last), nil)
+}

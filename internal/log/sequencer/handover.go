@@ -1,0 +1,195 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// This file is the sequencers' side of a handover: the old one closes, and the new
+// one begins and tells the other nodes. Package controller calls these in order.
+
+// progressTimeout is short, because whoever asks a successor can do without the answer.
+const progressTimeout = 250 * time.Millisecond
+
+var (
+	closeMethod    = rpc.Method[closeRequest, feed]{Name: "sequencer.close"}
+	announceMethod = rpc.Method[announcement, rpc.Nothing]{Name: "sequencer.announce"}
+	progressMethod = rpc.Method[address, Progress]{Name: "sequencer.progress"}
+)
+
+type closeRequest struct {
+	To address
+	// Heir is the successor, if the sequencer should let its batches in flight commit first.
+	Heir *chain.Successor
+	// After is where the caller's ledger is.
+	After virtuallog.Bookmark
+}
+
+// An announcement tells every node of a handover. Until it is committed, it only says where to send
+// appends. When the begin has committed, the handover is decided, and the announcement says so.
+type announcement struct {
+	Log       string
+	Handover  *chain.Handover
+	Committed bool
+}
+
+// Close has the sequencer of the open segment or of its successor stop for good, and returns its commit
+// point. Nothing beyond that was or will be published, so it is a valid end whatever became of the loglet.
+//
+// Given the ID of the successor, the sequencer first lets its batches in flight commit, so that none is written twice.
+func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir *chain.Successor) (batch.Edge, error) {
+	request := &closeRequest{To: address{log.Name(), s.ID}, Heir: heir}
+	if r := h.roles[log]; r != nil && r.following.Running() {
+		request.After = r.ledger.at
+	}
+	f, err := closeMethod.Call(t, h.Endpoint, s.Sequencer, request, timeouts.Ask)
+	if err != nil {
+		return batch.Edge{}, err
+	}
+	if s.ID == log.Chain.Open().ID {
+		log.Publish(s.ID, f.Mark)
+		if r := h.roles[log]; r != nil && r.following.Running() {
+			_ = r.ledger.take(f, t.Now()) // Failing that, the rest is read from the loglet.
+		}
+	}
+	return f.Mark, nil
+}
+
+// close stops the sequencer, and then calls done. With an heir it cuts no more batches, and stops when those in
+// flight have committed. An heir on this node takes over its queue, so the gateways need not send anything again.
+func (s *Sequencer) close(heir *chain.Successor, done func()) {
+	if s.deposed != nil {
+		done()
+		return
+	}
+	if s.onStop = append(s.onStop, done); heir == nil || s.Err != nil {
+		s.stop(ErrClosed)
+		return
+	}
+	if s.drainingFor = heir.ID; heir.Run != s.host.run {
+		s.host.Invite(s.log, heir)
+	}
+	s.host.After(timeouts.Drain, func() { s.stop(ErrClosed) })
+	s.closeIfDrained()
+}
+
+func (s *Sequencer) closeIfDrained() {
+	if s.drainingFor == 0 || len(s.flights) > 0 || s.Err != nil {
+		return
+	}
+	if heir := s.host.Successor(s.log); heir != nil && heir.Segment.ID == s.drainingFor && heir.Err == nil && len(heir.streams) == 0 {
+		heir.inbox, s.inbox = s.inbox, inbox{}
+		heir.inherited, s.heir = s.Segment.ID, heir
+	}
+	s.stop(ErrClosed)
+}
+
+// Begin has this node's successor take over from the open segment, which the caller has ended. It
+// returns when the successor has failed. Otherwise the log gets a new open segment, which ends the task.
+//
+// Since is when appends began to wait.
+func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover, since time.Time) error {
+	r, s := h.roles[log], h.Successor(log)
+	if s == nil || s.Segment.ID != handover.Next.ID || !s.Waiting() {
+		return errors.New("the successor has been closed or replaced")
+	}
+	if r.open != nil {
+		r.open.stop(ErrClosed) // It may not have noticed the seal, and has the ledger.
+	}
+	r.following.Cancel()
+	s.Segment, s.handover, s.since = &handover.Next.Segment, handover, since
+	s.mark, s.next = s.Segment.Beginning(), s.Segment.Beginning()
+	undecided := handover.End != log.Mark() || handover.Next.Start != handover.End.Position
+	r.ledger.undecided, r.beginning = undecided, true
+	defer func() {
+		r.beginning = false
+		if s.Started.IsZero() {
+			if s.stop(ErrClosed); undecided {
+				r.ledger = new(ledger)
+			}
+			h.arrange(log)
+		}
+	}()
+
+	if err := s.start(t, r, log.Preview(handover)); err != nil {
+		return err
+	}
+	r.ledger.undecided = undecided
+	h.announce(log, handover, false)
+	for s.Err == nil && s.Stalled() < timeouts.Stall {
+		r.changed.WaitFor(t, timeouts.Stall-s.Stalled())
+	}
+	return fmt.Errorf("the new segment's first batch did not commit: %w", errors.Join(s.Err, loop.ErrTimeout))
+}
+
+// decided is called when the begin has committed, before anything is answered.
+func (s *Sequencer) decided() {
+	handover := *s.handover
+	handover.Next.Origin.Pause = s.Started.Sub(s.since)
+	s.handover, s.Segment, s.ledger.undecided = &handover, &handover.Next.Segment, false
+	s.host.announce(s.log, s.handover, true)
+}
+
+// Invite sends appends to the open segment's successor while that segment is still being
+// ended. They wait there, and share the begin's fsync.
+func (h *Host) Invite(log *virtuallog.Log, next *chain.Successor) {
+	h.announce(log, &chain.Handover{From: log.Chain.Open().ID, Next: *next}, false)
+}
+
+func (h *Host) announce(log *virtuallog.Log, handover *chain.Handover, committed bool) {
+	a := &announcement{log.Name(), handover, committed}
+	for _, n := range h.logs.Store.Nodes() {
+		if n.Name != h.Name {
+			announceMethod.Go(h.Endpoint, n.Name, a, timeouts.Ask, func(*rpc.Nothing, error) {}) // One that misses it asks.
+		}
+	}
+	log.Hear(handover, committed)
+}
+
+// Progress is how far a successor has got with taking over.
+type Progress struct {
+	// Decided is set once its begin has committed.
+	Decided *chain.Handover
+	// Working is set while its node is in the middle of a handover.
+	Working bool
+}
+
+// Ask asks the run of a log's successor how far it has got. If it has taken over, this node learns that.
+func Ask(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Successor) (*Progress, error) {
+	progress, err := progressMethod.Call(t, e, s.Sequencer, &address{log.Name(), s.ID}, progressTimeout)
+	if err == nil && progress.Decided != nil {
+		log.Hear(progress.Decided, true)
+	}
+	return progress, err
+}
+
+func (h *Host) serveHandovers() {
+	closeMethod.Handle(h.Endpoint, func(_ string, req *closeRequest, reply func(*feed, error)) {
+		with(h, &req.To, reply, func(s *Sequencer) {
+			s.close(req.Heir, func() { reply(s.feedAfter(req.After), nil) })
+		})
+	})
+	announceMethod.Handle(h.Endpoint, func(_ string, a *announcement, reply func(*rpc.Nothing, error)) {
+		if log := h.logs.Get(a.Log); log != nil && a.Handover != nil {
+			log.Hear(a.Handover, a.Committed)
+		}
+		reply(&rpc.Nothing{}, nil)
+	})
+	progressMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Progress, error)) {
+		with(h, req, reply, func(s *Sequencer) {
+			if s.Started.IsZero() {
+				reply(&Progress{Working: s.Err == nil && h.roles[s.log].takeovers > 0}, nil)
+			} else {
+				reply(&Progress{Decided: s.handover}, nil)
+			}
+		})
+	})
+}

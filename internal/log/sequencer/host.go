@@ -1,0 +1,201 @@
+package sequencer
+
+import (
+	"errors"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/flow/window"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A Host runs the sequencers and standbys that the chains give to one node.
+//
+// It obeys only the chain. Winning a compare-and-swap starts nothing: a node may
+// win one without ever hearing so, or with an earlier proposal than it thinks.
+type Host struct {
+	*rpc.Endpoint
+
+	run      uint64
+	logs     *virtuallog.Logs
+	peers    *peers.Table
+	limits   dedup.Limits
+	roles    map[*virtuallog.Log]*role
+	onChange func(*virtuallog.Log)
+}
+
+// A role is this node's part in one log.
+type role struct {
+	segment uint64 // the ID of the open segment that it was last arranged for
+	// open and successor are the sequencers of those segments, where the chain names this run.
+	open, successor *Sequencer
+	changed         loop.Signal
+
+	// The ledger belongs to a sequencer that has begun, and otherwise to the task that is following one.
+	// A takeover keeps it until [Host.Begin] returns, even if its successor is closed or replaced, since it may still be replaying into it.
+	ledger    *ledger
+	beginning bool
+	following *loop.Task
+	warmed    loop.Signal
+	takeovers int // handovers to this node that are under way
+}
+
+// NewHost starts to serve. New logs get the given limits.
+func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, peers *peers.Table, limits dedup.Limits) *Host {
+	h := &Host{Endpoint: e, run: run, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
+	logs.OnChange(h.arrange)
+	h.serve()
+	h.serveStandbys()
+	h.serveHandovers()
+	return h
+}
+
+// OnChange calls f when a log's sequencer starts, stops, or fills its segment or finishes its checkpoint.
+func (h *Host) OnChange(f func(*virtuallog.Log)) { h.onChange = f }
+
+func (h *Host) notify(log *virtuallog.Log) {
+	if r := h.roles[log]; r != nil {
+		r.changed.Broadcast()
+	}
+	h.Soon(func() { h.onChange(log) })
+}
+
+// Sequencer returns the sequencer of a log's open segment, if that is this process.
+func (h *Host) Sequencer(log *virtuallog.Log) *Sequencer {
+	if r := h.roles[log]; r != nil {
+		return r.open
+	}
+	return nil
+}
+
+// Successor returns the sequencer of a log's successor, if that is this process.
+func (h *Host) Successor(log *virtuallog.Log) *Sequencer {
+	if r := h.roles[log]; r != nil {
+		return r.successor
+	}
+	return nil
+}
+
+// Load is how many logs this node sequences.
+func (h *Host) Load() (n int) {
+	for _, r := range h.roles {
+		if r.open != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func (h *Host) role(log *virtuallog.Log) *role {
+	if h.roles[log] == nil {
+		h.roles[log] = &role{ledger: new(ledger)}
+	}
+	return h.roles[log]
+}
+
+func (h *Host) names(s *chain.Segment) bool { return s.Sequencer == h.Name && s.Run == h.run }
+
+// arrange gives the node the part that the chain names. A chain never goes back to a
+// segment or a successor that it has left, so each gets at most one Sequencer.
+func (h *Host) arrange(log *virtuallog.Log) {
+	r, c := h.role(log), log.Chain
+	open := c.Open()
+	if r.segment != open.ID || log.Deleted {
+		r.segment = open.ID
+		r.following.Cancel()
+		r.open.retire()
+		switch r.open = nil; {
+		case log.Deleted:
+		case r.successor != nil && r.successor.Segment.ID == open.ID:
+			r.open, r.successor = r.successor, nil
+		case h.names(open) && open.Attempt == 0: // A log's first segment was never a successor.
+			first := h.newSequencer(log, open)
+			r.open = first
+			r.following = h.Go(func(t *loop.Task) { _ = first.start(t, r, log) })
+		}
+		// A node that was cut off may have followed a successor that an operator has given up since, and
+		// the segment that replaced it has the same number. So no follower takes its table across a gap.
+		if r.open == nil && r.ledger.table != nil && r.ledger.table.Tail < c.LostTo {
+			r.ledger = new(ledger)
+		}
+	}
+	if r.successor != nil && (r.successor.Segment.ID != c.SuccessorID() || log.Deleted) {
+		r.successor.retire()
+		r.successor = nil
+	}
+	if r.successor == nil && !log.Deleted && c.Successor != nil && h.names(&c.Successor.Segment) {
+		r.successor = h.newSequencer(log, &c.Successor.Segment)
+	}
+
+	switch wanted := open.Standby == h.Name || r.takeovers > 0; {
+	case r.open != nil:
+		if open.Forfeit != nil {
+			r.open.stop(ErrClosed) // The next seal that failed, however much later, would give up all that it commits.
+		}
+	case log.Deleted || !wanted && r.successor == nil:
+		r.following.Cancel()
+		delete(h.roles, log)
+	case !wanted || r.beginning:
+		r.following.Cancel()
+	case !r.following.Running():
+		r.following = h.Go(func(t *loop.Task) { h.follow(t, log, r) })
+	}
+}
+
+func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
+	return &Sequencer{
+		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]Step{}},
+		mark: s.Beginning(), next: s.Beginning(), window: window.Window{Spacing: batchSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
+	}
+}
+
+// retire stops a sequencer, if there is one, whose segment the chain no longer offers to appends.
+func (s *Sequencer) retire() {
+	if s != nil {
+		s.stop(errSucceeded)
+	}
+}
+
+var (
+	errNotHere    = errors.New("this process does not sequence that segment")
+	errNoTakeover = errors.New("the successor is not taking over")
+)
+
+// idleSuccessor reports whether the role has a successor that no takeover is about to begin. Such a one
+// holds no appends, even invited ones. They would land when it next took over, perhaps hours after
+// the open segment had answered them, and when the log had forgotten their tokens.
+func (r *role) idleSuccessor() bool {
+	return r.takeovers == 0 && r.successor != nil && r.successor.Waiting()
+}
+
+func (h *Host) find(a *address) (*Sequencer, error) {
+	if r := h.roles[h.logs.Get(a.Log)]; r != nil {
+		for _, s := range []*Sequencer{r.open, r.successor} {
+			if s != nil && s.Segment.ID == a.Segment {
+				return s, nil
+			}
+		}
+	}
+	return nil, errNotHere
+}
+
+// findInbox is find for a submission, which goes to whichever sequencer has taken over the addressed one's queue.
+func (h *Host) findInbox(a *address) (*Sequencer, error) {
+	if s := h.Sequencer(h.logs.Get(a.Log)); s != nil && s.inherited == a.Segment {
+		a = &address{a.Log, s.Segment.ID}
+	}
+	s, err := h.find(a)
+	if err != nil {
+		return nil, err
+	}
+	if s.heir != nil {
+		s = s.heir
+	}
+	if r := h.roles[s.log]; s == r.successor && r.idleSuccessor() {
+		return nil, errNoTakeover
+	}
+	return s, nil
+}

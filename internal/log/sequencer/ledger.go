@@ -1,0 +1,210 @@
+package sequencer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// A ledger keeps the heads of its latest batches for this long, up to this
+	// size. A node that is further behind fetches the whole table instead.
+	recentFor   = time.Second
+	recentBytes = 4 << 20
+	// A table of up to smallTable bytes is encoded on the loop, and fits in a segment's first batch.
+	smallTable = 32 << 10
+)
+
+// A ledger is the writers' table as of a place in the log. It is cold, with no
+// table, until it has read a checkpoint or fetched a table from a sequencer.
+type ledger struct {
+	table *dedup.Table
+	at    virtuallog.Bookmark
+	// draft is set while a sequencer lays its uncommitted decisions over the table.
+	draft *dedup.Draft
+	// undecided is set while the ledger includes batches that a seal has found, and
+	// that belong to the log only if this node's successor commits its begin.
+	undecided bool
+
+	// recent has every batch of records from recentFrom to at, for the nodes that follow this one.
+	recent      []update
+	recentFrom  virtuallog.Bookmark
+	recentBytes int
+
+	// While another thread encodes the table, it stays as it was at frozenAt, and the batches wait in backlog.
+	encoders int
+	frozenAt virtuallog.Bookmark
+	backlog  []batch.Heads
+	thawed   loop.Signal
+}
+
+// An update is one batch of records, and the place after it.
+type update struct {
+	heads batch.Heads
+	end   virtuallog.Bookmark
+	time  time.Time
+}
+
+func newLedger(table *dedup.Table, at virtuallog.Bookmark) *ledger {
+	return &ledger{table: table, at: at, recentFrom: at}
+}
+
+// advance moves the ledger past the next batch.
+func (l *ledger) advance(u update) {
+	if l.at = u.end; len(u.heads) == 0 {
+		return
+	}
+	if l.backlog = append(l.backlog, u.heads); l.encoders == 0 {
+		l.applyOldest()
+	}
+	l.recent, l.recentBytes = append(l.recent, u), l.recentBytes+len(u.heads)
+	for oldest := l.recent[0]; len(l.recent) > 1 && (l.recentBytes > recentBytes || u.time.Sub(oldest.time) > recentFor); oldest = l.recent[0] {
+		l.recent[0] = update{}
+		l.recent, l.recentFrom, l.recentBytes = l.recent[1:], oldest.end, l.recentBytes-len(oldest.heads)
+	}
+}
+
+func (l *ledger) applyOldest() {
+	if l.draft != nil {
+		l.draft.Commit(l.backlog[0])
+	} else {
+		l.table.Apply(l.backlog[0])
+	}
+	l.backlog = slices.Delete(l.backlog, 0, 1)
+}
+
+// applyBacklog brings a table that is not being encoded up to date.
+func (l *ledger) applyBacklog() {
+	for len(l.backlog) > 0 {
+		l.applyOldest()
+	}
+}
+
+// thaw is applyBacklog one batch at a time, between the loop's other work. Thousands of appends
+// commit while a large table is encoded, and to apply them all at once would stop those behind for milliseconds.
+func (l *ledger) thaw(on *loop.Loop) {
+	if l.encoders == 0 && len(l.backlog) > 0 {
+		l.applyOldest()
+		on.Soon(func() { l.thaw(on) })
+	}
+}
+
+// since returns the batches after a place, if the ledger still has them all.
+func (l *ledger) since(place virtuallog.Bookmark) (_ []update, ok bool) {
+	if l.table == nil || l.undecided || place.Compare(l.recentFrom) < 0 || place.Compare(l.at) > 0 {
+		return nil, false
+	}
+	i, found := slices.BinarySearchFunc(l.recent, place, func(u update, b virtuallog.Bookmark) int { return u.end.Compare(b) })
+	if found {
+		i++
+	}
+	return l.recent[i:], true
+}
+
+// encode calls done, now or later, with a checkpoint of the table and the place that it is of.
+//
+// Encoding 60,000 writers takes milliseconds, for which appends must not wait. So another
+// thread does it, while the table is only read: a sequencer's draft goes on deciding, and
+// keeps the decisions that have committed meanwhile as if they had not.
+func (l *ledger) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallog.Bookmark)) {
+	if l.encoders == 0 {
+		l.applyBacklog()
+		if l.frozenAt = l.at; l.table.CheckpointSize() <= smallTable {
+			done(l.table.Checkpoint(), l.at)
+			return
+		}
+	}
+	var checkpoint []byte
+	table, at := l.table, l.frozenAt
+	l.encoders++
+	on.Offload(func(context.Context) { checkpoint = table.Checkpoint() }, func() {
+		if l.encoders--; l.encoders == 0 {
+			l.thaw(on)
+			l.thawed.Broadcast()
+		}
+		done(checkpoint, at)
+	})
+}
+
+// catchUp returns a ledger at the end of the last sealed segment: l itself, unless that is cold or of no use.
+func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits dedup.Limits) (*ledger, error) {
+	for l.encoders > 0 {
+		l.thawed.Wait(t)
+	}
+	l.applyBacklog()
+	l.draft = nil
+	c := log.Chain
+	open, end := c.Open(), virtuallog.Bookmark{Segment: c.Open().Number}
+	if last := c.Segment(open.Number - 1); last != nil {
+		end = virtuallog.Bookmark{Segment: last.Number, Offset: last.End.Offset}
+	}
+	base, ok := c.LastCheckpoint()
+	switch usable := l.table != nil && l.at.Compare(end) <= 0 && l.at.Segment >= max(base, c.First); {
+	case usable:
+	case ok:
+		table, err := readCheckpoint(t, log, base)
+		if err != nil {
+			return nil, err
+		}
+		l = newLedger(table, virtuallog.Bookmark{Segment: base})
+	default:
+		l = newLedger(dedup.NewTable(limits), virtuallog.Bookmark{Segment: c.First})
+	}
+
+	for page, err := range log.ReadUrgently(t, l.at, open.Number) {
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range page.Batches {
+			l.reach(log, b.Start().Position)
+			l.advance(update{b.Heads(), virtuallog.Bookmark{Segment: page.Next.Segment, Offset: b.End().Offset}, t.Now()})
+		}
+	}
+	l.at = end
+	l.reach(log, open.Start)
+	return l, nil
+}
+
+// reach checks that the table ends at a position, and takes it there across a gap that an operator has accepted.
+func (l *ledger) reach(log *virtuallog.Log, p batch.Position) {
+	if l.table.Tail < p && p <= log.Chain.LostTo {
+		l.table.Skip(p)
+		l.recent, l.recentBytes, l.recentFrom = nil, 0, virtuallog.Bookmark{Segment: l.at.Segment + 1}
+	}
+	if l.table.Tail != p {
+		panic(fmt.Sprintf("sequencer: the writers' table of log %q ends at %d, and the log goes on at %d", log.Name(), l.table.Tail, p))
+	}
+}
+
+// readCheckpoint returns the table as of the start of a sealed segment, among whose first batches its parts are.
+func readCheckpoint(t *loop.Task, log *virtuallog.Log, segment uint64) (*dedup.Table, error) {
+	var checkpoint []byte
+	for page, err := range log.ReadUrgently(t, virtuallog.Bookmark{Segment: segment}, segment+1) {
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range page.Batches {
+			if b.Kind() != batch.Records {
+				checkpoint = append(checkpoint, b.Body()...)
+			}
+			if b.Kind() == batch.CheckpointEnd {
+				return decode(t, checkpoint)
+			}
+		}
+	}
+	return nil, fmt.Errorf("segment %d of log %q has no whole checkpoint", segment, log.Name())
+}
+
+// decode is [writers.Restore], away from the loop if the table is large.
+func decode(t *loop.Task, checkpoint []byte) (*dedup.Table, error) {
+	if len(checkpoint) <= smallTable {
+		return dedup.Restore(checkpoint)
+	}
+	return loop.Block(t, time.Minute, func(context.Context) (*dedup.Table, error) { return dedup.Restore(checkpoint) })
+}

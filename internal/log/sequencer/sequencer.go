@@ -1,0 +1,373 @@
+// Package sequencer is the one process that appends to a segment. It turns what
+// gateways submit into batches, and says what is committed.
+//
+// Committed means published here: every answer, mark and tail check follows
+// [Sequencer.mark], and none leaves a sequencer that has been deposed.
+package sequencer
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/rounds"
+	"github.com/switchyard-log/switchyard/internal/flow/window"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Group commit: appends that arrive within batchSpacing of the last batch collect in the next, so
+// batches grow with the load. The window bounds those in flight, and so what a seal must repair.
+const (
+	batchSpacing    = 300 * time.Microsecond
+	windowBytes     = 12 << 20
+	fastWindowBytes = 32 << 20
+	// backlogBytes is what a handover leaves behind at peak when an fsync takes 10 ms.
+	backlogBytes = 4 << 20
+)
+
+// ErrClosed means that the sequencer was asked to stop at its mark. See [Host.Close].
+var ErrClosed = errors.New("the sequencer has closed the segment")
+
+var (
+	errSucceeded = errors.New("the chain has moved on")
+	errDisorder  = errors.New("a submission was lost or superseded")
+)
+
+// A Sequencer appends to one segment. That of a successor waits until its node takes over
+// and has the writers' table as of the boundary. Once stopped it never starts again.
+type Sequencer struct {
+	Segment *chain.Segment
+
+	host     *Host
+	log      *virtuallog.Log
+	protocol loglet.Loglet
+	appender loglet.Appender // nil until it starts
+	ledger   *ledger
+	draft    *dedup.Draft
+
+	// handover is the one that the segment's begin makes, and since is when appends began to wait for it.
+	handover *chain.Handover
+	since    time.Time
+	// A sequencer that is drainingFor a successor, the one with that ID, cuts no more batches. If that
+	// successor is on this node it becomes the heir, and has inherited the inbox of the segment with that ID.
+	drainingFor, inherited uint64
+	heir                   *Sequencer
+	onStop                 []func()
+
+	inbox
+	nextCut  loop.Alarm
+	lastTick time.Time
+	// longestCommit is the longest that a batch has been in flight since the last tick.
+	longestCommit time.Duration
+	records       []batch.Record // scratch
+
+	// The batches from mark to next are out with the loglet.
+	mark, next batch.Edge
+	flights    []flight
+	window     window.Window
+	// progress is when something last committed, or work last arrived while idle.
+	progress time.Time
+	// Replayed is when it had the table, and Started when its first batch committed.
+	Replayed, Started time.Time
+	// TableFull is when it last refused an append for lack of room in the deduplication table.
+	TableFull time.Time
+	// state is the fence and the age as of the mark.
+	state dedup.State
+
+	// unwritten is the rest of the checkpoint, once that has been encoded. See checkpoint.go.
+	unwritten       []byte
+	partOut         bool
+	checkpointBytes uint64
+
+	followers    []*follower
+	checks       []func(*Tail, error) // waiting for the next round
+	rounds       rounds.Pacer
+	roundDelayed bool // the next round has a timer
+
+	// Err says why the sequencer stopped, and Stopped when.
+	Err     error
+	Stopped time.Time
+	// deposed is Err, unless all that happened is that an append failed, as on full disks. The
+	// mark then stays the tail until someone seals or closes the segment, so readers are still served.
+	deposed error
+}
+
+// A Step numbers a submission. Those of one stream are decided in order or not at
+// all, so that each writer's appends keep theirs. A sender's later stream replaces
+// its earlier one, and repeats whatever that left unanswered.
+type Step struct {
+	Sender, Stream, Index uint64
+}
+
+// An inbox is the submissions that are not yet in a batch.
+type inbox struct {
+	streams     map[uint64]Step // the next of each sender
+	queue       []*submission
+	queuedBytes int
+}
+
+// A flight is a batch that is out with the loglet.
+type flight struct {
+	// completes are the submissions whose last records it has, and state is the state after it.
+	completes []*submission
+	state     dedup.State
+}
+
+type submission struct {
+	sender  uint64
+	records []batch.Record // not yet decided
+	answers []dedup.Answer
+	reply   func([]dedup.Answer, error)
+}
+
+// Waiting reports whether this is a successor that could still begin.
+func (s *Sequencer) Waiting() bool { return s.handover == nil && s.Err == nil }
+
+// start brings the role's ledger to the segment's start, opens the loglet and sends the first
+// batch. The log is as it is with this segment open. If start fails, the sequencer has stopped.
+func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
+	protocol, err := s.host.logs.Protocols.Loglet(s.Segment.Placement.Protocol)
+	var l *ledger
+	if err == nil {
+		l, err = r.ledger.catchUp(t, log, s.host.limits)
+	}
+	if err = cmp.Or(err, s.Err); err != nil {
+		s.stop(err)
+		return err
+	}
+	r.ledger, l.draft = l, dedup.NewDraft(l.table)
+	s.ledger, s.draft, s.state = l, l.draft, l.table.State
+	s.draft.OnFull = func() { s.TableFull = s.host.Now() }
+	s.Replayed, s.lastTick = t.Now(), t.Now()
+	s.protocol, s.appender = protocol, protocol.Open(s.Segment.Placement)
+	if origin := s.Segment.Origin; !origin.Retry && origin.Kind != chain.ForSlow && origin.Kind != chain.ForFailure {
+		s.window.Open(backlogBytes) // Nothing suggests that the links are saturated.
+	}
+	s.sendBegin(log.Chain.Describe(s.Segment).Encode())
+	s.cutSoon()
+	return nil
+}
+
+func (s *Sequencer) submit(step Step, records []batch.Record, reply func([]dedup.Answer, error)) {
+	if s.Err != nil {
+		reply(nil, s.Err)
+		return
+	}
+	switch next := s.streams[step.Sender]; {
+	case step.Stream > next.Stream && step.Index == 0:
+		s.abandon(func(sub *submission) bool { return sub.sender == step.Sender }, errDisorder)
+	case step.Stream == next.Stream && step.Index < next.Index:
+		return // The network repeated it, and the original will be answered.
+	case step != next:
+		reply(nil, errDisorder)
+		return
+	}
+	step.Index++
+	s.streams[step.Sender] = step
+	s.queue = append(s.queue, &submission{step.Sender, records, make([]dedup.Answer, 0, len(records)), reply})
+	s.queuedBytes += size(records)
+	s.cutSoon()
+}
+
+func size(records []batch.Record) (n int) {
+	for i := range records {
+		n += records[i].MaxSize()
+	}
+	return n
+}
+
+// cutSoon has the next batch cut when the window allows, and after whatever else has already arrived.
+func (s *Sequencer) cutSoon() {
+	if delay := s.cutDelay(); delay != window.UntilAnswered {
+		s.nextCut.Set(s.host.Loop, delay, s.cutAll)
+	}
+}
+
+func (s *Sequencer) cutAll() {
+	for s.cutDelay() == 0 {
+		s.cut(nil)
+	}
+	s.cutSoon()
+}
+
+func (s *Sequencer) cutDelay() time.Duration {
+	// If the last attempt committed nothing, its batches may still be queued on a saturated
+	// link. Another window of them would make this one stall too, and so on for ever.
+	unproven := s.Started.IsZero() && s.Segment.Origin.Retry
+	if s.Err != nil || s.drainingFor != 0 || s.appender == nil || len(s.queue) == 0 || unproven {
+		return window.UntilAnswered
+	}
+	return s.window.Delay(s.host.Now(), s.queuedBytes)
+}
+
+// cut decides appends until the batch is full, and sends it. It is sent even if
+// it is empty: its commit is what proves the answers, such as "that is a
+// duplicate", to be those of a sequencer that has not been deposed.
+func (s *Sequencer) cut(description []byte) {
+	now := s.host.Now()
+	if elapsed := now.Sub(s.lastTick).Truncate(dedup.TickEvery); elapsed != 0 {
+		s.longestCommit = max(s.longestCommit, s.window.Age(now))
+		s.records = append(s.records, dedup.Tick(max(elapsed, 0), s.longestCommit, s.limits()))
+		s.lastTick, s.longestCommit = s.lastTick.Add(elapsed), 0
+	}
+	used, whole := len(description), 0
+	for _, sub := range s.queue {
+		s.draft.Prefetch(sub.records)
+		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= api.StepBytes); sub.records = sub.records[1:] {
+			record := sub.records[0]
+			s.queuedBytes -= record.MaxSize()
+			answer, fresh := s.draft.Decide(&record)
+			sub.answers = append(sub.answers, answer)
+			if fresh {
+				s.records = append(s.records, record)
+				used += record.MaxSize()
+			}
+		}
+		if len(sub.records) > 0 {
+			break
+		}
+		whole++
+	}
+	s.send(batch.EncodeFirst(s.Segment.ID, s.next, s.host.peers.Time(), description, s.records), slices.Clone(s.queue[:whole]))
+	clear(s.records)
+	s.records, s.queue = s.records[:0], slices.Delete(s.queue, 0, whole)
+}
+
+// limits are those that the writers' table should have, by the log's policy.
+func (s *Sequencer) limits() dedup.Limits {
+	limits, policy := s.ledger.table.Limits(), s.log.Chain.Policy
+	limits.Window = cmp.Or(policy.DedupWindow, s.host.limits.Window)
+	limits.Bytes = cmp.Or(int(policy.DedupBytes), s.host.limits.Bytes)
+	return limits
+}
+
+func (s *Sequencer) send(b batch.Batch, completes []*submission) {
+	if len(s.flights) == 0 {
+		s.progress = s.host.Now()
+	}
+	s.next, s.flights = b.End(), append(s.flights, flight{completes, s.draft.State()})
+	s.window.Sent(s.host.Now(), len(b))
+	heads := b.Heads() // now, while the batch is in the cache
+	s.appender.Append(b, func(err error) {
+		if errors.Is(err, loglet.ErrSealed) || err != nil && s.Started.IsZero() {
+			s.stop(err)
+		} else if err != nil {
+			s.stopAppends(err)
+		} else if s.Err == nil {
+			s.commit(b, heads)
+		}
+	})
+}
+
+func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
+	f := s.flights[0]
+	s.flights = slices.Delete(s.flights, 0, 1)
+	s.progress = s.host.Now()
+	s.longestCommit = max(s.longestCommit, s.window.Answered(s.progress))
+	s.mark, s.state = b.End(), f.state
+	s.ledger.advance(update{heads, virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}, s.progress})
+	if s.Started.IsZero() {
+		if s.Started = s.progress; s.handover != nil {
+			s.decided()
+		}
+		s.host.Soon(s.check)
+	}
+	for _, sub := range f.completes {
+		sub.reply(sub.answers, nil)
+	}
+	s.publish()
+	s.cutSoon()
+	if b.Kind() != batch.Records {
+		s.partOut = false
+	}
+	s.sendPart()
+	if b.Start().Offset == 0 || b.Kind() == batch.CheckpointEnd || s.Full() && !s.fills(b.Start()) {
+		s.host.notify(s.log)
+	}
+	s.closeIfDrained()
+}
+
+// stop is final. Whatever was out is unknown until the chain decides it.
+func (s *Sequencer) stop(err error) {
+	if s.deposed == nil {
+		s.deposed = err
+		s.stopAppends(err)
+		s.publish()
+		s.check()
+		for _, done := range s.onStop {
+			done()
+		}
+	}
+}
+
+func (s *Sequencer) stopAppends(err error) {
+	if s.Err != nil {
+		return
+	}
+	s.Err, s.Stopped = err, s.host.Now()
+	if s.appender != nil {
+		s.appender.Close()
+		s.ledger.draft = nil
+	}
+	for _, f := range slices.Backward(s.flights) {
+		s.queue = append(f.completes, s.queue...)
+	}
+	s.flights = nil
+	s.abandon(func(*submission) bool { return true }, err)
+	s.host.notify(s.log)
+}
+
+func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
+	s.queue = slices.DeleteFunc(s.queue, func(sub *submission) bool {
+		if !doomed(sub) {
+			return false
+		}
+		s.queuedBytes -= size(sub.records)
+		sub.reply(nil, err)
+		return true
+	})
+}
+
+// Mark is the edge below which everything is committed.
+func (s *Sequencer) Mark() batch.Edge { return s.mark }
+
+// Full reports whether the segment has reached its size, and has its checkpoint.
+func (s *Sequencer) Full() bool { return s.fills(s.mark) && s.mark.Checkpointed() }
+
+// A large checkpoint raises the limit, or a log with many writers and small
+// segments would write little else. A trickle of small batches reaches it sooner,
+// because each takes a whole block of a disk.
+func (s *Sequencer) fills(e batch.Edge) bool {
+	const block, minBlocks = 4 << 10, 16 << 10
+	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes)
+	if s.host.logs.Store.Crowds(s.log.Chain) {
+		limit = max(limit, chain.DefaultSegmentBytes)
+	}
+	return e.Bytes >= limit || uint64(e.Offset) >= max(limit/block, minBlocks)
+}
+
+// Stalled is how long the loglet has had batches and committed none.
+func (s *Sequencer) Stalled() time.Duration {
+	if len(s.flights) == 0 {
+		return 0
+	}
+	return s.host.Since(s.progress)
+}
+
+// Failing names the nodes that the loglet has given up on.
+func (s *Sequencer) Failing() []string {
+	if s.appender == nil {
+		return nil
+	}
+	return s.appender.Failing()
+}
+
+// Choked reports whether batches are queueing to leave this node.
+func (s *Sequencer) Choked() bool { return s.Err == nil && loglet.Choked(s.appender) }

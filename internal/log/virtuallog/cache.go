@@ -1,0 +1,189 @@
+package virtuallog
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// cacheBytes is nearly a second of a log at 150 MB/s. A reader or another node that
+	// falls behind by less than that, as when a link hiccups, catches up from memory.
+	cacheBytes = 128 << 20
+	// What is read for followers that are far behind has room of its own, or a fast replay would flush out the tail.
+	historyBytes = 32 << 20
+	// Beyond restingBytes, a batch is kept only for cacheTime.
+	restingBytes = 16 << 20
+	cacheTime    = 2 * time.Second
+	// cacheOverhead is what a batch costs the cache beyond its bytes.
+	cacheOverhead = 256
+	// recentBatches is how near the end of the log a read must be to be shared, unless it follows.
+	recentBatches = 64
+)
+
+// A cache lets all of a node's followers of a log share one read of each batch.
+type cache struct {
+	room          int // for the tail
+	loop          *loop.Loop
+	segments      map[uint64]*cachedSegment // by ID
+	tail, history queue
+}
+
+// A queue is the batches that share some room, oldest first.
+type queue struct {
+	entries  []cacheEntry
+	bytes    int
+	expiring *loop.Task
+}
+
+// A cachedSegment has at least one batch or one load.
+type cachedSegment struct {
+	batches map[loglet.Offset]batch.Batch
+	// top is beyond the highest batch that it has had.
+	top   loglet.Offset
+	loads []*load
+}
+
+type cacheEntry struct {
+	segment uint64
+	offset  loglet.Offset
+	added   time.Time
+}
+
+// A load is a read that is under way. No two of a segment overlap.
+type load struct {
+	from, to loglet.Offset
+	done     loop.Signal
+}
+
+// load returns the first batches of a range. If it must read them, and share is set, other
+// readers wait for that read and find them here. A critical read waits for no other.
+func (c *cache) load(t *loop.Task, segment uint64, r loglet.Range, share bool, read func(loglet.Range) ([]batch.Batch, error)) ([]batch.Batch, error) {
+	for {
+		if batches := c.get(segment, r); len(batches) > 0 {
+			return batches, nil
+		}
+		other := c.segments[segment].loading(r.From)
+		if other == nil && share {
+			break
+		} else if other == nil || r.Class == loglet.Critical {
+			return read(r)
+		}
+		other.done.Wait(t)
+	}
+
+	// Readers that lag are at different places, so their ranges overlap in part. Each batch is still read once.
+	s := c.segment(segment)
+	for at := r.From + 1; at < r.To; at++ {
+		if s.batches[at] != nil || s.loading(at) != nil {
+			r.To = at
+		}
+	}
+	own := &load{from: r.From, to: r.To}
+	s.loads = append(s.loads, own)
+	defer func() {
+		s.loads = slices.DeleteFunc(s.loads, func(other *load) bool { return other == own })
+		c.tidy(segment)
+		own.done.Broadcast()
+	}()
+	batches, err := read(r)
+	c.add(segment, batches, r.Class)
+	return batches, err
+}
+
+func (s *cachedSegment) loading(offset loglet.Offset) *load {
+	if s != nil {
+		for _, l := range s.loads {
+			if l.from <= offset && offset < l.to {
+				return l
+			}
+		}
+	}
+	return nil
+}
+
+// get returns the first batches of a range, as far as they are here.
+func (c *cache) get(segment uint64, r loglet.Range) (batches []batch.Batch) {
+	s := c.segments[segment]
+	for at := r.From; s != nil && at < r.To && s.batches[at] != nil && r.Limit > 0; at++ {
+		batches, r.Limit = append(batches, s.batches[at]), r.Limit-len(s.batches[at])
+	}
+	return batches
+}
+
+// find returns the offset of the batch that holds a position, if it is among the latest here and before end.
+func (c *cache) find(segment uint64, p batch.Position, end loglet.Offset) (loglet.Offset, bool) {
+	s := c.segments[segment]
+	if s == nil {
+		return 0, false
+	}
+	offset := loglet.Offset(sort.Search(int(s.top), func(i int) bool {
+		b := s.batches[loglet.Offset(i)]
+		return b != nil && b.End().Position > p
+	}))
+	b := s.batches[offset]
+	return offset, offset < end && b != nil && b.Start().Position <= p
+}
+
+func (c *cache) segment(id uint64) *cachedSegment {
+	if c.segments == nil {
+		c.segments = map[uint64]*cachedSegment{}
+	}
+	if c.segments[id] == nil {
+		c.segments[id] = &cachedSegment{batches: map[loglet.Offset]batch.Batch{}}
+	}
+	return c.segments[id]
+}
+
+func (c *cache) tidy(id uint64) {
+	if s := c.segments[id]; len(s.batches)+len(s.loads) == 0 {
+		delete(c.segments, id)
+	}
+}
+
+func (c *cache) add(segment uint64, batches []batch.Batch, class loglet.Class) {
+	q, room := &c.tail, c.room
+	if class == loglet.History {
+		q, room = &c.history, historyBytes
+	}
+	for _, b := range batches {
+		s, offset := c.segment(segment), b.Start().Offset
+		if s.batches[offset] == nil {
+			s.batches[offset], s.top = b, max(s.top, offset+1)
+			q.entries, q.bytes = append(q.entries, cacheEntry{segment, offset, c.loop.Now()}), q.bytes+len(b)+cacheOverhead
+		}
+	}
+	for q.bytes > room {
+		c.dropOldest(q)
+	}
+	if q.bytes > restingBytes && !q.expiring.Running() {
+		q.expiring = c.loop.Go(func(t *loop.Task) { c.expire(t, q) })
+	}
+}
+
+func (c *cache) expire(t *loop.Task, q *queue) {
+	for q.bytes > restingBytes {
+		t.Sleep(cacheTime / 4)
+		for q.bytes > restingBytes && t.Since(q.entries[0].added) > cacheTime {
+			c.dropOldest(q)
+		}
+	}
+}
+
+func (c *cache) dropOldest(q *queue) {
+	oldest := q.entries[0]
+	s := c.segments[oldest.segment]
+	q.entries, q.bytes = q.entries[1:], q.bytes-len(s.batches[oldest.offset])-cacheOverhead
+	delete(s.batches, oldest.offset)
+	c.tidy(oldest.segment)
+}
+
+// CacheBytes is how far a follower may be behind what this node has of a log, and still find its batches in memory.
+func (ls *Logs) CacheBytes() uint64 { return uint64(ls.cache.room) }
+
+// LimitCache sets that, so that a simulation can overflow the cache with little data.
+func (ls *Logs) LimitCache(bytes int) { ls.cache.room = bytes }

@@ -1,0 +1,56 @@
+package virtuallog
+
+import (
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Hear takes note of a handover. Appends go to the successor as soon as the open segment is being
+// ended, but readers and tail checks see nothing of the handover until its begin has committed.
+func (l *Log) Hear(h *chain.Handover, committed bool) {
+	switch {
+	case l.Deleted:
+	case committed:
+		if !l.logs.Store.Learn(l.Name(), h) {
+			l.doubtChain()
+		}
+	case l.Chain.Open().ID == h.From && h.Next.Attempt >= l.Chain.Attempts:
+		l.heir = &h.Next.Segment
+		l.logs.announce(l)
+	}
+}
+
+// Target is the segment that appends should be sent to: the open one, or a
+// successor that is taking over, and is not known to have failed or been replaced.
+func (l *Log) Target() *chain.Segment {
+	if l.heir != nil && l.heir.Attempt >= l.Chain.Attempts {
+		return l.heir
+	}
+	return l.Chain.Open()
+}
+
+// Failed notes that the sequencer of the segment with that ID has failed an append.
+func (l *Log) Failed(segment uint64) {
+	if l.heir != nil && l.heir.ID == segment {
+		l.heir = nil
+	}
+	l.Trouble()
+}
+
+// askSuccessor is for a node that has missed the news of a handover, which the store may not have either.
+func (l *Log) askSuccessor() {
+	if !l.asking.Running() {
+		l.asking = l.logs.Go(func(t *loop.Task) {
+			l.logs.source.AskSuccessor(t, l)
+			t.Sleep(timeouts.StaleChain)
+		})
+	}
+}
+
+// Preview returns the log as it will be if a handover is made. It is only
+// for the successor's own node to read up to the boundary, and never changes.
+func (l *Log) Preview(h *chain.Handover) *Log {
+	after := l.Chain.After(h)
+	return &Log{Chain: after, logs: l.logs, mark: after.Open().Beginning()}
+}

@@ -1,0 +1,206 @@
+package virtuallog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// A node that is fed asks the sequencer for the commit point only to notice when the feed has stopped, so it pauses between questions.
+	fedPollPause = 10 * time.Millisecond
+)
+
+// A Log is one log, as one node sees it.
+type Log struct {
+	// Chain is the newest that this node has heard of, and Changed says when it is replaced.
+	Chain   *chain.Chain
+	Changed loop.Signal
+	// Opened is when this node heard of the open segment.
+	Opened  time.Time
+	Deleted bool
+
+	logs *Logs
+	// mark is how much of the open segment is known to be committed.
+	mark     batch.Edge
+	advanced loop.Signal
+	poll     *loop.Task
+	// heir is a successor that is taking over, and whose begin is not known to have committed.
+	heir *chain.Segment
+	// asking is the question whether the successor has taken over.
+	asking *loop.Task
+
+	// The open segment's sequencer has been failing this node between these times.
+	troubleFrom, troubleTo time.Time
+
+	// The store has been asked about the log so many times, and last answered that one of them.
+	asked, answered uint64
+	refresh         *loop.Task
+	refreshed       loop.Signal
+}
+
+// Name is the log's name.
+func (l *Log) Name() string { return l.Chain.Name }
+
+// Update changes the log's chain. See [metastore.Store.Update].
+func (l *Log) Update(t *loop.Task, edit func(*chain.Chain) (*chain.Change, error)) error {
+	_, err := l.logs.Store.Update(t, l.Name(), l.Chain.ID, edit)
+	return err
+}
+
+// Refresh waits until the log is as the store had it at some time during the call.
+// However many wait, the node asks at most once in every timeouts.StaleChain.
+func (l *Log) Refresh(t *loop.Task) error {
+	return t.Within(storePatience, func(t *loop.Task) error {
+		for needed := l.asked + 1; l.answered < needed && !l.Deleted; l.refreshed.Wait(t) {
+			l.doubtChain()
+		}
+		return nil
+	})
+}
+
+// Gone is the error for a call on a log that is Deleted. While nodes are silent, one round of a
+// rebuild may give the name to another log and the next give it back, so that is not yet a deletion.
+func (l *Log) Gone() error {
+	if l.Chain.Held() && l.logs.Store.Chain(l.Name()) != nil {
+		return api.Errorf(api.Error_UNKNOWN, "the restore has found another log named %q", l.Name())
+	}
+	return metastore.NoSuchLog(l.Name())
+}
+
+// Mark is the last edge of the open segment that this node knows to be committed.
+func (l *Log) Mark() batch.Edge { return l.mark }
+
+// Publish takes note of a mark that the sequencer of the segment with that ID gave out.
+func (l *Log) Publish(segment uint64, mark batch.Edge) {
+	if segment == l.Chain.Open().ID && mark.Offset > l.mark.Offset {
+		l.mark = mark
+		l.Progress()
+		l.advanced.Broadcast()
+	}
+}
+
+// Deliver takes consecutive batches of the segment with that ID, which are checked and committed.
+func (l *Log) Deliver(segment uint64, batches []batch.Batch) {
+	l.logs.cache.add(segment, batches, loglet.Follow)
+	l.Publish(segment, batches[len(batches)-1].End())
+}
+
+// Cached returns the first batches of a committed range of the segment with that ID, as far as they are in memory.
+func (l *Log) Cached(segment uint64, r loglet.Range) []batch.Batch {
+	return l.logs.cache.get(segment, r)
+}
+
+// AwaitChange waits until the commit point or the chain may have changed. It asks nobody.
+func (l *Log) AwaitChange(t *loop.Task) { l.advanced.Wait(t) }
+
+// Progress notes that the sequencer has served this node.
+func (l *Log) Progress() { l.troubleFrom = time.Time{} }
+
+// Trouble notes that it has not.
+func (l *Log) Trouble() {
+	if l.Troubled() == 0 {
+		l.troubleFrom = l.logs.Now().Add(-time.Nanosecond)
+	}
+	l.troubleTo = l.logs.Now()
+	if l.Troubled() > timeouts.StaleChain {
+		l.doubtChain()
+		l.askSuccessor()
+	}
+}
+
+// Troubled is how long the sequencer has been failing this node, if it still is.
+func (l *Log) Troubled() time.Duration {
+	if l.troubleFrom.IsZero() || l.logs.Since(l.troubleTo) > timeouts.Read {
+		return 0
+	}
+	return l.troubleTo.Sub(l.troubleFrom)
+}
+
+// doubtChain rereads the chain in the background, in case the watch is behind.
+func (l *Log) doubtChain() {
+	if !l.refresh.Running() {
+		l.refresh = l.logs.Go(func(t *loop.Task) {
+			l.asked++
+			if _, err := l.logs.Store.Refresh(t, l.Name()); err == nil { // If the trouble lasts, so does the doubt.
+				l.answered = l.asked
+				l.refreshed.Broadcast()
+			}
+			t.Sleep(timeouts.StaleChain)
+			t.Soon(l.refreshed.Broadcast)
+		})
+	}
+}
+
+// awaitMore waits until more is committed or the chain changes. However many
+// readers wait, the node has one question out to the sequencer.
+func (l *Log) awaitMore(t *loop.Task) error {
+	if l.Deleted {
+		return l.Gone()
+	}
+	l.Poll()
+	l.advanced.Wait(t)
+	if l.Troubled() > timeouts.Read {
+		return api.Errorf(api.Error_UNKNOWN, "this node cannot follow the sequencer of log %q", l.Name())
+	}
+	return nil
+}
+
+// Poll asks the sequencer for a later commit point, unless this node is doing so already.
+func (l *Log) Poll() {
+	if !l.poll.Running() {
+		l.poll = l.logs.Go(l.pollMark)
+	}
+}
+
+func (l *Log) pollMark(t *loop.Task) {
+	defer l.advanced.Broadcast()
+	open := l.Chain.Open().ID
+	mark, err := l.logs.source.Mark(t, l, l.mark.Offset)
+	if err != nil {
+		l.Trouble()
+		t.Sleep(min(time.Millisecond+l.Troubled()/2, 200*time.Millisecond))
+		return
+	}
+	l.Progress()
+	l.Publish(open, mark)
+	if l.logs.Feeder != nil {
+		t.Sleep(fedPollPause)
+	}
+}
+
+// Seal seals a segment's loglet and returns an end for it. It is only a
+// proposal: another sealer may find another, and the chain decides between them.
+//
+// An end below a mark that this node has seen is refused, whatever the loglet says:
+// a disk has lost something unnoticed, and a replica that was not heard may still have it.
+func (l *Log) Seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
+	end, err := l.seal(t, s)
+	if err == nil && s.ID == l.Chain.Open().ID && end.Offset < l.mark.Offset {
+		return batch.Edge{}, fmt.Errorf("the seal found %d batches, but %d were committed: a replica has lost some", end.Offset, l.mark.Offset)
+	}
+	return end, err
+}
+
+func (l *Log) seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
+	protocol, err := l.logs.Protocols.Loglet(s.Placement.Protocol)
+	if err != nil {
+		return batch.Edge{}, err
+	}
+	tail, err := protocol.Seal(t, s.Placement)
+	if err != nil || tail == 0 {
+		return s.Beginning(), err
+	}
+	last, err := l.logs.ReadSegment(t, s, loglet.Range{From: tail - 1, To: tail, Limit: 1})
+	if err != nil {
+		return batch.Edge{}, fmt.Errorf("reading the last batch: %w", err)
+	}
+	return last[0].End(), nil
+}

@@ -1,0 +1,157 @@
+// Package virtuallog makes one log out of a chain of loglets: it reads across
+// segments, and finds where a segment ends.
+//
+// It shows only what is committed: a sealed segment up to its end in the chain,
+// and the open one up to a mark that its sequencer has published. Whatever else
+// a loglet holds has no address.
+package virtuallog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Protocols are the loglets that a node knows, by name. One that is only a
+// [loglet.Store] holds sealed segments.
+type Protocols map[string]loglet.Store
+
+// Store returns the protocol with a name.
+func (p Protocols) Store(name string) (loglet.Store, error) {
+	if store, ok := p[name]; ok {
+		return store, nil
+	}
+	return nil, api.Errorf(api.Error_NO_SUCH_PROTOCOL, "there is no protocol %q; there are %s",
+		name, strings.Join(slices.Sorted(maps.Keys(p)), ", "))
+}
+
+// Loglet returns the protocol with a name, if it takes appends.
+func (p Protocols) Loglet(name string) (loglet.Loglet, error) {
+	store, err := p.Store(name)
+	if l, ok := store.(loglet.Loglet); ok || err != nil {
+		return l, err
+	}
+	return nil, api.Errorf(api.Error_INVALID, "protocol %q holds only sealed segments", name)
+}
+
+// A Source asks a log's sequencers what the chain does not say.
+type Source interface {
+	// Mark asks the open segment's sequencer for a mark beyond an offset. It may return one that is not, after a while.
+	Mark(t *loop.Task, log *Log, after loglet.Offset) (batch.Edge, error)
+	// AskSuccessor finds out whether the successor has taken over, and calls [Log.Hear] if it has.
+	AskSuccessor(t *loop.Task, log *Log)
+}
+
+// A Feeder brings the batches at the end of a log to this node, more cheaply than reading each from the loglet.
+// It tells of those that come unasked by [Log.Deliver], and of a commit point by [Log.Publish].
+type Feeder interface {
+	// Read is [Logs.ReadSegment] for a follower.
+	Read(t *loop.Task, log *Log, s *chain.Segment, r loglet.Range) ([]batch.Batch, error)
+}
+
+// Logs is every log, as one node sees it.
+type Logs struct {
+	*loop.Loop
+	Store     *metastore.Store
+	Protocols Protocols
+	// Feeder, if set, is where followers get what is not in the cache.
+	Feeder Feeder
+
+	source   Source
+	logs     map[string]*Log
+	cache    cache
+	pools    [poolKinds]pool
+	onChange []func(*Log)
+}
+
+// New follows the chains of store.
+func New(l *loop.Loop, store *metastore.Store, protocols Protocols, source Source) *Logs {
+	logs := &Logs{Loop: l, Store: store, Protocols: protocols, source: source, logs: map[string]*Log{}}
+	logs.cache.loop, logs.cache.room = l, cacheBytes
+	for kind, size := range poolBytes {
+		logs.pools[kind].loop, logs.pools[kind].quota.Size = l, size
+	}
+	store.OnChain(logs.changed)
+	return logs
+}
+
+// OnChange calls f whenever a log appears, gets a new chain, or is deleted.
+func (ls *Logs) OnChange(f func(*Log)) { ls.onChange = append(ls.onChange, f) }
+
+// Get returns a log that this node has heard of, or nil.
+func (ls *Logs) Get(name string) *Log { return ls.logs[name] }
+
+// Find returns a log, asking the store before it says that there is none.
+func (ls *Logs) Find(t *loop.Task, name string) (*Log, error) {
+	if log := ls.logs[name]; log != nil && ls.Store.Surveyed() == nil {
+		return log, nil
+	}
+	return ls.Latest(t, name)
+}
+
+// Latest returns a log whose chain is as the store had it during the call.
+func (ls *Logs) Latest(t *loop.Task, name string) (*Log, error) {
+	log, err := loop.Within(t, storePatience, func(t *loop.Task) (*Log, error) {
+		ls.Store.AwaitSurveyed(t)
+		err := metastore.Persist(t, func() error { _, err := ls.Store.Refresh(t, name); return err })
+		return ls.logs[name], err
+	})
+	switch {
+	case err == loop.ErrTimeout:
+		return nil, cmp.Or(ls.Store.Surveyed(), metastore.ErrUnreachable)
+	case err == nil && log == nil:
+		return nil, ls.Store.Absent(name)
+	}
+	return log, err
+}
+
+// storePatience outlasts an election in the metadata store.
+const storePatience = 2 * time.Second
+
+func (ls *Logs) changed(name string) {
+	c, log := ls.Store.Chain(name), ls.logs[name]
+	if log != nil && (c == nil || c.ID != log.Chain.ID) {
+		delete(ls.logs, name)
+		log.Deleted = true
+		log.poll.Cancel()
+		ls.announce(log)
+		log = nil
+	}
+	if c == nil {
+		return
+	}
+	if log == nil {
+		log = &Log{logs: ls}
+		ls.logs[name] = log
+	}
+	if log.Chain == nil || log.Chain.Open().ID != c.Open().ID {
+		log.poll.Cancel()
+		log.mark, log.Opened = c.Open().Beginning(), ls.Now()
+		log.Progress()
+	}
+	if log.heir != nil && log.heir.Number <= c.Open().Number {
+		log.heir = nil
+	}
+	log.Chain = c
+	if open := c.Open(); open.Restored != nil {
+		log.Publish(open.ID, *open.Restored)
+	}
+	ls.announce(log)
+}
+
+func (ls *Logs) announce(log *Log) {
+	log.Changed.Broadcast()
+	log.advanced.Broadcast()
+	for _, f := range ls.onChange {
+		f(log)
+	}
+}

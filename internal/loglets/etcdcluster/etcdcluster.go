@@ -1,0 +1,282 @@
+// Package etcdcluster runs the cluster behind the etcd protocol inside the nodes,
+// for as long as some segment needs it.
+//
+// It is a second etcd cluster, apart from the metadata store's, so that a flood of
+// entries cannot delay a failover. Package members guards its disks and replaces its
+// members, as it does that store's. What is left for this package is when the cluster
+// exists. One record in the metadata store says so (lifetime.go), and every node
+// follows that record (this file). Until the protocol is first used there is no record,
+// and a node has no member, no connection and no timer for it.
+package etcdcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// founders is how many members a cluster starts with, and the least that is full strength.
+	founders = 3
+	// retryEvery is the pace at which a step that failed is tried again.
+	retryEvery = 250 * time.Millisecond
+	// diskTimeout bounds work on the node's own disk.
+	diskTimeout = time.Minute
+)
+
+// State is what a node must remember of the cluster across restarts. With it the
+// cluster starts, and serves, while the metadata store is down.
+type State struct {
+	Cluster metastore.EtcdCluster `json:"cluster,omitzero"`
+	Members members.State         `json:"members,omitzero"`
+}
+
+// Config is what a [Part] is made from.
+type Config struct {
+	// Members is for this node's [members.Host]. The part fills in what differs between
+	// foundings, each of which gets a directory of its own under the member's.
+	Members members.Config
+	// Disk is the identity of this node's data directory.
+	Disk uint64
+	Dial etcd.Dialer
+
+	State State
+	// Save makes an edit of the state durable. It blocks.
+	Save func(edit func(*State)) error
+}
+
+// A Part is one node's part in the cluster. It must be used on the loop.
+type Part struct {
+	config Config
+	loop   *loop.Loop
+	store  *metastore.Store
+
+	// followed is the record that the data directory remembers.
+	followed metastore.EtcdCluster
+	// running is nil unless that cluster exists. Close reads it away from the loop.
+	running atomic.Pointer[generation]
+	// failure says why this node has not caught up with the store's record.
+	failure error
+
+	// wanted is set when a placement was refused because there is no cluster.
+	wanted bool
+	// obstacle says why the last attempt to found one did not.
+	obstacle error
+	changed  loop.Signal
+}
+
+// A generation is what a node runs for one founding.
+type generation struct {
+	host   *members.Host
+	client *etcd.Client
+}
+
+// New returns a part that does nothing until it is started.
+func New(l *loop.Loop) *Part { return &Part{loop: l} }
+
+// Start resumes the cluster that the node remembers, and follows the store from there.
+func (p *Part) Start(config Config) error {
+	p.config, p.store = config, config.Members.Store
+	if err := p.run(config.State); err != nil {
+		return err
+	}
+	p.store.OnEtcdCluster(p.changed.Broadcast)
+	p.store.OnNodes(p.changed.Broadcast)
+	p.loop.Go(p.follow)
+	p.loop.Go(p.govern)
+	return nil
+}
+
+// Host returns this node's host, or nil while there is no cluster.
+func (p *Part) Host() *members.Host {
+	if g := p.running.Load(); g != nil {
+		return g.host
+	}
+	return nil
+}
+
+// Close stops the member and the connections. It blocks, and is called once the loop has stopped.
+func (p *Part) Close() {
+	if g := p.running.Load(); g != nil {
+		g.host.Close()
+		g.client.Close()
+	}
+}
+
+// later reports whether a is further on than b. The state before the retired one is not, since it can be undone.
+func later(a, b metastore.EtcdCluster) bool {
+	return a.Generation > b.Generation || a.Generation == b.Generation && !a.Exists() && b.Exists()
+}
+
+// follow keeps this node on the founding that the store names.
+func (p *Part) follow(t *loop.Task) {
+	p.store.AwaitLoaded(t)
+	for {
+		switch record := p.store.EtcdCluster(); {
+		case later(p.followed, record):
+			// The store began as a backup, which does not have the record, but the members still have the entries.
+			p.failure = p.store.ReplaceEtcdCluster(t, record, p.followed)
+		case later(record, p.followed) || record.Token != p.followed.Token:
+			p.failure = p.adopt(t, record)
+		default:
+			p.failure = nil
+			p.await(t)
+		}
+		if p.failure != nil {
+			t.Sleep(retryEvery)
+		}
+	}
+}
+
+// await waits for news. A node that was away while all the members were replaced
+// finds the new ones meanwhile, in the nodes' records.
+func (p *Part) await(t *loop.Task) {
+	host := p.Host()
+	if host == nil {
+		p.changed.Wait(t)
+		return
+	}
+	if host.Lost() {
+		var seats []etcd.Seat
+		for _, n := range p.seated() {
+			seats = append(seats, etcd.Seat{Peer: host.Peer(cmp.Or(host.Address(n.Name), n.Address))})
+		}
+		host.Hear(seats)
+	}
+	p.changed.WaitFor(t, t.UntilBeat(time.Second))
+}
+
+// adopt gives up an earlier founding, with its data, for the one in the record.
+func (p *Part) adopt(t *loop.Task, record metastore.EtcdCluster) error {
+	if g := p.running.Load(); g != nil {
+		g.host.Stop(t)
+		g.client.Close()
+		p.running.Store(nil)
+	}
+	state := State{Cluster: record}
+	if record.Exists() {
+		state.Members.Size = len(record.Founders)
+		state.Members.Founding = record.MayFound(p.config.Members.Member.Name, p.config.Disk)
+		for _, f := range record.Founders {
+			state.Members.Seats = append(state.Members.Seats, etcd.Seat{Name: f.Name, Peer: p.config.Members.Peer(f.Address)})
+		}
+	}
+	err := t.Block(diskTimeout, func(context.Context) error {
+		if p.followed.Token != "" {
+			if err := os.RemoveAll(p.dir(p.followed)); err != nil {
+				return err
+			}
+		}
+		return p.config.Save(func(s *State) { *s = state })
+	})
+	if err != nil {
+		return err
+	}
+	return p.run(state)
+}
+
+func (p *Part) dir(c metastore.EtcdCluster) string {
+	return filepath.Join(p.config.Members.Member.Dir, c.Token)
+}
+
+// run starts what a state calls for.
+func (p *Part) run(state State) error {
+	if record := state.Cluster; record.Exists() {
+		config := p.config.Members
+		config.Kind, config.State = members.EtcdProtocol, state.Members
+		config.Member.Dir, config.Member.Token, config.Member.Profile = p.dir(record), record.Token, etcd.Data
+		config.Member.Peers = map[string]string{}
+		for _, f := range record.Founders {
+			config.Member.Peers[f.Name] = config.Peer(f.Address)
+		}
+		config.Save = func(saved members.State) error {
+			return p.config.Save(func(s *State) {
+				if s.Cluster.Exists() && s.Cluster.Token == record.Token {
+					s.Members = saved
+				}
+			})
+		}
+		var err error
+		config.Client, err = etcd.NewClientOf(config.Member, members.Endpoints(state.Members.Seats, config.Endpoint), p.config.Dial)
+		if err != nil {
+			return err
+		}
+		p.running.Store(&generation{members.Start(p.loop, config), config.Client})
+	}
+	p.followed = state.Cluster
+	return nil
+}
+
+// Known returns the generation that this node's data directory remembers, or zero if that has retired.
+func (p *Part) Known() uint64 {
+	if !p.followed.Exists() {
+		return 0
+	}
+	return p.followed.Generation
+}
+
+// Client returns the way to a generation of the cluster. For one that has retired, it returns [loglet.ErrSpoiled].
+func (p *Part) Client(generation uint64) (*etcd.Client, error) {
+	if later(p.followed, metastore.EtcdCluster{Generation: generation}) {
+		return nil, fmt.Errorf("%w: generation %d of its cluster has retired", loglet.ErrSpoiled, generation)
+	}
+	if g := p.running.Load(); g != nil && p.followed.Generation == generation {
+		return g.client, nil
+	}
+	return nil, errors.Join(fmt.Errorf("this node does not know generation %d of its cluster", generation), p.failure)
+}
+
+// seated lists the nodes whose records say that they have a member.
+func (p *Part) seated() []metastore.Node {
+	return slices.DeleteFunc(p.store.Nodes(), func(n metastore.Node) bool { return !n.EtcdMember })
+}
+
+// Holders says which nodes have a generation's entries.
+func (p *Part) Holders(generation uint64) loglet.Holders {
+	host := p.Host()
+	if host == nil || generation != p.followed.Generation {
+		return loglet.Holders{}
+	}
+	holders, voters := loglet.Holders{Majority: !host.Lost()}, 0
+	for _, n := range p.seated() {
+		holders.Nodes = append(holders.Nodes, n.Name)
+	}
+	for _, s := range host.State.Seats {
+		if !s.Learner && p.config.Members.Peers.Get(s.Name).Up {
+			voters++
+		}
+	}
+	holders.Whole = holders.Majority && voters >= max(founders, len(host.State.Seats))
+	return holders
+}
+
+// Problems says what is wrong with the cluster, as this node sees it.
+func (p *Part) Problems() []string {
+	var problems []string
+	if p.failure != nil && !errors.Is(p.failure, metastore.ErrUnreachable) {
+		problems = append(problems, fmt.Sprintf("%s cannot take part in the etcd protocol: %v; check its disk and its ports", p.config.Members.Member.Name, p.failure))
+	}
+	host := p.Host()
+	if host == nil {
+		return problems
+	}
+	if host.Lost() {
+		problems = append(problems, fmt.Sprintf("the etcd protocol takes no appends, because no majority of its members (%s) answers %s: "+
+			"bring them back, or move its logs with 'switchyard migrate LOG --to quorum'",
+			strings.Join(p.Holders(p.followed.Generation).Nodes, ", "), p.config.Members.Member.Name))
+	}
+	return append(problems, host.Problems()...)
+}

@@ -1,0 +1,174 @@
+package etcdcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// minIdle is the least time for which a cluster stays after its last segment has gone.
+// It is far longer than a new one takes to start and to get its first.
+const minIdle = 10 * time.Second
+
+// Generation returns the generation on which new segments are placed. If there is
+// none it has one founded, and fails meanwhile with an error that is worth a retry.
+func (p *Part) Generation() (uint64, error) {
+	if p.store != nil {
+		if record := p.store.EtcdCluster(); record.Exists() && record.State == metastore.Serving {
+			return record.Generation, nil
+		}
+	}
+	p.wanted = true
+	p.changed.Broadcast()
+	return 0, cmp.Or(p.obstacle, errors.New("the etcd protocol's members are being started"))
+}
+
+// govern takes the record through its life: serving, retiring, retired, and serving
+// again as the next generation. Every node does so, and any may finish what another began.
+//
+// Retirement is also the way out for a cluster that has lost its majority for good: once its
+// segments have been moved or given up, it goes, and the next use of the protocol founds another.
+func (p *Part) govern(t *loop.Task) {
+	p.store.AwaitLoaded(t)
+	for {
+		var err error
+		switch record := p.store.EtcdCluster(); {
+		case later(p.followed, record):
+			t.Sleep(retryEvery) // follow is putting the record back.
+		case record.State == metastore.Retiring:
+			err = p.finishRetirement(t, record)
+		case record.Exists():
+			p.wanted, p.obstacle = false, nil
+			err = p.retireIfIdle(t, record)
+		case len(p.seated()) > 0:
+			err = p.unseat(t, p.seated()[0].Name)
+		case p.wanted:
+			p.wanted = false
+			p.obstacle = p.found(t, record)
+			err = p.obstacle
+		default:
+			p.changed.Wait(t)
+		}
+		if err != nil {
+			p.config.Members.Logger.Debug("cannot found or retire the etcd protocol's cluster yet", "error", err)
+			t.Sleep(retryEvery)
+		}
+	}
+}
+
+// found tries to record a new generation.
+func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
+	if log := p.user(t); log != "" {
+		// Only a restore forgets a cluster that is in use. A new one would have the old members delete the entries.
+		return fmt.Errorf("log %q has segments on an earlier cluster of the etcd protocol: start that cluster's members, "+
+			"or see 'switchyard log accept-loss'", log)
+	}
+	if err := p.store.Surveyed(); err != nil {
+		return err
+	}
+	chosen := p.chooseFounders()
+	if fit := len(slices.DeleteFunc(slices.Clone(chosen), p.unfit)); len(chosen) < founders || fit <= founders/2 {
+		return fmt.Errorf("the etcd protocol needs %d nodes for its members, a majority of them fit, and has %d, of which %d are", founders, len(chosen), fit)
+	}
+	next := metastore.EtcdCluster{Generation: last.Generation + 1, Token: fmt.Sprintf("%016x", t.NewID())}
+	for _, n := range chosen {
+		next.Founders = append(next.Founders, metastore.Founder{Name: n.Name, Address: n.Address, Disk: n.Disk})
+	}
+	err := p.store.ReplaceEtcdCluster(t, last, next, chosen...)
+	if p.store.EtcdCluster().Token == next.Token {
+		p.config.Members.Logger.Info("founded the etcd protocol's cluster", "generation", next.Generation, "founders", next.Founders)
+	}
+	return err
+}
+
+// chooseFounders spreads them over the zones. Where it has a choice it keeps them off
+// the metadata store's disks, whose fsyncs every failover waits for. It takes an unfit node
+// only for want of another, so that a cluster of three with one node down can still swap.
+// That is no worse than a founder which fails just after it was chosen.
+func (p *Part) chooseFounders() (chosen []metastore.Node) {
+	serving := slices.DeleteFunc(p.store.Nodes(), func(n metastore.Node) bool { return n.State != metastore.Serving })
+	cost := func(n metastore.Node) (cost int) {
+		if p.unfit(n) {
+			return math.MaxInt
+		}
+		for _, other := range chosen {
+			if n.Zone != "" && other.Zone == n.Zone {
+				cost += 2
+			}
+		}
+		if n.Metadata {
+			cost++
+		}
+		return cost
+	}
+	for len(serving) > 0 && len(chosen) < founders {
+		slices.SortStableFunc(serving, func(a, b metastore.Node) int { return cmp.Compare(cost(a), cost(b)) })
+		chosen, serving = append(chosen, serving[0]), serving[1:]
+	}
+	return chosen
+}
+
+func (p *Part) unfit(n metastore.Node) bool {
+	peer := p.config.Members.Peers.Get(n.Name)
+	return !peer.Up || peer.Disk != n.Disk || peer.Draining || peer.Sick != ""
+}
+
+// retireIfIdle begins the retirement of a cluster that has no user now, nor after a
+// wait. It returns early if the record changes.
+func (p *Part) retireIfIdle(t *loop.Task, record metastore.EtcdCluster) error {
+	idle := p.user(t) == "" && !p.store.Holding() // A restore's chains may still lack segments.
+	for end := t.Now().Add(max(minIdle, p.config.Members.ReplaceAfter)); t.Now().Before(end); {
+		if now := p.store.EtcdCluster(); now.Token != record.Token || now.State != record.State {
+			return nil
+		}
+		p.changed.WaitFor(t, end.Sub(t.Now()))
+	}
+	if !idle || p.user(t) != "" {
+		return nil
+	}
+	next := record
+	next.State = metastore.Retiring
+	return p.store.ReplaceEtcdCluster(t, record, next)
+}
+
+// finishRetirement looks for users once more. A swap may have placed a segment just before
+// the record said retiring, but none can since, so what a linearizable read shows now is final.
+func (p *Part) finishRetirement(t *loop.Task, record metastore.EtcdCluster) error {
+	if err := p.store.Sync(t); err != nil {
+		return err
+	}
+	next := record
+	if next.State = metastore.Retired; p.user(t) != "" || p.store.Holding() {
+		next.State = metastore.Serving
+	}
+	return p.store.ReplaceEtcdCluster(t, record, next)
+}
+
+// user names a log that has entries on the protocol, or is about to, if there is one.
+func (p *Part) user(t *loop.Task) string {
+	seen := 0
+	for _, c := range p.store.Chains() {
+		for s := range c.All() {
+			seen++
+			t.Breathe(seen)
+			if s.Placement.Generation != 0 && !s.Empty() || s.Moving != nil && s.Moving.Generation != 0 {
+				return c.Name
+			}
+		}
+	}
+	return ""
+}
+
+// unseat clears the mark of a member of a cluster that no longer exists, so that the node can retire.
+func (p *Part) unseat(t *loop.Task, name string) error {
+	return p.store.UpdateNode(t, name, func(n *metastore.Node) error {
+		n.EtcdMember = n.EtcdMember && p.store.EtcdCluster().Exists()
+		return nil
+	})
+}

@@ -1,0 +1,176 @@
+// Package chain is a log's chain of segments, as an immutable value, and the
+// changes that can be made to it. Package metastore makes them happen.
+package chain
+
+import (
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A Chain maps a log's positions onto segments. The segments are consecutive in
+// number and, unless a loss has been accepted, in position. There is at least one,
+// and only the last is open.
+type Chain struct {
+	Name string
+	// Version rises with every change, even across a deletion.
+	Version int64
+	Head
+	Segments Segments
+}
+
+// The Head is all of a chain but its segments. Every change writes it.
+type Head struct {
+	// ID tells the log from an earlier one with its name.
+	ID uint64 `json:"id"`
+	// Request is the ID of the wish that made the log.
+	Request uint64 `json:"request"`
+	// Deletions are the IDs of the last few requests that deleted a log with its
+	// name, so that their retries do not delete this one.
+	Deletions []uint64 `json:"deletions,omitempty"`
+	// First is the number of the first segment. Those before it were trimmed away.
+	First  uint64 `json:"first"`
+	Layout Layout `json:"layout"`
+	// Successor is the segment that is to follow the open one, and Attempts counts all that there have been.
+	Successor *Successor `json:"successor,omitempty"`
+	Attempts  uint64     `json:"attempts,omitempty"`
+	// Wish is a swap that has been asked for and not yet made.
+	Wish *Wish `json:"wish,omitempty"`
+	// Superseded are the IDs of the last few wishes that gave way, so that their retries do not come back.
+	Superseded []uint64 `json:"superseded,omitempty"`
+
+	// Trim is the first readable position. TrimWish is ahead of it while a cursor holds it back,
+	// and the policy lets no cursor do so before Overrule. The cursors are not in the chain.
+	Trim     batch.Position `json:"trim"`
+	TrimWish batch.Position `json:"trim_wish"`
+	Overrule batch.Position `json:"overrule,omitempty"`
+	// TrimAsked is the part of TrimWish that a client has asked for, which outlasts a change of policy.
+	TrimAsked batch.Position `json:"trim_asked,omitempty"`
+
+	Policy Policy `json:"policy,omitzero"`
+	// Goal is where an operator last asked the older segments to go.
+	Goal Goal `json:"goal,omitzero"`
+	// LostTo is the end of the last gap. See loss.go.
+	LostTo batch.Position `json:"lost_to,omitempty"`
+
+	// Rebuild is drawn anew whenever a rebuild replaces all the segments at once.
+	Rebuild uint64 `json:"rebuild,omitempty"`
+	// Hold is set from a restore until the log goes on. See restore.go.
+	Hold *Hold `json:"hold,omitempty"`
+	// TrimPaused is set from a restore until an operator confirms the log, since the restore may have lost a
+	// cursor or brought back an older policy. It holds back every trim, as a cursor at the trim point would.
+	TrimPaused bool `json:"trim_paused,omitempty"`
+}
+
+// DefaultSegmentBytes is the size at which a segment rolls, unless its layout says otherwise.
+const DefaultSegmentBytes = 512 << 20
+
+// A Layout says what kind of segment the log opens.
+type Layout struct {
+	Protocol     string `json:"protocol"`
+	Replicas     int    `json:"replicas"`
+	Stripes      int    `json:"stripes,omitempty"`
+	SegmentBytes uint64 `json:"segment_bytes"`
+	Pin          Pin    `json:"pin,omitempty"`
+}
+
+// A Pin names the nodes that every segment prefers, best first. They are separated by commas, so that layouts can be compared.
+type Pin string
+
+// PinTo returns the pin of some nodes.
+func PinTo(nodes ...string) Pin { return Pin(strings.Join(nodes, ",")) }
+
+// Nodes returns none for the empty pin.
+func (p Pin) Nodes() []string {
+	return strings.FieldsFunc(string(p), func(r rune) bool { return r == ',' })
+}
+
+// A Wish is stored before anything is sealed, so that whoever finishes the
+// handover knows where it was going.
+type Wish struct {
+	ID     uint64 `json:"id"`
+	Layout Layout `json:"layout"`
+	// Nodes are preferred for the next segment, and the first as its sequencer.
+	Nodes []string `json:"nodes,omitempty"`
+	// Pin, in a wish that is yet to be stored, says whether the log is to be pinned to Nodes or unpinned.
+	// If it is nil, the layout takes the pin that the log has.
+	Pin *bool  `json:"-"`
+	By  string `json:"by,omitempty"`
+	// Reason is set if the wish is not an operator's swap.
+	Reason string `json:"reason,omitempty"`
+}
+
+// A Segment is a range of positions and the loglet that holds it.
+type Segment struct {
+	Number uint64 `json:"number"`
+	// Attempt tells apart the successors that have had this number. Each replaced the one before it.
+	Attempt uint64 `json:"attempt,omitempty"`
+	// ID is unique across logs and clusters. Every batch carries it.
+	ID    uint64         `json:"id"`
+	Start batch.Position `json:"start"`
+	// StartTime is the log's time at the end of the previous segment. No entry of this one is earlier.
+	StartTime batch.Time `json:"start_time,omitempty"`
+	// End is set once the segment is sealed. The loglet may hold batches beyond
+	// it, but nobody ever asks for them. A segment that ends at offset 0 is empty.
+	End *batch.Edge `json:"end,omitempty"`
+	// Sealed is when, by the clock of the node that did it. That clock may be wrong, so this is only a hint.
+	Sealed time.Time `json:"sealed,omitzero"`
+	// Date is a time by which the segment had been sealed, according to a majority of the nodes' clocks.
+	// Its age is counted from there. It is set soon after the seal, and until then the segment has no age.
+	Date time.Time `json:"date,omitzero"`
+
+	Placement loglet.Placement `json:"placement"`
+	// Whole is set once every copy is known to hold all of the segment. Until
+	// then each batch is on a majority, but any one copy may have holes.
+	Whole bool `json:"whole,omitempty"`
+	// Moving is a placement that is being filled, to take over. Nobody reads it.
+	Moving *loglet.Placement `json:"moving,omitempty"`
+	// Edition counts the revisions of the sealed segment. See [Chain.Revise].
+	Edition int `json:"edition,omitempty"`
+
+	// Forfeit is where an operator lets the open segment end, if no seal can say.
+	Forfeit *batch.Edge `json:"forfeit,omitempty"`
+	// Abandoned counts the successors that may have gone on after a forfeit, and were then forfeited themselves.
+	Abandoned uint64 `json:"abandoned,omitempty"`
+	// Contested is set once a forfeited successor has been replaced. No seal can then say where the segment ends.
+	Contested bool `json:"contested,omitempty"`
+	// Restored is how far the segment is known to go, if a rebuild has not found its successor. For the
+	// open segment of a log that is no longer held, that is its end. See restore.go.
+	Restored *batch.Edge `json:"restored,omitempty"`
+
+	// Sequencer is the only process that may append, and only in this Run.
+	Sequencer string `json:"sequencer"`
+	Run       uint64 `json:"run"`
+	// Standby keeps the writers' table warm, and is first to take over.
+	Standby string `json:"standby,omitempty"`
+
+	Origin Origin `json:"origin"`
+}
+
+// Open returns the open segment.
+func (c *Chain) Open() *Segment { return c.Segments.last }
+
+// Segment returns the segment with a number, or nil if the chain does not have it.
+func (c *Chain) Segment(number uint64) *Segment {
+	if number < c.First || number-c.First >= uint64(c.Segments.Len()) {
+		return nil
+	}
+	return c.Segments.At(int(number - c.First))
+}
+
+// Holding returns the segment that holds a position or, beyond the sealed ones,
+// the open segment. The position must not be below the trim point. If it is in a
+// gap, the segment is the one that follows.
+func (c *Chain) Holding(p batch.Position) *Segment {
+	return c.Segments.At(sort.Search(c.Segments.Len()-1, func(i int) bool { return p < c.Segments.At(i).End.Position }))
+}
+
+// Empty reports whether the segment was sealed with nothing in it. Its placement
+// is then garbage, and remains only as history.
+func (s *Segment) Empty() bool { return s.End != nil && s.End.Offset == 0 }
+
+// Beginning is the edge before the segment's first batch.
+func (s *Segment) Beginning() batch.Edge { return batch.Edge{Position: s.Start, Time: s.StartTime} }

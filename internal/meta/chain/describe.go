@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// A Description is what a segment says about itself in its first batch. Every copy
+// has that batch, under every protocol and in the archive, so a chain can be
+// rebuilt from the copies when the metadata store is lost. No loglet looks inside it.
+type Description struct {
+	// Log and Name are the log's ID and name.
+	Log  uint64 `json:"log"`
+	Name string `json:"name"`
+	// Segment is as the chain had it when it opened.
+	Segment Segment `json:"segment"`
+	// Previous is the last segment before this one that is not empty, if there is one.
+	// Empty segments are deleted at once, so a link to one would lead nowhere.
+	Previous *Link `json:"previous,omitempty"`
+
+	// The rest is the head as it was then. See [Head].
+	First  uint64         `json:"first"`
+	Layout Layout         `json:"layout"`
+	Trim   batch.Position `json:"trim"`
+	Policy Policy         `json:"policy,omitzero"`
+	Goal   Goal           `json:"goal,omitzero"`
+	LostTo batch.Position `json:"lost_to,omitempty"`
+}
+
+// A Link names a sealed segment, and says where the chain ended it.
+type Link struct {
+	Number uint64     `json:"number"`
+	ID     uint64     `json:"id"`
+	End    batch.Edge `json:"end"`
+}
+
+// Describe returns the description of one of the chain's segments.
+func (c *Chain) Describe(s *Segment) *Description {
+	d := &Description{
+		Log: c.ID, Name: c.Name, Segment: *s,
+		First: c.First, Layout: c.Layout, Trim: c.Trim, Policy: c.Policy, Goal: c.Goal, LostTo: c.LostTo,
+	}
+	for before := c.Segment(s.Number - 1); before != nil; before = c.Segment(before.Number - 1) {
+		if !before.Empty() {
+			d.Previous = &Link{before.Number, before.ID, *before.End}
+			break
+		}
+	}
+	return d
+}
+
+// Encode returns the description as a batch holds it.
+func (d *Description) Encode() []byte {
+	text, err := json.Marshal(d)
+	if err != nil {
+		panic(fmt.Sprintf("chain: encoding the description of a segment of log %q: %v", d.Name, err))
+	}
+	return text
+}
+
+// ReadDescription returns the description in a segment's first batch.
+func ReadDescription(b batch.Batch) (*Description, error) {
+	d := new(Description)
+	if err := json.Unmarshal(b.Description(), d); err != nil {
+		return nil, fmt.Errorf("the description of segment %x: %w", b.Segment(), err)
+	}
+	if d.Segment.ID != b.Segment() || d.Segment.Beginning() != b.Start() {
+		return nil, fmt.Errorf("segment %x has the description of segment %x", b.Segment(), d.Segment.ID)
+	}
+	return d, nil
+}

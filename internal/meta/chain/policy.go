@@ -1,0 +1,140 @@
+package chain
+
+import (
+	"sort"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// A Policy says what becomes of a log's history when nobody asks. The zero
+// policy keeps everything where it is.
+type Policy struct {
+	// What lies beyond Retain is trimmed, and no cursor holds back what lies beyond Cursors.
+	Retain  Limit `json:"retain,omitzero"`
+	Cursors Limit `json:"cursors,omitzero"`
+	// Segments move to the Archive, if there is one, once sealed for ArchiveAfter.
+	Archive      Destination   `json:"archive,omitzero"`
+	ArchiveAfter time.Duration `json:"archive_after,omitempty"`
+	// DedupWindow and DedupBytes replace the default limits of the writers' table.
+	DedupWindow time.Duration `json:"dedup_window,omitempty"`
+	DedupBytes  uint64        `json:"dedup_bytes,omitempty"`
+}
+
+// A Limit is an amount of history. A segment is beyond it if what follows it
+// takes Bytes on a disk, or if it was sealed Age ago. Zero is no limit.
+type Limit struct {
+	Bytes uint64        `json:"bytes,omitempty"`
+	Age   time.Duration `json:"age,omitempty"`
+}
+
+// Check fails if the policy makes no sense.
+func (p Policy) Check() error {
+	if min(p.Retain.Age, p.Cursors.Age, p.ArchiveAfter) < 0 {
+		return api.Errorf(api.Error_INVALID, "an age cannot be negative")
+	}
+	if w := p.DedupWindow; w != 0 && (w < time.Second || w > 30*24*time.Hour) {
+		return api.Errorf(api.Error_INVALID, "the deduplication window is from one second to 30 days")
+	}
+	if b := p.DedupBytes; b != 0 && (b < 16<<10 || b > api.MaxDedupBytes) {
+		return api.Errorf(api.Error_INVALID, "the deduplication table has from 16 KiB to 64 MiB")
+	}
+	return nil
+}
+
+// SetPolicy replaces the policy.
+//
+// An operator sets too low a limit, and raises it again while a cursor still holds the
+// entries. They must not go when the cursor moves. So what the old limits wished away and
+// have not yet trimmed is withdrawn, and [Chain.Retain] starts again from the new ones.
+func (c *Chain) SetPolicy(p Policy) *Change {
+	if c.Policy == p {
+		return nil
+	}
+	change := &Change{Head: c.Head}
+	change.Head.Policy = p
+	if p.Retain != c.Policy.Retain || p.Cursors != c.Policy.Cursors {
+		change.Head.TrimWish, change.Head.Overrule = max(c.Trim, c.TrimAsked), 0
+	}
+	return change
+}
+
+// Age is how long the segment had been sealed at a time, or less.
+func (s *Segment) Age(now time.Time) time.Duration {
+	if s.Date.IsZero() {
+		return 0
+	}
+	return max(0, now.Sub(s.Date))
+}
+
+// Undated is the number of the first segment that has no date, which is the open one if all
+// the others have. Segments are dated in order, so none after it has a date either.
+func (c *Chain) Undated() uint64 {
+	return c.First + uint64(sort.Search(c.Segments.Len()-1, func(i int) bool { return c.Segments.At(i).Date.IsZero() }))
+}
+
+// SetDate gives a date to the undated segments below a number, all of which had been sealed by then.
+func (c *Chain) SetDate(below uint64, date time.Time) *Change {
+	change := &Change{Head: c.Head}
+	for number := c.Undated(); number < below && len(change.Segments) < MaxRevised; number++ {
+		dated := *c.Segment(number)
+		dated.Date = date
+		change.Segments = append(change.Segments, &dated)
+	}
+	if len(change.Segments) == 0 {
+		return nil
+	}
+	return change
+}
+
+// Retain wishes away what the policy does not keep, given a time that has certainly come,
+// and the mark of the open segment.
+func (c *Chain) Retain(now time.Time, mark batch.Edge) *Change {
+	if c.TrimPaused {
+		return nil
+	}
+	head := c.Head
+	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, mark))
+	head.Overrule = max(c.Overrule, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, mark)))
+	if head.TrimWish == c.TrimWish && head.Overrule == c.Overrule {
+		return nil
+	}
+	return &Change{Head: head}
+}
+
+// horizon is the end of the last segment that is beyond a limit, or zero.
+func (c *Chain) horizon(l Limit, now time.Time, mark batch.Edge) batch.Position {
+	if l == (Limit{}) {
+		return 0
+	}
+	beyond := sort.Search(c.Segments.Len()-1, func(i int) bool {
+		s := c.Segments.At(i)
+		return (l.Bytes == 0 || c.Segments.footprintAfter(s.Number)+c.Open().Footprint(mark) < l.Bytes) && (l.Age == 0 || s.Age(now) < l.Age)
+	})
+	if beyond == 0 {
+		return 0
+	}
+	return c.Segments.At(beyond - 1).End.Position
+}
+
+// Roll asks for a new segment like the open one, unless that no longer has the
+// given ID, or something else has been asked for.
+func (c *Chain) Roll(open uint64, wish Wish) *Change {
+	if c.Wish != nil || c.Open().ID != open {
+		return nil
+	}
+	wish.Layout = c.Layout
+	return c.Ask(wish)
+}
+
+// LastCheckpoint is the number of the last sealed segment with a whole checkpoint. A
+// new sequencer starts from there, so trimming never drops it.
+func (c *Chain) LastCheckpoint() (uint64, bool) {
+	for i := c.Segments.Len() - 2; i >= 0; i-- {
+		if s := c.Segments.At(i); s.End.Checkpointed() {
+			return s.Number, true
+		}
+	}
+	return 0, false
+}

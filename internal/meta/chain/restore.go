@@ -1,0 +1,121 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// A chain that comes from a backup, or from the copies on some of the disks, may have
+// gone on beyond its open segment. That segment may have been ended anywhere from its last
+// known commit point on, and its loglet then holds ghosts at positions that a successor gave
+// to other entries. So no seal can say where it ends. It is read no further than
+// [Segment.Restored], and the log is held until package rebuild has ruled out a
+// successor, or an operator has accepted the loss.
+
+// restoredRate is more positions a second than a log can give out.
+const restoredRate = 10_000_000
+
+// A Hold says why a restored log takes no appends. Until it ends, none of the
+// log's segments is trimmed, moved or deleted.
+type Hold struct {
+	// Surveyed is unset while the chain is as a backup had it.
+	Surveyed bool `json:"surveyed,omitempty"`
+	// By names the node that rebuilt the chain.
+	By string `json:"by,omitempty"`
+	// Disabled says why the log may have been deleted. It cannot even be read until an operator has Confirmed it.
+	Disabled  string `json:"disabled,omitempty"`
+	Confirmed bool   `json:"confirmed,omitempty"`
+	// Doubt says why the tail cannot be decided, if it cannot. Unanswered names the nodes and
+	// archives that may hold more of the log, and have told no node whether they do.
+	Doubt      string   `json:"doubt,omitempty"`
+	Unanswered []string `json:"unanswered,omitempty"`
+	// Missing is the start of the first sealed segment that has not been found whole.
+	Missing *batch.Position `json:"missing,omitempty"`
+
+	// Last is the ID of a segment that had no successor, by an operator's word.
+	Last uint64 `json:"last,omitempty"`
+	// Beyond is above every position that the log can have given out.
+	Beyond batch.Position `json:"beyond,omitempty"`
+}
+
+// Beyond is further than a log can have got in some time, from a position.
+func Beyond(p batch.Position, d time.Duration) batch.Position {
+	return p + batch.Position(max(0, d.Seconds())*restoredRate)
+}
+
+// Restored returns the chain as a restore leaves it, given a commit point of its open
+// segment. With last, the operator has given their word that the segment had no successor.
+func (c *Chain) Restored(mark batch.Edge, last bool) *Chain {
+	restored, open := *c, *c.Open()
+	if open.Restored == nil {
+		open.Restored = &mark
+	}
+	open.Forfeit, open.Abandoned, open.Contested = nil, 0, false
+	restored.Segments = c.Segments.with(&open)
+	restored.Hold = &Hold{Beyond: c.Resumes()}
+	if c.Hold != nil {
+		restored.Hold.Beyond = max(c.Resumes(), c.Hold.Beyond)
+	} else if last {
+		restored.Hold.Last = open.ID
+	}
+	return &restored
+}
+
+// Held reports whether the log waits for a rebuild or an operator.
+func (c *Chain) Held() bool { return c.Hold != nil && c.Open().Forfeit == nil }
+
+// Unplaced reports whether the segment is known only from its successor's description:
+// a rebuild found no copy of it.
+func (s *Segment) Unplaced() bool { return s.Placement.ID == 0 && !s.Empty() }
+
+// Confirm takes an operator's word that a restored log was not deleted, and that its
+// policy and its cursors are as they should be.
+func (c *Chain) Confirm() *Change {
+	disabled := c.Hold != nil && c.Hold.Disabled != ""
+	if !disabled && !c.TrimPaused {
+		return nil
+	}
+	change := &Change{Head: c.Head}
+	change.Head.TrimPaused = false
+	if disabled {
+		hold := *c.Hold
+		hold.Disabled, hold.Confirmed = "", true
+		change.Head.Hold = &hold
+	}
+	return change
+}
+
+// Readable fails if the log may have been deleted.
+func (c *Chain) Readable() error {
+	if c.Hold != nil && (c.Hold.Disabled != "" || !c.Hold.Surveyed) {
+		return c.Refusal()
+	}
+	return nil
+}
+
+// Refusal says why a log is held, and what to do about it. It is nil if the log is not.
+func (c *Chain) Refusal() error {
+	if !c.Held() {
+		return nil
+	}
+	var text string
+	switch h, open := c.Hold, c.Open(); {
+	case !h.Surveyed:
+		text = "is being rebuilt from its copies"
+	case h.Disabled != "":
+		text = fmt.Sprintf("is disabled, because %s: if you still want it, run 'switchyard log confirm %s', and otherwise delete it", h.Disabled, c.Name)
+	case h.Doubt != "":
+		text = fmt.Sprintf("was restored, and is read-only up to position %d, because %s: if that cannot be put right, see 'switchyard log accept-loss %s --from %d'",
+			open.Restored.Position, h.Doubt, c.Name, *cmp.Or(h.Missing, &open.Start))
+	case h.Missing != nil:
+		text = fmt.Sprintf("was restored, and is read-only, because no copy was found of some entries from position %d on: "+
+			"if they are in an archive, see that every node can read it, and otherwise see 'switchyard log accept-loss %s --from %[1]d'", *h.Missing, c.Name)
+	default:
+		text = "is about to go on after its restore"
+	}
+	return api.Errorf(api.Error_REFUSED, "log %q %s", c.Name, text)
+}

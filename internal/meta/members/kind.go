@@ -1,0 +1,24 @@
+package members
+
+import "github.com/switchyard-log/switchyard/internal/meta/metastore"
+
+// A Kind is one of the etcd clusters that the nodes embed. Each has its own [Host]
+// on every node, and all follow the same rules.
+type Kind struct {
+	// name tells the cluster's calls and records from the other's.
+	name string
+	// Cluster and Member name the cluster, and one of its members, in messages.
+	Cluster, Member string
+	// label points to the field of a node's record that says whether it has a seat.
+	label func(*metastore.Node) *bool
+}
+
+var (
+	// MetadataStore holds the chains and the nodes' records.
+	MetadataStore = Kind{"metadata", "the metadata store", "metadata member", func(n *metastore.Node) *bool { return &n.Metadata }}
+	// EtcdProtocol holds the entries of the segments that use the etcd protocol.
+	EtcdProtocol = Kind{"etcd", "the etcd protocol", "member of the etcd protocol", func(n *metastore.Node) *bool { return &n.EtcdMember }}
+)
+
+// Seated reports whether a node's record says that it has a seat in this cluster.
+func (k Kind) Seated(n metastore.Node) bool { return *k.label(&n) }

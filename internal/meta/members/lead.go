@@ -1,0 +1,192 @@
+package members
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// startPatience is the extra time that a learner gets to start. It takes etcd about
+// half a minute if another member is silent.
+const startPatience = time.Minute
+
+// lead makes at most one change to the seats, if this node's member is the leader.
+func (h *Host) lead(t *loop.Task) {
+	if h.member == nil || !h.member.Leads() || h.diskFailed() {
+		clear(h.missing)
+		return
+	}
+	if next, _ := h.plan(h.survey(h.State.Seats)); next == rest && len(h.mislabelled(h.State.Seats)) == 0 {
+		return
+	}
+	seats, err := h.read(t)
+	if err != nil || h.Store.Sync(t) != nil {
+		return
+	}
+	for _, n := range h.mislabelled(seats) {
+		if h.label(t, n.Name, !h.Kind.Seated(n)) != nil {
+			return
+		}
+	}
+	member := h.member
+	if member == nil || !member.Leads() {
+		return
+	}
+	switch next, p := h.plan(h.survey(seats)); {
+	case next == add:
+		err = h.add(t, p.node)
+	case next == promote:
+		err = h.promote(t, p)
+	case next == remove && p.id == member.ID():
+		h.HandOver(t)
+	case next == remove:
+		err = h.remove(t, etcd.Seat{ID: p.id, Name: p.node}, cmp.Or(p.unwanted, "it is not needed"))
+	}
+	if err != nil {
+		h.Logger.Debug("cannot change "+h.Kind.Cluster+"'s members yet", "error", err)
+	}
+}
+
+func (h *Host) plan(places []place) (action, place) {
+	return plan(places, sizeFor(places, h.State.Size))
+}
+
+// survey lists the seats and then, in random order, the nodes without one.
+func (h *Host) survey(seats []etcd.Seat) []place {
+	nodes := h.Store.Nodes()
+	h.loop.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	var places []place
+	missing := map[uint64]time.Time{}
+	for _, s := range seats {
+		p, patience := place{node: s.Name}, h.ReplaceAfter
+		if i := slices.IndexFunc(nodes, func(n metastore.Node) bool { return h.holds(n, s) }); i >= 0 {
+			p, nodes = h.place(nodes[i]), slices.Delete(nodes, i, i+1)
+		}
+		if p.up && s.Name == "" {
+			p.up, patience = false, patience+startPatience
+		}
+		if p.id, p.learner = s.ID, s.Learner; !p.up {
+			since := h.loop.Now()
+			if peer := h.Peers.Get(p.node); peer.Down && !peer.Since.IsZero() {
+				since = peer.Since // A new leader does not begin to count again.
+			}
+			missing[s.ID] = cmp.Or(h.missing[s.ID], since)
+			if h.loop.Since(missing[s.ID]) > patience {
+				p.unwanted = "it stays away"
+			}
+		}
+		places = append(places, p)
+	}
+	for _, n := range nodes {
+		p, peer := h.place(n), h.Peers.Get(n.Name)
+		p.up = p.up && !peer.Draining && peer.Sick == ""
+		places = append(places, p)
+	}
+	h.missing = missing
+	return places
+}
+
+// shortfall says what the leader still has to do, if anything. Every member counts
+// the voters, since a status may find no leader, or miss its answer.
+func (h *Host) shortfall(places []place, leads bool) string {
+	var (
+		amiss                       []string
+		voters, learners, available int
+	)
+	for _, p := range places {
+		voters, learners = voters+count(p.id != 0 && !p.learner), learners+count(p.learner)
+		available += count(p.up && p.unwanted == "")
+	}
+	// Three voters are enough while the nodes that would make them five are down, which status says anyway.
+	if size := sizeFor(places, h.State.Size); voters > size || voters < min(size, max(fewVoters, available)) {
+		amiss = append(amiss, fmt.Sprintf("%d vote, not %d", voters, size))
+	}
+	if !leads {
+		return strings.Join(amiss, "; ")
+	}
+	for _, p := range places {
+		if p.id != 0 && p.unwanted != "" {
+			amiss = append(amiss, fmt.Sprintf("%s needs replacing, as %s", p.node, p.unwanted))
+		}
+	}
+	if next, _ := h.plan(places); len(amiss) > 0 && next == rest && learners == 0 {
+		amiss = append(amiss, "no node is free to take a seat, so bring back those that are down, or add one with --join")
+	}
+	return strings.Join(amiss, "; ")
+}
+
+func (h *Host) place(n metastore.Node) place {
+	p := place{node: n.Name, zone: n.Zone, up: h.Peers.Get(n.Name).Up}
+	if h.Peers.Get(n.Name).DiskState == peers.DiskFailed {
+		p.up = false // It answers pings, but cannot vote.
+	}
+	if n.State != metastore.Serving {
+		p.unwanted, p.retiring = "it is retiring", true
+	} else if h.Peers.DiskFailedFor(n.Name) > h.ReplaceAfter {
+		p.unwanted = "its disk is slow or has failed"
+	}
+	return p
+}
+
+// mislabelled lists the nodes whose records are wrong about having a seat.
+func (h *Host) mislabelled(seats []etcd.Seat) []metastore.Node {
+	return slices.DeleteFunc(h.Store.Nodes(), func(n metastore.Node) bool {
+		return h.Kind.Seated(n) == slices.ContainsFunc(seats, func(s etcd.Seat) bool { return h.holds(n, s) })
+	})
+}
+
+func (h *Host) label(t *loop.Task, name string, seated bool) error {
+	return t.Within(changeTimeout, func(t *loop.Task) error {
+		return h.Store.UpdateNode(t, name, func(n *metastore.Node) error {
+			*h.Kind.label(n) = seated
+			return nil
+		})
+	})
+}
+
+// add labels the node first, so that it cannot be retired while it gets its seat.
+// That is also how the node hears of it.
+func (h *Host) add(t *loop.Task, name string) error {
+	if err := h.label(t, name, true); err != nil {
+		return err
+	}
+	n, _ := h.Store.Node(name)
+	if n.State != metastore.Serving {
+		return fmt.Errorf("%s has begun to retire", name)
+	}
+	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.AddLearner(ctx, h.Peer(n.Address)) })
+	if err == nil {
+		h.Logger.Info("added a "+h.Kind.Member+", as a learner", "member", name)
+	}
+	return err
+}
+
+func (h *Host) promote(t *loop.Task, p place) error {
+	if err := h.announce(t, p.id, true); err != nil {
+		return err
+	}
+	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Promote(ctx, p.id) })
+	if err == nil {
+		h.Logger.Info("promoted a "+h.Kind.Member, "member", p.node)
+	}
+	return err
+}
+
+func (h *Host) remove(t *loop.Task, s etcd.Seat, why string) error {
+	if err := h.announce(t, s.ID, false); err != nil {
+		return err
+	}
+	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Remove(ctx, s.ID) })
+	if err == nil {
+		h.Logger.Info("removed a "+h.Kind.Member, "member", s.Name, "why", why)
+	}
+	return err
+}

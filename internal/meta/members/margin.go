@@ -1,0 +1,60 @@
+package members
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+func (k Kind) votingMethod() rpc.Method[rpc.Nothing, uint64] {
+	return rpc.Method[rpc.Nothing, uint64]{Name: "members." + k.name + ".voting"}
+}
+
+// CheckMargin fails, saying why, unless the cluster has finished changing its members and
+// would keep a majority without any one machine. It takes no node's silence for health:
+// a voter counts only if its member has just served a linearizable read.
+func (h *Host) CheckMargin(t *loop.Task) error {
+	if h == nil {
+		return nil
+	}
+	seats, err := h.read(t)
+	if err != nil {
+		return fmt.Errorf("%s does not answer", h.Kind.Cluster)
+	}
+	voting := make([]bool, len(seats))
+	_ = loop.Each(t, seats, func(t *loop.Task, i int, s etcd.Seat) error {
+		if !s.Learner && !h.Peers.Get(s.Name).Down {
+			id, err := h.Kind.votingMethod().Call(t, h.Witness.Endpoint, s.Name, &rpc.Nothing{}, changeTimeout)
+			voting[i] = err == nil && *id == s.ID
+		}
+		return nil
+	})
+	var sure []string
+	for i, s := range seats {
+		if voting[i] {
+			sure = append(sure, s.Name)
+		}
+	}
+	voters := len(votersBut(seats, 0))
+	if len(sure)-1 <= voters/2 {
+		return fmt.Errorf("%s cannot lose another member: it has %d voters, and those that work are %s", h.Kind.Cluster, voters, strings.Join(sure, ", "))
+	}
+	if next, _ := h.plan(h.survey(seats)); next != rest || voters < len(seats) {
+		return fmt.Errorf("%s is still changing its members", h.Kind.Cluster)
+	}
+	return nil
+}
+
+// confirmVoting answers with the ID of this node's seat.
+func (h *Host) confirmVoting(t *loop.Task, _ string, _ *rpc.Nothing) (*uint64, error) {
+	member := h.member
+	if member == nil {
+		return nil, errors.New("no member runs here")
+	}
+	_, err := loop.Block(t, changeTimeout, member.Synced)
+	return new(member.ID()), err
+}

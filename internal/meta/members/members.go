@@ -1,0 +1,253 @@
+// Package members keeps the embedded etcd clusters (kind.go) fully seated, on sound disks.
+//
+// etcd lets a member vote with whatever its disk holds, and replaces none by
+// itself. So every node follows who has the seats (members.go); each decides
+// whether its own member may run (own.go); and the one whose member leads fills
+// the seats of those that have gone, one change at a time (lead.go, plan.go).
+// The lead is kept away from slow disks (relieve.go).
+package members
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// reviewEvery is the pace of checks that need no I/O, and rereadEvery the
+	// longest that a node goes without reading the seats.
+	reviewEvery = 250 * time.Millisecond
+	rereadEvery = 5 * time.Second
+	// changeTimeout bounds one change of the seats, and diskTimeout work on the node's own disk.
+	changeTimeout = 2 * time.Second
+	diskTimeout   = time.Minute
+)
+
+// State is what a node must remember of the store across restarts.
+type State struct {
+	// Size is how many members founded the cluster.
+	Size int `json:"size"`
+	// Seats are the last that the node has read.
+	Seats []etcd.Seat `json:"seats"`
+	// Founding is set while the node is due to start one of the first members.
+	Founding bool `json:"founding,omitempty"`
+	// Own is the ID of the seat whose data the folder holds, or zero.
+	Own uint64 `json:"own,omitempty"`
+	// Changing is the last seat that was about to be promoted or removed, as it was before: see partners.go.
+	Changing etcd.Seat `json:"changing,omitzero"`
+}
+
+// Config is what a [Host] is made from.
+type Config struct {
+	Kind Kind
+	// Member describes this node's member. Its peers are the founders.
+	Member etcd.MemberConfig
+	// Peer gives the peer port of a node from its address, and Endpoint a client port from a peer port.
+	Peer, Endpoint func(string) string
+	// Address gives the present address of a node from its name, or nothing.
+	Address func(string) string
+	// ReplaceAfter is how long a member may stay away.
+	ReplaceAfter time.Duration
+
+	State State
+	// Save makes a state durable. It blocks.
+	Save func(State) error
+
+	// Client asks the cluster itself. Store has the nodes' records, whichever cluster this is.
+	Client  *etcd.Client
+	Store   *metastore.Store
+	Peers   *peers.Table
+	Witness *vouch.Witness
+	Logger  *slog.Logger
+}
+
+// A Host is one node's part in the store. It must be used on the loop.
+type Host struct {
+	Config
+	loop  *loop.Loop
+	tasks []*loop.Task
+
+	lost    bool // the last attempt to read the seats failed
+	unsaved bool
+	saving  bool
+	saved   loop.Signal
+
+	member *etcd.Member // nil unless one runs here
+	// started is the last that was started, even if the loop stopped before it heard so.
+	// Starts and Close happen away from the loop, and take turns under starting.
+	starting sync.Mutex
+	started  *etcd.Member
+	closed   bool
+	// failure is why the member's data is not being used, and failed is since when. It is tried again after retryPause.
+	failure    error
+	failed     time.Time
+	retryPause time.Duration
+	// opened is set once a server of this process has had the data's files open.
+	opened bool
+	// held says why a member that has a seat here is not running.
+	held string
+	// synced has the index that the member's log has reached, by seat. It is replaced, never modified.
+	synced vouch.Extents
+
+	// missing is since when, as far as the leader can tell, each seat has been empty.
+	missing map[uint64]time.Time
+}
+
+// Start starts a node's part.
+func Start(l *loop.Loop, config Config) *Host {
+	h := &Host{Config: config, loop: l, missing: map[uint64]time.Time{}}
+	h.trackLog()
+	h.Kind.expectMethod().Serve(h.Witness.Endpoint, h.expect)
+	h.Kind.hurryMethod().Handle(h.Witness.Endpoint, h.hurry)
+	h.Kind.votingMethod().Serve(h.Witness.Endpoint, h.confirmVoting)
+	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.relieve), l.Go(h.measureLog), l.Go(h.followMoves)}
+	return h
+}
+
+// Endpoints lists the client ports of the seats that vote.
+func Endpoints(seats []etcd.Seat, endpoint func(peer string) string) []string {
+	var endpoints []string
+	for _, s := range seats {
+		if !s.Learner {
+			endpoints = append(endpoints, endpoint(s.Peer))
+		}
+	}
+	return endpoints
+}
+
+// Lost reports whether no majority of the seats that this node knows has answered lately.
+func (h *Host) Lost() bool { return h.lost }
+
+// Writes is [etcd.Member.Writes] of the member that runs here, or zero.
+func (h *Host) Writes() uint64 {
+	if h == nil || h.member == nil {
+		return 0
+	}
+	return h.member.Writes()
+}
+
+// HandOver has another member lead, if this node's does.
+func (h *Host) HandOver(t *loop.Task) {
+	if h != nil && h.member != nil {
+		member := h.member
+		_ = t.Block(changeTimeout, func(context.Context) error { member.HandOver(); return nil })
+	}
+}
+
+// Close stops the member. It blocks, and is called once the loop has stopped.
+func (h *Host) Close() {
+	h.starting.Lock()
+	defer h.starting.Unlock()
+	if h.closed = true; h.started != nil {
+		h.started.Close()
+	}
+}
+
+// Stop ends this node's part in a cluster that has retired, while the loop goes on.
+func (h *Host) Stop(t *loop.Task) {
+	for _, task := range h.tasks {
+		task.Cancel()
+	}
+	h.member = nil
+	_ = t.Block(diskTimeout, func(context.Context) error { h.Close(); return nil })
+}
+
+// Problems says what is wrong with the store's seats, as far as it concerns this node.
+func (h *Host) Problems() []string {
+	var problems []string
+	if h.held != "" {
+		problems = append(problems, fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, h.held))
+	}
+	if h.member != nil && !h.diskFailed() {
+		if shortfall := h.shortfall(h.survey(h.member.Seats()), h.member.Leads()); shortfall != "" {
+			if !strings.Contains(shortfall, "--join") {
+				shortfall += ": wait for the leader to mend that, and bring back any node that is down"
+			}
+			problems = append(problems, "of "+h.Kind.Cluster+"'s members, "+shortfall)
+		}
+	}
+	return problems
+}
+
+// diskFailed reports whether this node's disk is hung or dead. Its member then hears of no
+// election and no change of the seats, and may go on taking itself for the leader.
+func (h *Host) diskFailed() bool { return h.Peers.Get(h.Witness.Name).DiskState == peers.DiskFailed }
+
+// follow keeps the seats up to date, and leads when it is this node's turn.
+func (h *Host) follow(t *loop.Task) {
+	var read time.Time
+	for ; ; t.Sleep(t.UntilBeat(reviewEvery)) {
+		if h.lost || t.Since(read) > rereadEvery || h.contradicted() {
+			_, err := h.read(t)
+			h.lost, read = err != nil, t.Now()
+		}
+		h.lead(t)
+	}
+}
+
+// contradicted reports whether this node's member, or the nodes' records, tell of other seats.
+func (h *Host) contradicted() bool {
+	if h.member != nil {
+		return !slices.Equal(h.member.Seats(), h.State.Seats)
+	}
+	return len(h.mislabelled(h.State.Seats)) > 0
+}
+
+// read returns the seats as a majority has them now, and remembers them.
+func (h *Host) read(t *loop.Task) ([]etcd.Seat, error) {
+	seats, err := loop.Block(t, changeTimeout, h.Client.Seats)
+	if err != nil {
+		return nil, err
+	}
+	if h.unsaved || !slices.Equal(seats, h.State.Seats) {
+		h.State.Seats = seats
+		h.route()
+		if err := h.save(t); err != nil {
+			h.Logger.Warn("cannot remember "+h.Kind.Cluster+"'s members", "error", err)
+		}
+	}
+	return seats, nil
+}
+
+// Hear takes another node's word for the seats, when those that this one remembers may all be gone.
+func (h *Host) Hear(seats []etcd.Seat) {
+	_ = h.Client.SetEndpoints(slices.Concat(h.endpoints(h.State.Seats), Endpoints(seats, h.Endpoint)))
+}
+
+// route points the client at the members that can answer it.
+func (h *Host) route() {
+	var local *etcd.Member
+	if own := h.seat(h.State.Seats); !own.Learner {
+		local = h.member
+	}
+	h.Client.SetLocal(local)
+	_ = h.Client.SetEndpoints(h.endpoints(h.State.Seats))
+}
+
+// save writes the state, after any write that is under way. The task may be a client's, which is
+// cancelled when that client leaves. So the write itself ends the turn, and not the task that waits for it.
+func (h *Host) save(t *loop.Task) error {
+	for h.saving {
+		h.saved.Wait(t)
+	}
+	h.saving = true
+	state := h.State
+	return t.Wait(func(done func(error)) {
+		var err error
+		t.Offload(func(context.Context) { err = h.Save(state) }, func() {
+			h.saving, h.unsaved = false, err != nil
+			h.saved.Broadcast()
+			done(err)
+		})
+	})
+}

@@ -1,0 +1,187 @@
+package members
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// sit looks after this node's own member. A member runs only on data that has been
+// vouched for, or in a seat that has never had any.
+func (h *Host) sit(t *loop.Task) {
+	if h.State.Own != 0 {
+		h.failure = h.checkLog(t)
+	}
+	for {
+		own := h.seat(h.State.Seats)
+		switch {
+		case h.member != nil:
+			h.tend(t)
+		case h.failure == nil && (h.State.Founding || h.owns(own)):
+			h.resume(t)
+		case own.Peer != "" || h.State.Own != 0:
+			h.reseat(t)
+			t.Sleep(reviewEvery / 5)
+		default:
+			h.held = ""
+			t.Sleep(t.UntilBeat(reviewEvery))
+		}
+	}
+}
+
+// seat finds this node's seat, or returns a zero one.
+func (h *Host) seat(seats []etcd.Seat) etcd.Seat {
+	// The ID comes first, because another node may have had this one's address, and not yet been found at its new one.
+	i := slices.IndexFunc(seats, func(s etcd.Seat) bool { return s.ID != 0 && s.ID == h.State.Own })
+	if i < 0 {
+		i = slices.IndexFunc(seats, func(s etcd.Seat) bool { return h.where(s) == h.Member.AdvertisePeer })
+	}
+	if i < 0 {
+		return etcd.Seat{}
+	}
+	return seats[i]
+}
+
+// owns reports whether the folder holds the data of a seat. The founders' seats
+// have no IDs until they have first been read.
+func (h *Host) owns(s etcd.Seat) bool {
+	return h.State.Own != 0 && (s.ID == h.State.Own || s.ID == 0) && h.where(s) == h.Member.AdvertisePeer
+}
+
+// resume starts the member once its disk is vouched for. If that takes long and
+// the others can do without it, it gives up its seat and starts afresh.
+func (h *Host) resume(t *loop.Task) {
+	began, said := t.Now(), false
+	for h.State.Founding || h.owns(h.seat(h.State.Seats)) {
+		verdict := h.verdict()
+		if verdict.Vouched {
+			h.start(t, h.Member)
+			return
+		}
+		h.held = fmt.Sprintf("%s; if you know that its disk is not an older copy: switchyard node vouch %s", verdict.Why, h.Witness.Name)
+		if !said && t.Since(began) > 4*reviewEvery {
+			said = true
+			h.Logger.Warn("this node's "+h.Kind.Member+" is held back", "why", h.held)
+		}
+		if t.Since(began) > h.ReplaceAfter && h.giveUp(t) {
+			return
+		}
+		h.Witness.Changed.WaitFor(t, reviewEvery)
+	}
+}
+
+// giveUp reports whether a majority has removed this node's seat.
+func (h *Host) giveUp(t *loop.Task) bool {
+	seats, err := h.read(t)
+	if own := h.seat(seats); err != nil || own.Peer != "" && h.remove(t, own, "nobody can vouch for its disk") != nil {
+		return false
+	}
+	h.State.Founding, h.failure = false, errors.New("it has given up its seat")
+	return true
+}
+
+// reseat gets a node whose folder does not match its seat one step closer. It
+// acts only on the word of a live majority: until that has removed the seat,
+// even data that must not vote may be the last copy.
+func (h *Host) reseat(t *loop.Task) {
+	h.held = "its folder does not hold its data, and only a majority of the other members can give it a new seat"
+	if h.failure != nil {
+		h.held = fmt.Sprintf("%v; only a majority of the other members can give it a new seat", h.failure)
+	}
+	seats, err := h.read(t)
+	switch own := h.seat(seats); {
+	case err != nil:
+		h.retry(t)
+	case h.failure == nil && h.owns(own):
+	case own.Peer == "":
+		_ = h.discard(t) // A failure is met again before any new seat is taken.
+	case own.Learner && own.Name == "" && own.ID != h.State.Own:
+		if err := h.discard(t); err != nil {
+			h.held = err.Error()
+			return
+		}
+		h.State.Own = own.ID
+		config := h.Member
+		config.Existing, config.Peers = true, map[string]string{}
+		for _, s := range seats {
+			config.Peers[cmp.Or(s.Name, config.Name)] = s.Peer
+		}
+		h.start(t, config)
+	default:
+		_ = h.remove(t, own, "its folder does not hold its data")
+	}
+}
+
+func (h *Host) discard(t *loop.Task) error {
+	h.State.Own, h.State.Founding, h.failure = 0, false, nil
+	if err := h.save(t); err != nil {
+		return err
+	}
+	return t.Block(diskTimeout, func(context.Context) error { return os.RemoveAll(h.Member.Dir) })
+}
+
+func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
+	if h.State.Own != 0 && !config.Existing {
+		// etcd finds its peers in its data. If it ever found none, it must not found a cluster.
+		config.Existing, config.Peers = true, map[string]string{config.Name: config.AdvertisePeer}
+	}
+	h.opened = true
+	member, err := loop.Block(t, diskTimeout, func(context.Context) (*etcd.Member, error) {
+		h.starting.Lock()
+		defer h.starting.Unlock()
+		if h.closed {
+			return nil, loop.ErrStopped
+		}
+		member, err := etcd.StartMember(config)
+		if err == nil {
+			h.started = member
+		}
+		return member, err
+	})
+	if err != nil {
+		h.fail(err)
+		return
+	}
+	h.member, h.held = member, ""
+	h.route()
+	h.State.Founding, h.State.Own = false, member.ID()
+	if err := h.save(t); err != nil {
+		h.stop(t, err)
+	}
+}
+
+// tend waits a moment, and stops the member if it has failed or lost its seat.
+func (h *Host) tend(t *loop.Task) {
+	t.Sleep(t.UntilBeat(reviewEvery))
+	select {
+	case err := <-h.member.Err():
+		h.stop(t, err)
+	default:
+		if !h.seated(h.State.Seats) {
+			if seats, err := h.read(t); err == nil && !h.seated(seats) {
+				h.stop(t, errors.New("its seat has been removed"))
+			}
+		}
+	}
+}
+
+func (h *Host) seated(seats []etcd.Seat) bool { return slices.ContainsFunc(seats, h.owns) }
+
+func (h *Host) stop(t *loop.Task, cause error) {
+	member := h.member
+	h.member = nil
+	h.route()
+	h.fail(cause)
+	_ = t.Block(diskTimeout, func(context.Context) error { member.Close(); return nil })
+}
+
+func (h *Host) fail(err error) {
+	h.failure, h.failed = err, h.loop.Now()
+	h.Logger.Warn("this node's "+h.Kind.Member+" has stopped", "reason", err)
+}

@@ -1,0 +1,112 @@
+package members
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A member that restarts is vouched for by those with whom it may have made a majority, and it
+// reads who they are from the very disk that is in doubt. Say that a and b vote, c is promoted,
+// and a and c go on without b. If a's disk then goes back to before the promotion, it asks only
+// b, which knows no better, and a and b undo what a and c decided.
+//
+// So a change that makes a new majority is announced first. Each voter saves it, and has the
+// others keep a count that follows. A disk from before that is refuted by any of them, and a disk
+// from after it asks the partners of both configurations. Two kinds of change need this: a
+// promotion, and going from four voters to three, when two become a majority.
+
+func (k Kind) expectMethod() rpc.Method[etcd.Seat, rpc.Nothing] {
+	return rpc.Method[etcd.Seat, rpc.Nothing]{Name: "members." + k.name + ".expect"}
+}
+
+// votersBut names the voters, other than that of one seat.
+func votersBut(seats []etcd.Seat, id uint64) []string {
+	var names []string
+	for _, s := range seats {
+		if !s.Learner && s.ID != id {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// announce returns once a learner may be promoted, or a voter removed. The caller has just read the seats.
+func (h *Host) announce(t *loop.Task, id uint64, promoting bool) error {
+	i := slices.IndexFunc(h.State.Seats, func(s etcd.Seat) bool { return s.ID == id })
+	if i < 0 {
+		return errors.New("the seat is gone")
+	}
+	seat, staying := h.State.Seats[i], votersBut(h.State.Seats, id)
+	if !promoting && (seat.Learner || len(staying) != fewVoters) {
+		return nil
+	}
+	return loop.Each(t, staying, func(t *loop.Task, _ int, name string) error {
+		_, err := h.Kind.expectMethod().Call(t, h.Witness.Endpoint, name, &seat, changeTimeout)
+		return err
+	})
+}
+
+func (h *Host) expect(t *loop.Task, _ string, seat *etcd.Seat) (*rpc.Nothing, error) {
+	seats, err := h.read(t)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(seats, *seat) {
+		return nil, errors.New("the seat has changed already")
+	}
+	h.State.Changing = *seat
+	if err := h.save(t); err != nil {
+		return nil, err
+	}
+	if !seat.Learner && h.Kind.name == MetadataStore.name {
+		// If the third voter died just after the removal, the other two could no longer give up their witnesses.
+		if err := h.Witness.AwaitAlone(t); err != nil {
+			return nil, err
+		}
+	}
+	return &rpc.Nothing{}, h.Witness.Publish(t, votersBut(seats, seat.ID))
+}
+
+// groups lists the configurations in which this node's member may have voted. If it is a
+// learner, it may have been promoted since the node last heard.
+func (s State) groups() []vouch.Group {
+	group := func(votes func(etcd.Seat) bool) vouch.Group {
+		var g vouch.Group
+		for _, seat := range s.Seats {
+			if votes(seat) || seat.ID == s.Own {
+				g.Members = append(g.Members, seat.Name)
+			}
+		}
+		// More than five can shrink unannounced to a size at which three are a majority.
+		g.Majority = min(len(g.Members), manyVoters)/2 + 1
+		return g
+	}
+	groups := []vouch.Group{group(func(seat etcd.Seat) bool { return !seat.Learner })}
+	changing := func(seat etcd.Seat) bool { // Its address may have changed since.
+		return seat.ID != 0 && seat.ID == s.Changing.ID && seat.Learner == s.Changing.Learner
+	}
+	if slices.ContainsFunc(s.Seats, changing) {
+		groups = append(groups, group(func(seat etcd.Seat) bool { return seat.Learner == changing(seat) }))
+	}
+	return groups
+}
+
+// MayPair reports whether this node has a member which, with one other, is a majority or is about to be.
+func (h *Host) MayPair() bool {
+	return h != nil && h.State.Own != 0 && slices.ContainsFunc(h.State.groups(), func(g vouch.Group) bool { return g.Majority <= 2 })
+}
+
+// verdict vouches for the member's disk only if all those groups do.
+func (h *Host) verdict() (v vouch.Verdict) {
+	for _, g := range h.State.groups() {
+		if v = h.Witness.Verdict(g); !v.Vouched {
+			break
+		}
+	}
+	return v
+}

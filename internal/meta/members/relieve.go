@@ -1,0 +1,44 @@
+package members
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// relieveAfter is how long the members try to depose a leader before they ask it for
+// the lead. Each later seat waits a second more, so that only one member asks.
+const relieveAfter = 5 * time.Second
+
+// relieve takes the lead from a node whose disk is slow, since every write to the store would wait for that disk.
+//
+// At first the leader is not asked. Each step of a transfer would wait for its disk too, and Raft
+// gives a transfer up after one election timeout. The others all stand on the same beat instead.
+func (h *Host) relieve(t *loop.Task) {
+	for since := t.Now(); ; t.Sleep(t.UntilBeat(time.Second)) {
+		member := h.member
+		seat := slices.IndexFunc(h.State.Seats, func(s etcd.Seat) bool { return member != nil && s.ID == member.ID() && !s.Learner })
+		switch {
+		case seat < 0 || !h.betterLeaderThan(member.Leader()):
+			since = t.Now()
+		case t.Since(since) < relieveAfter:
+			_ = t.Block(changeTimeout, func(context.Context) error { return member.Depose() })
+		case t.Since(since) > relieveAfter+time.Duration(seat)*time.Second:
+			err := t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
+			if since = t.Now(); err == nil {
+				h.Logger.Info("took the lead of " + h.Kind.Cluster + " from a slow disk")
+			}
+		}
+	}
+}
+
+func (h *Host) betterLeaderThan(leader string) bool {
+	self := h.Peers.Get(h.Witness.Name)
+	if n, _ := h.Store.Node(self.Name); h.lost || self.Draining || self.Sick != "" || h.place(n).unwanted != "" {
+		return false
+	}
+	return h.Peers.DiskFailedFor(leader) > 0
+}

@@ -1,0 +1,131 @@
+package metastore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	accessPrefix = "access/"
+	tokenPrefix  = accessPrefix + "tokens/"
+	purgedKey    = accessPrefix + "purged"
+	// spreadPatience is how long a node has to confirm that its mirror has caught up.
+	spreadPatience = time.Second
+)
+
+var syncMethod = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "metastore.sync"}
+
+// OnAccessTokens calls f whenever [Store.Tokens] has changed.
+func (s *Store) OnAccessTokens(f func()) { s.tokenFeed.onChange = append(s.tokenFeed.onChange, f) }
+
+// SyncAccessTokens brings [Store.Tokens] up to date, in one attempt.
+func (s *Store) SyncAccessTokens(t *loop.Task) error { return s.tokenFeed.sync(t) }
+
+// PutAccessToken stores a new token, or revokes one as of its revision, and returns a revision at
+// which the store had that. Like [Store.Update], it goes on until the store answers.
+func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (revision Revision, _ error) {
+	key := tokenPrefix + token.Digest
+	txn := Txn{If: []Pair{{Key: key, Revision: token.Revision}}, Then: []Pair{{Key: key, Value: encode(token)}, versionPair(accessPrefix)}}
+	_ = Persist(t, func() (err error) {
+		// If the condition fails, an earlier attempt has won, or the token has been revoked or deleted by another.
+		if revision, err = s.kv.Commit(t, txn); err != nil {
+			return unreachable(err)
+		} else if revision == 0 {
+			revision, err = s.tokenFeed.latest(t)
+		}
+		return err
+	})
+	return revision, s.tokenFeed.await(t, revision)
+}
+
+// DisabledAccessTokens returns those that wait to be confirmed or revoked.
+func (s *Store) DisabledAccessTokens(t *loop.Task) (disabled []AccessToken) {
+	if s.restoration.ID != 0 {
+		s.Aside(t, func() {
+			disabled = s.Tokens.Where(func(token *AccessToken) bool { return token.Disabled && token.Revoked.IsZero() })
+		})
+	}
+	return disabled
+}
+
+// ConfirmAccessTokens enables the disabled tokens that chosen accepts. Like [Store.Update], it goes on until the store answers.
+func (s *Store) ConfirmAccessTokens(t *loop.Task, chosen func(*AccessToken) bool) error {
+	for {
+		if err := Persist(t, func() error { return s.SyncAccessTokens(t) }); err != nil {
+			return err
+		}
+		left := slices.DeleteFunc(s.DisabledAccessTokens(t), func(token AccessToken) bool { return !chosen(&token) })
+		if len(left) == 0 {
+			return nil
+		}
+		for some := range slices.Chunk(left, maxWrites) {
+			var txn Txn
+			for _, token := range some {
+				token.Disabled = false
+				txn.If = append(txn.If, Pair{Key: tokenPrefix + token.Digest, Revision: token.Revision}) // A revocation must not be undone.
+				txn.Then = append(txn.Then, Pair{Key: tokenPrefix + token.Digest, Value: encode(token)})
+			}
+			txn.Then = append(txn.Then, versionPair(accessPrefix))
+			_, _ = s.kv.Commit(t, txn) // The next round finds out what became of it.
+		}
+	}
+}
+
+// DeleteLapsedTokens deletes the tokens that had expired or been revoked by a time.
+// It returns when the first of the others lapses, which is zero if none ever does.
+func (s *Store) DeleteLapsedTokens(t *loop.Task, by time.Time) (next time.Time, _ error) {
+	var (
+		lapsed           []AccessToken
+		purged, purgedAt Revision
+	)
+	s.Aside(t, func() {
+		s.Tokens.mu.RLock()
+		defer s.Tokens.mu.RUnlock()
+		purged, purgedAt = s.Tokens.purged, s.Tokens.purgedAt
+		lapsed = s.Tokens.where(func(token *AccessToken) bool {
+			at := token.Lapses()
+			if at.After(by) && s.Tokens.current(token) && !cmp.Or(next, at).Before(at) {
+				next = at
+			}
+			return !at.IsZero() && !at.After(by)
+		})
+	})
+	for some := range slices.Chunk(lapsed, maxWrites) {
+		txn := Txn{If: []Pair{{Key: purgedKey, Revision: purgedAt}}}
+		for _, token := range some {
+			// Whoever has yet to hear of a revocation can no longer do so, and must read all the tokens again.
+			if !token.Revoked.IsZero() {
+				purged = max(purged, token.Revision)
+			}
+			txn.Then = append(txn.Then, Pair{Key: tokenPrefix + token.Digest})
+		}
+		txn.Then = append(txn.Then, Pair{Key: purgedKey, Value: encode(purged)}, versionPair(accessPrefix))
+		var err error
+		if purgedAt, err = s.kv.Commit(t, txn); err != nil {
+			return next, unreachable(err)
+		} else if purgedAt == 0 {
+			break // Another node is at it, and its deletions bring another look.
+		}
+	}
+	return next, nil
+}
+
+// Spread has every node bring its access tokens up to date, and names those that did not say that they had.
+func (s *Store) Spread(t *loop.Task) (unconfirmed []string) {
+	_ = loop.Each(t, s.Nodes(), func(t *loop.Task, _ int, n Node) error {
+		if _, err := syncMethod.Call(t, s.endpoint, n.Name, &rpc.Nothing{}, spreadPatience); err != nil {
+			unconfirmed = append(unconfirmed, n.Name)
+		}
+		return nil
+	})
+	slices.Sort(unconfirmed)
+	return unconfirmed
+}
+
+func (s *Store) serveSync(t *loop.Task, _ string, _ *rpc.Nothing) (*rpc.Nothing, error) {
+	return &rpc.Nothing{}, s.SyncAccessTokens(t)
+}

@@ -1,0 +1,181 @@
+package metastore
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// restoreKey says which backup a store is being filled from, and whether that is done.
+const restoreKey = "restore"
+
+// A Backup is all that a mirror holds. To a restore it is one source of evidence, beside the copies themselves.
+type Backup struct {
+	Format  int           `json:"format"`
+	Cluster string        `json:"cluster"`
+	Taken   time.Time     `json:"taken"`
+	Nodes   []Node        `json:"nodes"`
+	Tokens  []AccessToken `json:"tokens,omitempty"`
+	Logs    []BackedUpLog `json:"logs"`
+	// Archives are added by whoever restores it. See [Restoration].
+	Archives []string `json:"archives,omitempty"`
+}
+
+// NoBackup returns what a restore starts from when there is none.
+func NoBackup() *Backup { return &Backup{Format: format} }
+
+// A BackedUpLog is a chain, and what was known of its open segment.
+type BackedUpLog struct {
+	Chain   *chain.Chain              `json:"chain"`
+	Cursors map[string]batch.Position `json:"cursors,omitempty"`
+	// Mark is an edge up to which the open segment was committed.
+	Mark batch.Edge `json:"mark"`
+	// Last is set if the open segment was found to have no successor after the store
+	// had stopped answering. Unless the store came back, it never had one.
+	Last bool `json:"last,omitempty"`
+}
+
+// Backup returns the mirror as it is, with no marks, and without what [Store.AddFeeds] adds.
+func (s *Store) Backup() *Backup {
+	b := &Backup{Format: format, Taken: s.endpoint.Now()}
+	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
+		b.Nodes = append(b.Nodes, s.nodes[name])
+	}
+	for _, c := range s.Chains() {
+		b.Logs = append(b.Logs, BackedUpLog{Chain: c, Mark: c.Open().Beginning()})
+	}
+	return b
+}
+
+// A Remnant is a [KV] whose members can be read without a majority.
+type Remnant interface {
+	// RangeAny is like Range, but may be out of date.
+	RangeAny(t *loop.Task, prefix string) ([]Pair, error)
+}
+
+// Salvage fills the mirror with whatever can be had without a majority.
+func (s *Store) Salvage(t *loop.Task) error {
+	if remnant, ok := s.kv.(Remnant); ok {
+		if pairs, err := remnant.RangeAny(t, livePrefix); err == nil && len(pairs) > 0 {
+			return s.absorb(pairs)
+		}
+	}
+	if !s.loaded {
+		return errors.New("this node has not heard from the metadata store since it started, and no member answers; if one is held back, vouch for it")
+	}
+	return nil
+}
+
+// Write writes the backup as compressed JSON, which has a checksum.
+func (b *Backup) Write(w io.Writer) error {
+	compressed := gzip.NewWriter(w)
+	return errors.Join(json.NewEncoder(compressed).Encode(b), compressed.Close())
+}
+
+// ReadBackup reads and checks what [Backup.Write] wrote.
+func ReadBackup(r io.Reader) (*Backup, error) {
+	var (
+		b    Backup
+		text []byte
+	)
+	compressed, err := gzip.NewReader(r)
+	if err == nil {
+		text, err = io.ReadAll(compressed)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &b)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("not a whole backup of the metadata: %w", err)
+	}
+	if b.Format != format {
+		return nil, fmt.Errorf("the backup has format %d, and this version knows %d", b.Format, format)
+	}
+	return &b, nil
+}
+
+// pairs are the keys of a restored store. Every log is held, so that it cannot go on
+// by itself: see [chain.Chain.Restored].
+func (b *Backup) pairs(id uint64) []Pair {
+	pairs := []Pair{{Key: restorationKey, Value: encode(Restoration{ID: id, Archives: b.Archives})}}
+	for _, n := range b.Nodes {
+		n.Swept = 0
+		pairs = append(pairs, Pair{Key: nodePrefix + n.Name, Value: encode(n)})
+	}
+	pairs = append(pairs, b.feedPairs()...)
+	for _, log := range b.Logs {
+		c := log.Chain.Restored(log.Mark, log.Last)
+		pairs = append(pairs, Pair{Key: headKey(c.Name), Value: encode(c.Head)})
+		for segment := range c.Segments.All() {
+			pairs = append(pairs, Pair{Key: segmentKey(c.Name, c.Head, segment.Number), Value: encode(segment)})
+		}
+	}
+	return pairs
+}
+
+type filling struct {
+	Backup string `json:"backup"`
+	Done   bool   `json:"done"`
+}
+
+// Restore returns once the store holds the backup with that ID, which it writes if
+// it is given it. Any number of nodes may do so at once, and be interrupted. No
+// mirror may read the store before, since it would see half of a chain.
+func Restore(t *loop.Task, kv KV, id string, b *Backup) error {
+	for backoff := (loop.Backoff{Min: 5 * time.Millisecond, Max: 250 * time.Millisecond}); ; backoff.Wait(t) {
+		// One key of a large store says whether it is done; only a store without that is read whole.
+		found, _, err := kv.Range(t, restoreKey, 0)
+		if err == nil && len(found) == 0 {
+			found, _, err = kv.Range(t, "", 0)
+		}
+		if err != nil {
+			continue
+		}
+		var state filling
+		at := slices.IndexFunc(found, func(p Pair) bool { return p.Key == restoreKey })
+		if at >= 0 {
+			if err := decode(found[at], &state); err != nil {
+				return err
+			}
+		}
+		switch used := slices.ContainsFunc(found, func(p Pair) bool { return strings.HasPrefix(p.Key, livePrefix) }); {
+		case at < 0 && used || at >= 0 && state.Backup != id:
+			return errors.New("the metadata store is in use already: a backup is restored only into a new one")
+		case state.Done:
+			return nil
+		case b == nil:
+		case at < 0:
+			// The next round finds out what became of it, here and in fill.
+			_, _ = kv.Commit(t, Txn{If: []Pair{{Key: restoreKey}}, Then: []Pair{{Key: restoreKey, Value: encode(filling{Backup: id})}}})
+		default:
+			_ = fill(t, kv, found[at], append(b.pairs(t.NewID()), Pair{Key: restoreKey, Value: encode(filling{id, true})}))
+		}
+	}
+}
+
+// fill writes pairs in order, for as long as a key stays as it was.
+func fill(t *loop.Task, kv KV, guard Pair, pairs []Pair) error {
+	for len(pairs) > 0 {
+		n, size := 0, 0
+		for ; n < min(len(pairs), maxWrites) && size < 512<<10; n++ {
+			size += len(pairs[n].Value)
+		}
+		if revision, err := kv.Commit(t, Txn{If: []Pair{guard}, Then: pairs[:n]}); err != nil {
+			return unreachable(err)
+		} else if revision == 0 {
+			return ErrChanged
+		}
+		pairs = pairs[n:]
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package metastore
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/meta/cursors"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// AddFeeds adds the cursors and the access tokens to a backup. If the store is lost,
+// they are the later of this node's mirror and what some member still has.
+func (s *Store) AddFeeds(t *loop.Task, b *Backup, storeLost bool) (err error) {
+	table, tokens := s.Cursors, s.Tokens
+	if storeLost {
+		if pairs, revision := s.cursorFeed.salvage(t); revision > 0 {
+			table = new(cursors.Table)
+			s.Aside(t, func() { err = applyCursors(table, pairs, revision, true) })
+		}
+		if pairs, revision := s.tokenFeed.salvage(t); revision > 0 && err == nil {
+			tokens = new(Tokens)
+			s.Aside(t, func() { err = tokens.apply(pairs, revision, true) })
+		}
+	} else if err = s.SyncCursors(t); err == nil {
+		err = s.SyncAccessTokens(t)
+	}
+	s.Aside(t, func() {
+		b.Tokens = tokens.Where(func(*AccessToken) bool { return true })
+		for i, log := range b.Logs {
+			b.Logs[i].Cursors = map[string]batch.Position{}
+			for _, c := range table.Of(log.Chain.ID, "") {
+				b.Logs[i].Cursors[c.Name] = c.Position
+			}
+		}
+	})
+	return err
+}
+
+// feedPairs are the cursors and the access tokens of a restored store. The floors are
+// left out: no cursor is set below a chain's trim point, and the next trim raises them again.
+func (b *Backup) feedPairs() (pairs []Pair) {
+	for _, token := range b.Tokens {
+		token.Disabled = true
+		pairs = append(pairs, Pair{Key: tokenPrefix + token.Digest, Value: encode(token)})
+	}
+	if len(pairs) > 0 {
+		pairs = append(pairs, versionPair(accessPrefix))
+	}
+	var sets []cursors.Op
+	for _, log := range b.Logs {
+		for _, name := range slices.Sorted(maps.Keys(log.Cursors)) {
+			sets = append(sets, cursors.Op{Kind: cursors.Set, Log: log.Chain.ID, Name: name, Position: log.Cursors[name]})
+		}
+	}
+	return append(append(pairs, recordPairs(cursors.Restored(sets))...), versionPair(cursorPrefix))
+}

@@ -1,0 +1,265 @@
+// Package metastore keeps the chains, the nodes, the cursors and the access tokens in a
+// linearizable store, and a mirror of them in this node's memory.
+//
+// Appends, reads and tail checks use only the mirror, which may be behind but
+// never goes back. Only a change to a chain waits for the store. Its keys are
+//
+//	cluster                    the identity of a cluster whose store is an operator's own
+//	restore                    the backup that the store began as, if any
+//	probe                      rewritten to learn whether the store takes writes
+//	live/restore               how far the logs have been rebuilt since
+//	live/nodes/NAME            a node
+//	live/etcd                  the founding of the etcd protocol's cluster
+//	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
+//	live/logs/NAME/ID/NUMBER   a segment of the log with that ID
+//	dead/placements/ID         data that is to be deleted
+//	dead/nodes/NAME/ID         the part of that which a node holds
+//	dead/shared/ID             the part which no node holds
+//	dead/logs/ID               a deleted log whose segments are still listed
+//	cursors/records/NUMBER     some changes to cursors: see package cursors
+//	access/tokens/DIGEST       an access token
+//	access/purged              the last revocation whose token has been deleted
+//	cursors/version, access/version   written with each of the above: see feed.go
+//
+// Every change to a chain writes its head, so the head's revision is the chain's
+// version. No deletion under live/ carries news, so a mirror catches up by
+// reading only what was written since it last looked.
+package metastore
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/cursors"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	livePrefix = "live/"
+	nodePrefix = livePrefix + "nodes/"
+	logPrefix  = livePrefix + "logs/"
+
+	// format is the version of the values. A node refuses a higher one.
+	format = 1
+
+	// timePerKey is about how long etcd takes over each key of a range.
+	timePerKey = 5 * time.Microsecond
+)
+
+// A Store is one node's view of the metadata store.
+type Store struct {
+	// Cursors and Tokens may be used from any goroutine. On the loop, use them through [Store.Aside].
+	Cursors *cursors.Table
+	Tokens  *Tokens
+	// MaxSegments is how many segments all the chains together should have. See room.go.
+	MaxSegments int
+	// Offload, if set, runs work away from the loop, and then done on it.
+	Offload func(work, done func())
+
+	kv       KV
+	endpoint *rpc.Endpoint
+	logger   *slog.Logger
+
+	chains    map[string]*chain.Chain
+	versions  map[string]Revision // of chains, and of tombstones
+	deletions map[string][]uint64 // of tombstones
+	staged    map[string][]Pair   // segments that no head names yet
+	// unrecorded has the logs whose entry in chains is one handover ahead of the store.
+	unrecorded map[string]unrecorded
+	nodes      map[string]Node
+	// seen is a revision up to which the mirror has everything.
+	seen      Revision
+	loaded    bool
+	onLoaded  loop.Signal
+	advanced  loop.Signal // some version has
+	onChain   []func(name string)
+	onNodes   []func()
+	onGarbage []func(Bin)
+
+	segments int // of all the chains
+
+	cursorFeed, tokenFeed *feed
+	// cursorsWritten is the revision of this node's last change to cursors.
+	cursorsWritten Revision
+
+	etcdCluster   EtcdCluster
+	onEtcdCluster []func()
+	restoration   Restoration
+
+	writeFailure error // see [Store.WriteFailure]
+}
+
+// New starts to mirror kv.
+func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
+	s := &Store{
+		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
+		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
+		Cursors: new(cursors.Table), Tokens: new(Tokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
+		unrecorded: map[string]unrecorded{},
+	}
+	hintMethod.Handle(e, s.takeHint)
+	syncMethod.Serve(e, s.serveSync)
+	s.tokenFeed = &feed{store: s, prefix: accessPrefix, apply: s.Tokens.apply}
+	s.cursorFeed = &feed{store: s, prefix: cursorPrefix, apply: func(pairs []Pair, revision Revision, whole bool) error {
+		return applyCursors(s.Cursors, pairs, revision, whole)
+	}}
+	e.Go(s.mirror)
+	e.Go(s.cursorFeed.run)
+	e.Go(s.tokenFeed.run)
+	return s
+}
+
+// OnChain calls f whenever the named log is made, changed or deleted.
+func (s *Store) OnChain(f func(name string)) { s.onChain = append(s.onChain, f) }
+
+// Chain returns the newest chain that this node has heard of, or nil.
+func (s *Store) Chain(name string) *chain.Chain { return s.chains[name] }
+
+// Chains returns every log's chain, in order of name.
+func (s *Store) Chains() []*chain.Chain {
+	return slices.SortedFunc(maps.Values(s.chains), func(a, b *chain.Chain) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// Loaded reports whether the mirror has had all of the store, at some time.
+func (s *Store) Loaded() bool { return s.loaded }
+
+// AwaitLoaded waits until the mirror has been filled once.
+func (s *Store) AwaitLoaded(t *loop.Task) {
+	for !s.loaded {
+		s.onLoaded.Wait(t)
+	}
+}
+
+// Sync brings the whole mirror up to date, in one attempt.
+func (s *Store) Sync(t *loop.Task) error {
+	pairs, revision, err := s.kv.Range(t, livePrefix, s.seen)
+	if err != nil {
+		return unreachable(err)
+	}
+	if err := s.absorb(pairs); err != nil {
+		return err
+	}
+	s.seen, s.loaded = max(s.seen, revision), true
+	s.onLoaded.Broadcast()
+	return nil
+}
+
+// Refresh returns a log's chain as the store has it now, or nil, in one attempt.
+//
+// To find what is new among a log's keys, etcd reads them all. So this reads only the
+// head, and gives the watch about as long as the rest would take to bring the news.
+func (s *Store) Refresh(t *loop.Task, name string) (*chain.Chain, error) {
+	if c := s.chains[name]; c != nil {
+		head, _, err := s.kv.Range(t, headKey(name), s.versions[name])
+		if err != nil {
+			return nil, unreachable(err)
+		}
+		behind := func() bool { return len(head) > 0 && s.versions[name] < head[0].Revision }
+		for end := t.Now().Add(time.Duration(c.Segments.Len()) * timePerKey); behind() && t.Now().Before(end); {
+			s.advanced.WaitFor(t, end.Sub(t.Now()))
+		}
+		if !behind() {
+			return s.chains[name], nil
+		}
+	}
+	pairs, _, err := s.kv.Range(t, logPrefix+name+"/", s.versions[name])
+	if err != nil {
+		return nil, unreachable(err)
+	}
+	err = s.absorb(pairs)
+	return s.chains[name], err
+}
+
+// ErrUnreachable means that the store did not answer.
+var ErrUnreachable = errors.New("the metadata store does not answer")
+
+func unreachable(err error) error { return fmt.Errorf("%w: %w", ErrUnreachable, err) }
+
+// Persist repeats an attempt until the store answers it.
+func Persist(t *loop.Task, attempt func() error) error {
+	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 40 * time.Millisecond}
+	for {
+		if err := attempt(); !errors.Is(err, ErrUnreachable) {
+			return err
+		}
+		backoff.Wait(t)
+	}
+}
+
+func (s *Store) mirror(t *loop.Task) {
+	backoff := loop.Backoff{Min: 10 * time.Millisecond, Max: 250 * time.Millisecond}
+	for {
+		err := s.Sync(t)
+		if err == nil {
+			backoff.Reset()
+			s.announceGarbage(Unsorted, Shared, NodeBin(s.endpoint.Name)) // Only a watch brings news of it.
+			s.cursorFeed.interrupted()
+			s.tokenFeed.interrupted()
+			intact := true
+			err = s.kv.Watch(t, s.seen, func(pairs []Pair) {
+				s.cursorFeed.watched(pairs)
+				s.tokenFeed.watched(pairs)
+				if intact = intact && s.absorb(pairs) == nil; intact && len(pairs) > 0 {
+					s.seen = max(s.seen, pairs[0].Revision)
+				}
+			})
+		}
+		s.logger.Debug("the mirror of the metadata is behind", "reason", err)
+		backoff.Wait(t)
+	}
+}
+
+// absorb merges pairs into the mirror. For each log that they mention, they must
+// hold every key written between the mirror's version and their head's.
+func (s *Store) absorb(pairs []Pair) error {
+	var errs []error
+	byLog := map[string][]Pair{}
+	for _, pair := range pairs {
+		if rest, ok := strings.CutPrefix(pair.Key, logPrefix); ok && pair.Value != nil {
+			name, _, _ := strings.Cut(rest, "/")
+			byLog[name] = append(byLog[name], pair)
+		} else if strings.HasPrefix(pair.Key, nodePrefix) && pair.Value != nil {
+			errs = append(errs, s.absorbNode(pair))
+		} else if pair.Key == etcdClusterKey && pair.Value != nil {
+			errs = append(errs, s.absorbEtcdCluster(pair))
+		} else if pair.Key == restorationKey && pair.Value != nil {
+			errs = append(errs, s.absorbRestoration(pair))
+		} else if strings.HasPrefix(pair.Key, deadPrefix) && pair.Value != nil {
+			s.announceGarbage(binOf(pair.Key))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byLog)) {
+		errs = append(errs, s.absorbChain(name, byLog[name]))
+	}
+	err := errors.Join(errs...)
+	if err != nil {
+		s.logger.Error("the metadata store holds something that this version cannot read", "error", err)
+	}
+	return err
+}
+
+func encode(value any) []byte {
+	b, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return append([]byte{'0' + format}, b...)
+}
+
+func decode(pair Pair, value any) error {
+	if len(pair.Value) == 0 || pair.Value[0] != '0'+format {
+		return fmt.Errorf("%s has format %.1q, and this version knows %d", pair.Key, pair.Value, format)
+	}
+	if err := json.Unmarshal(pair.Value[1:], value); err != nil {
+		return fmt.Errorf("%s: %w", pair.Key, err)
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package metastore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const restorationKey = livePrefix + "restore"
+
+// A Restoration says how far the logs have been rebuilt, in a store that took the place of
+// a lost one. It is zero in any other store.
+type Restoration struct {
+	// ID is random, and tells this restore from any other of the same cluster.
+	ID uint64 `json:"id"`
+	// Archives are URLs at which an operator has said to look for segments.
+	Archives []string `json:"archives,omitempty"`
+	Stage    Stage    `json:"stage"`
+
+	revision Revision
+}
+
+// A Stage is a step of a restore.
+type Stage int
+
+const (
+	// Surveying is the first. The chains are those of the backup, if there was one.
+	Surveying Stage = iota
+	// Partial means that every log which is known to have existed has a chain, but that some node has not answered.
+	Partial
+	// Complete means that every node of the old cluster has answered, or that an operator has had it retire.
+	Complete
+	// Done means that no log is held either.
+	Done
+)
+
+// Restoration returns the newest record that this node has heard of.
+func (s *Store) Restoration() Restoration { return s.restoration }
+
+// Restoring reports whether some copies may be needed although no chain names them yet.
+func (s *Store) Restoring() bool { return s.restoration.ID != 0 && s.restoration.Stage < Done }
+
+// Surveyed fails while the chains may lack whole logs, or have some that were deleted.
+func (s *Store) Surveyed() error {
+	if s.Restoring() && s.restoration.Stage == Surveying {
+		return api.Errorf(api.Error_REFUSED, "the metadata store has been restored, and the logs are being rebuilt from their copies")
+	}
+	return nil
+}
+
+// Absent is the error for a name that has no chain.
+func (s *Store) Absent(name string) error {
+	if s.Restoring() && s.restoration.Stage < Complete && !s.Deleted(name) {
+		return api.Errorf(api.Error_REFUSED, "no log %q has been found since the metadata store was restored, but a node that has not answered "+
+			"may have one: start or retire the nodes that 'switchyard status' calls down", name)
+	}
+	return NoSuchLog(name)
+}
+
+// AwaitSurveyed waits until the mirror has been filled, and [Store.Surveyed] succeeds.
+func (s *Store) AwaitSurveyed(t *loop.Task) {
+	for s.AwaitLoaded(t); s.Surveyed() != nil; {
+		s.advanced.Wait(t)
+	}
+}
+
+// Holding reports whether some log still waits for what the nodes hold.
+func (s *Store) Holding() bool {
+	return s.Surveyed() != nil || s.Restoring() && slices.ContainsFunc(s.Chains(), func(c *chain.Chain) bool { return c.Hold != nil })
+}
+
+// AdvanceRestoration makes one attempt to take the record that the mirror has to a later stage.
+func (s *Store) AdvanceRestoration(t *loop.Task, stage Stage) error {
+	next := s.restoration
+	if stage <= next.Stage {
+		return nil
+	}
+	next.Stage = stage
+	txn := Txn{If: []Pair{{Key: restorationKey, Revision: next.revision}}, Then: []Pair{{Key: restorationKey, Value: encode(next)}}}
+	if _, err := s.kv.Commit(t, txn); err != nil {
+		return unreachable(err)
+	}
+	return s.Sync(t)
+}
+
+func (s *Store) absorbRestoration(pair Pair) error {
+	r := Restoration{revision: pair.Revision}
+	if err := decode(pair, &r); err != nil || r.revision <= s.restoration.revision {
+		return err
+	}
+	s.restoration = r
+	s.advanced.Broadcast()
+	return nil
+}
+
+// Deleted reports whether the last log with a name has been deleted from this store.
+func (s *Store) Deleted(name string) bool { return s.versions[name] != 0 && s.chains[name] == nil }
+
+// ErrChanged means that a chain is no longer the one that a replacement was made for.
+var ErrChanged = errors.New("the chain has changed meanwhile")
+
+// Replace makes one attempt to put a rebuilt chain in the place of one that the mirror gave, or of
+// none if no log has ever had the name here. Then it condemns the copies that are left over.
+//
+// A chain can be too long for one transaction. So its segments go under a prefix of their
+// own first, which mirrors keep aside, and the head that names the prefix decides.
+func (s *Store) Replace(t *loop.Task, old, next *chain.Chain, leftovers []loglet.Placement) error {
+	unchanged := Pair{Key: headKey(next.Name)}
+	if old != nil {
+		unchanged.Revision = Revision(old.Version)
+	}
+	head := next.Head
+	head.Rebuild = t.NewID()
+	var pairs []Pair
+	for segment := range next.Segments.All() {
+		// A keeper may still be about to revise a placement that an earlier rebuild chose, and that
+		// this one has given up. So each gets an edition that no earlier chain can have had.
+		if segment.End != nil && len(segment.Placements()) > 0 {
+			segment = segment.Revised(func(s *chain.Segment) { s.Edition += int(unchanged.Revision) })
+		}
+		pairs = append(pairs, Pair{Key: segmentKey(next.Name, head, segment.Number), Value: encode(segment)})
+	}
+	err := fill(t, s.kv, unchanged, append(pairs, Pair{Key: headKey(next.Name), Value: encode(head)}))
+	// The last transaction may have won without saying so.
+	if err := Persist(t, func() error { _, err := s.Refresh(t, next.Name); return err }); err != nil {
+		return err
+	}
+	now := s.chains[next.Name]
+	if now == nil || now.Rebuild != head.Rebuild {
+		return fmt.Errorf("storing the chain of log %q: %w", next.Name, errors.Join(err, ErrChanged))
+	}
+
+	// The segments of earlier chains, and of attempts that lost, only take up room. Those
+	// that are newer than the head are another node's attempt to replace this chain.
+	all, _, err := s.kv.Range(t, logPrefix+next.Name+"/", 0)
+	if err != nil {
+		return unreachable(err)
+	}
+	pairs = nil
+	for _, pair := range all {
+		if pair.Revision < Revision(now.Version) && !strings.HasPrefix(pair.Key, segmentPrefix(next.Name, head)) {
+			pairs = append(pairs, Pair{Key: pair.Key})
+		}
+	}
+	for _, p := range leftovers {
+		pairs = append(pairs, s.condemn(p))
+	}
+	return s.write(t, pairs...)
+}

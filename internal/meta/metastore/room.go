@@ -1,0 +1,35 @@
+package metastore
+
+import (
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+)
+
+// A log's admin can add a segment with each swap, or choose segments of 4 KiB, and each is a key that
+// stays until it is trimmed. A store that reaches its quota takes no writes, so that no log can fail
+// over. Long before that, the logs with the most segments may add no more than they must.
+
+// defaultMaxSegments take about a tenth of the store's quota. At 512 MiB each they hold 150 TB.
+const defaultMaxSegments = 300_000
+
+// Crowded reports whether the chains have so many segments that no log may be created.
+func (s *Store) Crowded() bool { return s.segments >= s.MaxSegments }
+
+// Crowds reports whether the store is crowded and a log has more than a small share in that.
+// Such a log is not swapped on request, and its segments roll only at their default size.
+func (s *Store) Crowds(c *chain.Chain) bool {
+	return s.Crowded() && 2*c.Segments.Len() >= s.segments/max(1, len(s.chains))
+}
+
+// Overcrowding is the error for what a crowded store refuses.
+func (s *Store) Overcrowding() error {
+	return api.Errorf(api.Error_INVALID, "the logs have %d segments, and the metadata store is meant for %d: trim or delete those with the most, which 'switchyard log list' shows",
+		s.segments, s.MaxSegments)
+}
+
+func segmentsOf(c *chain.Chain) int {
+	if c == nil {
+		return 0
+	}
+	return c.Segments.Len()
+}

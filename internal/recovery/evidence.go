@@ -1,0 +1,371 @@
+package recovery
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Evidence is all that one round knows, apart from the chains in the store.
+type evidence struct {
+	// answered has the nodes that have listed their copies, and spares names those of them that take new ones.
+	answered map[string]*inventory
+	spares   []string
+	// The roster is the nodes of the old cluster. Of those, the silent have not answered, and
+	// the bereft have answered from a disk that may lack what they had.
+	roster         []NodeNote
+	retired        map[string]bool
+	silent, bereft []string
+	// uncompared names those whose disks some node that has answered could still refute.
+	uncompared []string
+	// remembers is set if some node that has answered knows which nodes the old cluster had.
+	remembers bool
+	// blind names the nodes that have a damaged copy of some segment that nothing describes.
+	blind []string
+
+	// anyLog are the places that may hold segments of any log.
+	anyLog []chain.Destination
+	// listed says whether each place that has been asked has answered in full.
+	listed map[chain.Destination]bool
+
+	logs     map[uint64]*logEvidence
+	segments map[uint64]*traces
+}
+
+// A logEvidence is what is known of the log with one ID.
+type logEvidence struct {
+	id   uint64
+	name string
+	// known is its chain in the store, from a backup or an earlier round. old is the chain that
+	// has its name there, which is another if the backup's log has been deleted and made again.
+	known, old *chain.Chain
+	// described are its segments that have a description somewhere.
+	described []*traces
+	// archives are the places that only this log is known to have used.
+	archives []chain.Destination
+	// notes are oldest first.
+	notes []LogNote
+	// deletedAt is the highest [Deletion.Number] in anyone's notes.
+	deletedAt *uint64
+	// ours is set if it has left a trace outside the archives, which clusters can share.
+	ours bool
+}
+
+// Traces are what has been found of one segment.
+type traces struct {
+	description *chain.Description
+	copies      []foundCopy
+	stored      []stored
+}
+
+// A foundCopy is a file on a node.
+type foundCopy struct {
+	node string
+	copyReport
+}
+
+func (e *evidence) log(id uint64) *logEvidence {
+	if e.logs[id] == nil {
+		e.logs[id] = &logEvidence{id: id}
+	}
+	return e.logs[id]
+}
+
+func (e *evidence) segment(id uint64) *traces {
+	if e.segments[id] == nil {
+		e.segments[id] = new(traces)
+	}
+	return e.segments[id]
+}
+
+func (e *evidence) describe(d *chain.Description) *logEvidence {
+	l := e.log(d.Log)
+	if s := e.segment(d.Segment.ID); s.description == nil {
+		s.description, l.name, l.described = d, d.Name, append(l.described, s)
+	}
+	return l
+}
+
+// gather sorts what the nodes have said.
+func (r *Rebuilder) gather(t *loop.Task) *evidence {
+	store := r.logs.Store
+	e := &evidence{
+		answered: map[string]*inventory{}, retired: map[string]bool{}, listed: map[chain.Destination]bool{},
+		logs: map[uint64]*logEvidence{}, segments: map[uint64]*traces{},
+	}
+	roster := map[string]NodeNote{}
+	answering := r.answering()
+	for _, name := range answering {
+		found := r.nodes[name].answer
+		e.answered[name], e.anyLog = found, append(e.anyLog, found.places...)
+		if n, _ := store.Node(name); n.State == metastore.Serving {
+			e.spares = append(e.spares, name)
+		}
+		for _, n := range found.notes.Nodes {
+			if n.Since != store.Restoration().ID {
+				roster[n.Name], e.remembers = n, e.remembers || found.notes.Complete
+			}
+		}
+		e.addNotes(found.notes)
+		e.addCopies(t, name, found.copies)
+	}
+	for _, n := range store.Nodes() {
+		// A node that has not joined is there by a backup's word, or an earlier round's. And
+		// while nobody who has answered remembers the old cluster, any other node may be of it.
+		if n.Swept == 0 || !e.remembers && e.answered[n.Name] == nil {
+			roster[n.Name] = NodeNote{Name: n.Name, Address: n.Address}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(roster)) {
+		if e.retired[name] {
+			continue
+		}
+		e.roster = append(e.roster, roster[name])
+		if found := e.answered[name]; found == nil {
+			e.silent = append(e.silent, name)
+		} else if !found.intact() {
+			e.bereft = append(e.bereft, name)
+		} else if !found.comparedWithAll(answering) {
+			e.uncompared = append(e.uncompared, name)
+		}
+	}
+
+	for _, url := range store.Restoration().Archives {
+		e.anyLog = append(e.anyLog, chain.Destination{Protocol: api.ArchiveProtocol, Location: url})
+	}
+	for _, l := range e.logs {
+		slices.SortStableFunc(l.notes, LogNote.compare)
+	}
+	slices.SortStableFunc(e.spares, func(a, b string) int { return compareBools(r.peers.Get(a).Sick != "", r.peers.Get(b).Sick != "") })
+	return e
+}
+
+// addChains takes the held chains as the mirror has them now.
+func (e *evidence) addChains(store *metastore.Store) {
+	for _, l := range e.logs {
+		l.known = nil
+	}
+	for _, c := range store.Chains() {
+		if c.Hold != nil {
+			l := e.log(c.ID)
+			l.name, l.known, l.ours = c.Name, c, true
+		}
+	}
+}
+
+// unasked lists the places that may hold segments of the logs that are to be rebuilt, and are not yet in the evidence.
+func (e *evidence) unasked(t *loop.Task, store *metastore.Store) []chain.Destination {
+	e.addChains(store)
+	places := slices.Clone(e.anyLog)
+	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
+		if l := e.logs[id]; l.ours && l.wanted(store) {
+			l.archives = l.findArchives(t)
+			for _, archive := range l.archives {
+				places = append(places, sites(archive)...)
+			}
+		}
+	}
+	return slices.DeleteFunc(uniquePlaces(places), func(place chain.Destination) bool {
+		_, asked := e.listed[place]
+		return asked
+	})
+}
+
+func (e *evidence) addNotes(notes Notes) {
+	for _, name := range notes.Retired {
+		e.retired[name] = true
+	}
+	for _, note := range notes.Logs {
+		l := e.log(note.ID)
+		l.name, l.notes, l.ours = note.Name, append(l.notes, note), true
+	}
+	for _, d := range notes.Deletions {
+		if l := e.log(d.Log); l.deletedAt == nil || *l.deletedAt < d.Number {
+			l.deletedAt = &d.Number
+		}
+	}
+}
+
+func (e *evidence) addCopies(t *loop.Task, node string, copies []copyReport) {
+	for i, c := range copies {
+		t.Breathe(i)
+		s := e.segment(c.Segment) // Those that say nothing gather under zero.
+		s.copies = append(s.copies, foundCopy{node, c})
+		if d := new(chain.Description); s.description == nil && len(c.Description) > 0 && json.Unmarshal(c.Description, d) == nil {
+			e.describe(d).ours = true
+		}
+	}
+}
+
+func (e *evidence) addPlace(place chain.Destination, all []stored, complete bool) {
+	e.listed[place] = complete
+	for _, found := range all {
+		l, s := e.describe(found.description), e.segment(found.description.Segment.ID)
+		s.stored = append(s.stored, found)
+		l.ours = l.ours || place.Protocol != api.ArchiveProtocol
+	}
+}
+
+// findArchives lists the archives that the log is known to have used. The newest note has them all, if it
+// is newer than the chain or the description. An older list may name one that has since been emptied and closed.
+func (l *logEvidence) findArchives(t *loop.Task) (places []chain.Destination) {
+	var newest *chain.Description
+	for _, s := range l.described {
+		if newest == nil || later(&s.description.Segment, &newest.Segment) {
+			newest = s.description
+		}
+	}
+	if len(l.notes) > 0 {
+		places = l.notes[len(l.notes)-1].Archives
+	}
+	if newest != nil && (len(l.notes) == 0 || l.notes[len(l.notes)-1].Open.Number < newest.Segment.Number) {
+		places = withArchive(withArchive(places, newest.Policy.Archive), newest.Goal.Destination)
+	}
+	if l.known != nil && (len(l.notes) == 0 || l.notes[len(l.notes)-1].Open.Number < l.known.Open().Number) {
+		for _, place := range archivesOf(t, l.known) {
+			places = withArchive(places, place)
+		}
+	}
+	return places
+}
+
+// wanted reports whether the log's name is still the rebuild's to fill. It is not once
+// a log with the name has gone on, or has been made or deleted, in the new store.
+func (l *logEvidence) wanted(store *metastore.Store) bool {
+	c := store.Chain(l.name)
+	return l.name != "" && !store.Deleted(l.name) && (c == nil || c.Held())
+}
+
+// deleted reports whether someone set out to delete the log, and it opened no segment after that.
+func (l *logEvidence) deleted() bool {
+	if l.deletedAt == nil {
+		return false
+	}
+	wentOn := func(s *traces) bool { return s.description.Segment.Number > *l.deletedAt }
+	return !slices.ContainsFunc(l.described, wentOn)
+}
+
+// lastSeen is when the log last opened a segment, as far as the descriptions show.
+func (l *logEvidence) lastSeen() (last time.Time) {
+	for _, s := range l.described {
+		if opened := s.description.Segment.Origin.Time; opened.After(last) {
+			last = opened
+		}
+	}
+	return last
+}
+
+// reached is a position up to which the log is known to have been committed, by others than its copies.
+func (l *logEvidence) reached() (p batch.Position) {
+	for _, note := range l.notes {
+		p = max(p, note.Open.End.Position, note.Trim)
+	}
+	if l.known != nil {
+		p = max(p, l.known.Open().Restored.Position, l.known.Trim)
+	}
+	return p
+}
+
+// candidates chooses a log for each name that is to be rebuilt, in order of name.
+func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
+	e.addChains(store)
+	e.findBlindSpots()
+	byName := map[string][]*logEvidence{}
+	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
+		l := e.logs[id]
+		// Another cluster's log in a shared archive must not come under this one's control by accident.
+		invited := slices.ContainsFunc(l.described, func(s *traces) bool {
+			return slices.ContainsFunc(s.stored, func(p stored) bool { return slices.Contains(store.Restoration().Archives, p.Location) })
+		})
+		vanished := len(l.described) == 0 && l.known == nil && (len(l.notes) == 0 || l.deleted() && len(e.silent) == 0)
+		if l.wanted(store) && (l.ours || invited) && !vanished {
+			byName[l.name] = append(byName[l.name], l)
+		}
+	}
+	var chosen []*logEvidence
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		// A name is taken again only after a deletion, so at most one of these is still wanted.
+		l := slices.MaxFunc(byName[name], func(a, b *logEvidence) int {
+			return cmp.Or(compareBools(a.confirmed(), b.confirmed()), compareBools(a.ours, b.ours), compareBools(!a.deleted(), !b.deleted()),
+				a.lastSeen().Compare(b.lastSeen()))
+		})
+		l.old, chosen = store.Chain(name), append(chosen, l)
+	}
+	return chosen
+}
+
+func (l *logEvidence) confirmed() bool { return l.known != nil && l.known.Hold.Confirmed }
+
+// findBlindSpots looks for damaged copies that may be all that is left of some log's last segment.
+func (e *evidence) findBlindSpots() {
+	named := map[uint64]bool{} // IDs of segments and of copies
+	note := func(s *chain.Segment) {
+		named[s.ID] = true
+		for _, m := range s.Placement.AllMembers() {
+			named[m.Copy] = true
+		}
+	}
+	for _, l := range e.logs {
+		for _, s := range l.described {
+			if note(&s.description.Segment); s.description.Previous != nil {
+				named[s.description.Previous.ID] = true
+			}
+		}
+	}
+	for id, s := range e.segments {
+		for _, c := range s.copies {
+			if c.Damaged && !named[id] && !named[c.ID] {
+				e.blind = append(e.blind, c.node)
+			}
+		}
+	}
+	slices.Sort(e.blind)
+	e.blind = slices.Compact(e.blind)
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// sites returns a destination's location, and its mirror if it has one, as places of their own.
+func sites(d chain.Destination) []chain.Destination {
+	all := []chain.Destination{{Protocol: d.Protocol, Location: d.Location}}
+	if d.Mirror != "" {
+		all = append(all, chain.Destination{Protocol: d.Protocol, Location: d.Mirror})
+	}
+	return all
+}
+
+// silentPlace reports whether a destination has not answered. Its mirror may answer for it, since a move fills both.
+func (e *evidence) silentPlace(d chain.Destination) bool {
+	return !slices.ContainsFunc(sites(d), func(site chain.Destination) bool { return e.listed[site] })
+}
+
+func comparePlaces(a, b chain.Destination) int {
+	return cmp.Or(cmp.Compare(a.Protocol, b.Protocol), cmp.Compare(a.Location, b.Location))
+}
+
+func uniquePlaces(places []chain.Destination) []chain.Destination {
+	return slices.Compact(slices.SortedFunc(slices.Values(places), comparePlaces))
+}
+
+func placeName(place chain.Destination) string {
+	if place.Protocol == api.ArchiveProtocol && place.Location != "" {
+		return "the archive " + place.Location
+	}
+	return "the " + place.Protocol + " protocol"
+}

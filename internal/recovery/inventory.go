@@ -1,0 +1,252 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// A node lists pageCopies in one answer, for each of which it opens a file and reads two batches.
+	pageCopies   = 16
+	pagePatience = 10 * time.Second
+	// widest is far more stripes than any layout has.
+	widest = 1 << 10
+)
+
+var (
+	accountMethod = rpc.Method[rpc.Nothing, account]{Name: "rebuild.account", Lane: rpc.Bulk}
+	copiesMethod  = rpc.Method[pageRequest, page]{Name: "rebuild.copies"}
+)
+
+// An account is what a node says besides its copies. Its one blob is the node's [Notes].
+type account struct {
+	Disk uint64
+	// Places are where the node knows protocols without members to keep data.
+	Places []chain.Destination
+	rpc.Payload
+}
+
+type pageRequest struct {
+	// Run is the process that is asked. Another may have another disk.
+	Run uint64
+	// After is the ID of the last copy on the page before.
+	After uint64
+}
+
+type page struct {
+	Copies []copyReport
+	More   bool
+}
+
+// A copyReport says what one file on a node's disk holds.
+type copyReport struct {
+	ID uint64
+	disk.Contents
+	// Segment is the ID that its batches carry, or zero if none can be read.
+	Segment uint64
+	// The copy holds every Width-th batch of the segment, from the one at offset Index on. The width
+	// is one unless the segment is striped. It is zero if the copy has too few batches to show it.
+	Index, Width loglet.Offset
+	// Lone is set in their place if the copy has one batch, from the middle of a stripe. It is that batch's
+	// offset in the segment. A seal leaves such a copy when it gives the last batch to a replica that had none.
+	Lone loglet.Offset
+	// Description is the encoded [chain.Description], if the copy has the first batch of its segment.
+	Description []byte
+	// Failed is set if a read failed for another reason than damage, so that it is worth asking again.
+	Failed bool
+}
+
+// An inventory is all that one run of a node has said.
+type inventory struct {
+	disk   uint64
+	notes  Notes
+	places []chain.Destination
+	copies []copyReport
+	// comparedWith names the nodes that have had their chance to refute the disk. See compare.go.
+	comparedWith []string
+}
+
+// intact reports whether the node still holds all that the lost chains had placed on it.
+func (i *inventory) intact() bool { return i.notes.Disk == i.disk }
+
+func (r *Rebuilder) serveAccount(*loop.Task, string, *rpc.Nothing) (*account, error) {
+	a := &account{Disk: r.Notebook.disk, Payload: rpc.Payload{Blobs: [][]byte{r.notes.encode()}}}
+	for _, protocol := range slices.Sorted(maps.Keys(r.logs.Protocols)) {
+		locations := []string{""} // One that cannot be listed is a place that never answers.
+		if lister, ok := r.logs.Protocols[protocol].(loglet.Lister); ok {
+			locations = lister.Locations()
+		} else if protocol == replicated || protocol == striped {
+			continue
+		}
+		for _, location := range locations {
+			a.Places = append(a.Places, chain.Destination{Protocol: protocol, Location: location})
+		}
+	}
+	return a, nil
+}
+
+func (r *Rebuilder) serveCopies(t *loop.Task, _ string, req *pageRequest) (*page, error) {
+	if req.Run != r.peers.Get(r.Name).Run {
+		return nil, errors.New("the node has restarted")
+	}
+	ids := r.copies.Copies()
+	next, _ := slices.BinarySearch(ids, req.After+1)
+	ids = ids[next:]
+	p := &page{Copies: make([]copyReport, min(len(ids), pageCopies)), More: len(ids) > pageCopies}
+	return p, loop.Each(t, ids[:len(p.Copies)], func(t *loop.Task, i int, id uint64) error {
+		p.Copies[i] = r.examine(t, id)
+		return nil
+	})
+}
+
+// examine works out whose copy a file is from its first two batches that can be read. Their
+// offsets in the segment, beside their offsets in the file, show which stripe it is.
+func (r *Rebuilder) examine(t *loop.Task, id uint64) copyReport {
+	report := copyReport{ID: id}
+	var inner, outer []loglet.Offset
+	for at := loglet.Offset(0); ; at++ {
+		// A read that finds damage takes it out of the contents.
+		contents, err := loop.Await(t, func(done func(disk.Contents, error)) { r.copies.Inspect(id, done) })
+		report.Contents, report.Failed = contents, report.Failed || err != nil
+		report.Damaged = contents.Damaged || report.Failed
+		next := slices.IndexFunc(contents.Held, func(held disk.Range) bool { return held.To > at })
+		if next < 0 || len(inner) == 2 || report.Failed {
+			break
+		}
+		at = max(at, contents.Held[next].From)
+		b, err := r.readCopy(t, id, at)
+		if err != nil {
+			report.Failed = !errors.Is(err, disk.ErrDamaged)
+			continue
+		}
+		report.Segment, inner, outer = b.Segment(), append(inner, at), append(outer, b.Start().Offset)
+		if _, err := chain.ReadDescription(b); err == nil {
+			report.Description = b.Description()
+		}
+	}
+	switch {
+	case len(inner) == 2:
+		report.Width = (outer[1] - outer[0]) / (inner[1] - inner[0])
+		report.Index = outer[0] - inner[0]*report.Width
+	case len(inner) == 1 && inner[0] == 0:
+		report.Index = outer[0]
+	case len(inner) == 1 && inner[0] == outer[0]:
+		report.Width = 1
+	case len(inner) == 1:
+		// Its commit point counts batches that it lacks, and those depend on the width.
+		report.Lone, report.Held, report.Commit = outer[0], []disk.Range{{From: inner[0], To: inner[0] + 1}}, 0
+	default:
+		report.Held, report.Commit = nil, 0
+	}
+	return report
+}
+
+func (r *Rebuilder) readCopy(t *loop.Task, id uint64, at loglet.Offset) (batch.Batch, error) {
+	raw, err := loop.Await(t, func(done func([][]byte, error)) { r.copies.Read(id, at, at+1, 1, loglet.Priority{}, done) })
+	if err != nil {
+		return nil, err
+	}
+	return batch.Intact(raw[0])
+}
+
+// takeInventory asks one run of a node for all that it has.
+func (r *Rebuilder) takeInventory(t *loop.Task, node string, run uint64) (*inventory, error) {
+	a, err := accountMethod.Call(t, r.Endpoint, node, &rpc.Nothing{}, pagePatience)
+	if err != nil {
+		return nil, err
+	}
+	found := &inventory{disk: a.Disk, places: a.Places}
+	if found.notes, err = ReadNotes(slices.Concat(a.Blobs...)); err != nil {
+		return nil, err
+	}
+	for more, after := true, uint64(0); more; {
+		p, err := copiesMethod.Call(t, r.Endpoint, node, &pageRequest{run, after}, pagePatience)
+		if err != nil {
+			return nil, err
+		}
+		if p.More && len(p.Copies) == 0 || slices.ContainsFunc(p.Copies, func(c copyReport) bool { return max(c.Width, c.Index) > widest }) {
+			return nil, errors.New("its list of copies is malformed")
+		}
+		if found.copies, more = append(found.copies, p.Copies...), p.More; more {
+			after = p.Copies[len(p.Copies)-1].ID
+		}
+	}
+	return found, nil
+}
+
+// A stored is one placement of a protocol without members.
+type stored struct {
+	loglet.Placement
+	loglet.Extent
+	description *chain.Description
+	// exact is unset if the placement may hold more.
+	exact bool
+}
+
+// listAtOnce is how many placements of one place are looked at together.
+const listAtOnce = 16
+
+// list returns the segments at a place, even if it fails on some of them. It takes over what
+// an earlier listing had found out.
+func (r *Rebuilder) list(t *loop.Task, place chain.Destination, earlier []stored) ([]stored, error) {
+	store := r.logs.Protocols[place.Protocol]
+	lister, ok := store.(loglet.Lister)
+	if !ok {
+		return nil, errors.New("the protocol cannot list its segments")
+	}
+	placements, failure := lister.List(t, place.Location)
+	if failure != nil && len(placements) == 0 {
+		return earlier, failure
+	}
+	seen := map[uint64]stored{}
+	for _, s := range earlier {
+		seen[s.ID] = s
+	}
+	var all []stored
+	for some := range slices.Chunk(placements, listAtOnce) {
+		found := make([]stored, len(some))
+		err := loop.Each(t, some, func(t *loop.Task, i int, p loglet.Placement) (err error) {
+			if p.Protocol = place.Protocol; seen[p.ID].exact {
+				found[i] = seen[p.ID]
+				return nil
+			}
+			found[i], err = inspect(t, store, p)
+			return err
+		})
+		failure = cmp.Or(failure, err)
+		all = append(all, slices.DeleteFunc(found, func(s stored) bool { return s.description == nil })...)
+	}
+	return all, failure
+}
+
+// inspect returns what it has found out about a placement of a [loglet.Lister], even if it fails.
+func inspect(t *loop.Task, store loglet.Store, p loglet.Placement) (stored, error) {
+	extent, failure := store.(loglet.Lister).Inspect(t, p)
+	found := stored{Placement: p, Extent: extent}
+	if extent.Tail == 0 {
+		return found, failure
+	}
+	raw, err := store.Read(t, p, loglet.Range{To: 1, Limit: 1})
+	if err != nil {
+		return found, err
+	}
+	first, err := batch.Intact(raw[0])
+	if err == nil {
+		found.description, err = chain.ReadDescription(first)
+	}
+	if _, owned := store.(loglet.Owned); owned && err == nil {
+		found.Log = found.description.Log
+	}
+	found.exact = failure == nil && err == nil
+	return found, cmp.Or(failure, err)
+}

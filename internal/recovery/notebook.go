@@ -1,0 +1,274 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// saveEvery is how stale a commit point or a trim point may be in the notes. Those change all
+	// the time, and each save costs two fsyncs. Any other change is saved at once.
+	saveEvery = 10 * time.Second
+	// announcePatience is how long a deletion waits for a node's disk.
+	announcePatience = time.Second
+)
+
+var (
+	deletionMethod = rpc.Method[Deletion, rpc.Nothing]{Name: "rebuild.deletion"}
+	flushMethod    = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "rebuild.flush"}
+)
+
+// A File is where a node keeps its [Notes].
+type File struct {
+	// Found is the last that Save was given in an earlier run, if anything.
+	Found []byte
+	// Save replaces that durably and atomically. It is called away from the loop, one
+	// call at a time. If it is nil, nothing is kept.
+	Save func([]byte) error
+}
+
+// A Notebook keeps one node's notes up to date with its mirror of the metadata store.
+type Notebook struct {
+	*rpc.Endpoint
+
+	logs   *virtuallog.Logs
+	peers  *peers.Table
+	disk   uint64
+	file   File
+	logger *slog.Logger
+
+	// notes are the newest, and saved is the encoding that the disk has.
+	notes Notes
+	saved []byte
+	// noted are the chains that the notes were made from, by name.
+	noted map[string]*chain.Chain
+	// err says why the last save failed.
+	err error
+
+	// So many saves have been asked for, and the first so many of those have been served.
+	asked, served   uint64
+	wanted, flushed loop.Signal
+}
+
+// OpenNotebook starts to keep the notes of a node whose disk has that identity.
+func OpenNotebook(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, disk uint64, file File, logger *slog.Logger) *Notebook {
+	b := &Notebook{Endpoint: e, logs: logs, peers: peers, disk: disk, file: file, logger: logger, saved: file.Found, noted: map[string]*chain.Chain{}}
+	var err error
+	if b.notes, err = ReadNotes(file.Found); err != nil {
+		logger.Warn("this node's notes are damaged, and are being made again", "error", err)
+	}
+	logs.Store.OnNodes(b.ask)
+	logs.Store.OnChain(func(name string) {
+		if urgent(b.noted[name], logs.Store.Chain(name)) {
+			b.ask()
+		}
+	})
+	deletionMethod.Serve(e, func(t *loop.Task, _ string, d *Deletion) (*rpc.Nothing, error) {
+		b.notes.Deletions = withDeletion(b.notes.Deletions, *d)
+		b.Flush(t)
+		return &rpc.Nothing{}, nil
+	})
+	flushMethod.Serve(e, func(t *loop.Task, _ string, _ *rpc.Nothing) (*rpc.Nothing, error) {
+		err := logs.Store.Sync(t)
+		b.Flush(t)
+		return &rpc.Nothing{}, err
+	})
+	e.Go(b.keep)
+	return b
+}
+
+// urgent reports whether a chain has changed in a way that no copy would show.
+func urgent(was, now *chain.Chain) bool {
+	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Resumes() != now.Resumes() || was.Policy != now.Policy ||
+		was.Goal.Destination != now.Goal.Destination || was.Layout != now.Layout || (was.Hold == nil) != (now.Hold == nil)
+}
+
+func (b *Notebook) ask() {
+	b.asked++
+	b.wanted.Broadcast()
+}
+
+// Flush waits until the notes on the disk are as new as the mirror. A node calls it before
+// it deletes a copy, so that a rebuild can tell what was trimmed or moved from what is lost.
+// A save that fails holds up nothing: a full disk is freed only by deleting.
+func (b *Notebook) Flush(t *loop.Task) {
+	b.ask()
+	for needed := b.asked; b.served < needed; {
+		b.flushed.Wait(t)
+	}
+}
+
+// FlushEverywhere is [Notebook.Flush] on each node that is up. One node deletes a segment of an archive or of the etcd
+// protocol for all. If only its own notes said why, and it then retired or lost its disk, a rebuild would call the segment lost.
+func (b *Notebook) FlushEverywhere(t *loop.Task) {
+	b.Flush(t)
+	others := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *peers.Peer) bool { return !p.Up || p.Name == b.Name })
+	_ = loop.Each(t, others, func(t *loop.Task, _ int, p *peers.Peer) error {
+		_, err := flushMethod.Call(t, b.Endpoint, p.Name, &rpc.Nothing{}, announcePatience)
+		return err // A node that cannot save holds up nothing, as in Flush.
+	})
+}
+
+// AnnounceDeletion has the nodes note that a log is about to be deleted. Its copies outlive
+// it for a while, and a rebuild would otherwise take them for a log that is still wanted.
+func (b *Notebook) AnnounceDeletion(t *loop.Task, log, open uint64) {
+	up := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *peers.Peer) bool { return !p.Up && p.Name != b.Name })
+	_ = loop.Each(t, up, func(t *loop.Task, _ int, p *peers.Peer) error {
+		_, err := deletionMethod.Call(t, b.Endpoint, p.Name, &Deletion{log, open}, announcePatience)
+		return err // One node's note is enough, since a log goes on only when all have answered.
+	})
+}
+
+func (b *Notebook) keep(t *loop.Task) {
+	for {
+		if b.served == b.asked {
+			b.wanted.WaitFor(t, t.UntilBeat(saveEvery))
+		}
+		serving := b.asked
+		if b.logs.Store.Loaded() {
+			b.noteNodes(t)
+			b.noteLogs(t)
+		}
+		b.save(t)
+		b.served = serving
+		b.flushed.Broadcast()
+	}
+}
+
+func (b *Notebook) save(t *loop.Task) {
+	if b.file.Save == nil {
+		return
+	}
+	notes, saved := b.notes, b.saved
+	b.saved, b.err = loop.Await(t, func(done func([]byte, error)) {
+		var err error
+		t.Offload(func(context.Context) {
+			if text := notes.encode(); !bytes.Equal(text, saved) {
+				if saved, err = text, b.file.Save(text); err != nil {
+					saved = nil
+				}
+			}
+		}, func() { done(saved, err) })
+	})
+}
+
+// noteNodes only adds to the notes during a restore, which may have to be repeated: a node that an
+// operator retires meanwhile may have the only copies of a log that has not yet been found.
+func (b *Notebook) noteNodes(t *loop.Task) {
+	store := b.logs.Store
+	if b.notes.Disk != b.disk && !store.Restoring() && !b.lacksCopies(t) {
+		b.notes.Disk = b.disk
+	}
+	nodes := slices.Clone(b.notes.Nodes)
+	for _, n := range store.Nodes() {
+		i, found := slices.BinarySearchFunc(nodes, n.Name, func(note NodeNote, name string) int { return cmp.Compare(note.Name, name) })
+		if !found {
+			nodes = slices.Insert(nodes, i, NodeNote{Name: n.Name, Since: store.Restoration().ID})
+		}
+		nodes[i].Address = n.Address
+	}
+	b.notes.Complete = b.notes.Complete || store.Surveyed() == nil
+	if !store.Restoring() {
+		retired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.notes.Retired, store.Retired()))))
+		b.notes.Retired = slices.DeleteFunc(retired, func(name string) bool {
+			n, known := store.Node(name)
+			return known && n.State != metastore.Retired // The name is in use again since a restore.
+		})
+		nodes = slices.DeleteFunc(nodes, func(n NodeNote) bool { return slices.Contains(b.notes.Retired, n.Name) })
+	}
+	b.notes.Nodes = nodes
+}
+
+// lacksCopies reports whether some chain still counts on an earlier disk of this node.
+func (b *Notebook) lacksCopies(t *loop.Task) bool {
+	seen := 0
+	for _, c := range b.logs.Store.Chains() {
+		for s := range c.Segments.All() {
+			seen++
+			t.Breathe(seen)
+			if !s.Empty() && slices.ContainsFunc(s.Placement.AllMembers(), func(m loglet.Member) bool { return m.Node == b.Name && m.Disk != b.disk }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (b *Notebook) noteLogs(t *loop.Task) {
+	store, old := b.logs.Store, map[uint64]LogNote{}
+	for _, note := range b.notes.Logs {
+		old[note.ID] = note
+	}
+	var (
+		logs  []LogNote
+		noted = map[string]*chain.Chain{}
+		live  = map[uint64]uint64{} // the number of each log's open segment
+	)
+	for i, c := range store.Chains() {
+		t.Breathe(i)
+		if noted[c.Name] = c; c.Hold != nil {
+			continue // The note is evidence for the rebuild, and must not be replaced by its guesses.
+		}
+		logs, live[c.ID] = append(logs, b.noteLog(t, c, old[c.ID])), c.Open().Number
+	}
+	deletions := slices.DeleteFunc(slices.Clone(b.notes.Deletions), func(d Deletion) bool {
+		open, ok := live[d.Log]
+		return ok && (d.Number == always || d.Number < open)
+	})
+	for _, note := range b.notes.Logs {
+		if _, ok := live[note.ID]; ok {
+			continue
+		}
+		if store.Restoring() && !store.Deleted(note.Name) {
+			logs = append(logs, note)
+		} else {
+			deletions = withDeletion(deletions, Deletion{note.ID, always})
+		}
+	}
+	slices.SortFunc(logs, func(a, b LogNote) int { return cmp.Compare(a.ID, b.ID) })
+	b.notes.Logs, b.notes.Deletions, b.noted = logs, deletions, noted
+}
+
+func (b *Notebook) noteLog(t *loop.Task, c *chain.Chain, old LogNote) LogNote {
+	open := c.Open()
+	note := LogNote{
+		ID: c.ID, Name: c.Name, Version: c.Version, Open: chain.Link{Number: open.Number, ID: open.ID, End: open.Beginning()},
+		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Goal: c.Goal,
+	}
+	if log := b.logs.Get(c.Name); log != nil && log.Chain.Open().ID == open.ID {
+		note.Open.End = log.Mark()
+	}
+	if old.Open.ID == open.ID && old.Open.End.Offset > note.Open.End.Offset {
+		note.Open = old.Open // An earlier run had heard more.
+	}
+	if was := b.noted[c.Name]; was == c {
+		note.Archives = old.Archives
+	} else {
+		note.Archives = archivesOf(t, c)
+	}
+	return note
+}
+
+// archivesOf lists the places with an address of their own that a chain uses, or is about to.
+func archivesOf(t *loop.Task, c *chain.Chain) []chain.Destination {
+	archives := withArchive(withArchive(nil, c.Policy.Archive), c.Goal.Destination)
+	for s := range c.Segments.All() {
+		t.Breathe(int(s.Number-c.First) + 1)
+		for _, p := range s.Placements() {
+			archives = withArchive(archives, chain.Destination{Protocol: p.Protocol, Location: p.Location, Mirror: p.Mirror})
+		}
+	}
+	return archives
+}

@@ -1,0 +1,122 @@
+package recovery
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+const (
+	// notesFormat is the version of saved notes.
+	notesFormat = 1
+	// maxDeletions bounds the deletions that a node remembers. The copies of older ones have long been collected.
+	maxDeletions = 1024
+	// always is the number of a deletion that is known to have happened.
+	always = math.MaxUint64
+)
+
+// Notes are what a node remembers of the metadata store on its own disk. They hold what
+// the copies cannot say: who else may have copies, and why some copies are gone.
+type Notes struct {
+	Format int `json:"format"`
+	// Disk is the identity under which the node holds all that any chain has placed on it. It stays
+	// behind when the disk is replaced or refuted, until the lost copies have been made elsewhere.
+	Disk uint64 `json:"disk,omitempty"`
+	// Nodes are those that may hold copies, and Retired those that hold none. Both are in order of name.
+	Nodes   []NodeNote `json:"nodes,omitempty"`
+	Retired []string   `json:"retired,omitempty"`
+	// Complete is set once Nodes has been taken from a store that knew the whole cluster. A restored store
+	// begins with only those that have joined it, so a new or wiped node may have noted nobody but itself.
+	Complete bool `json:"complete,omitempty"`
+	// Logs are in order of ID, and Deletions oldest first.
+	Logs      []LogNote  `json:"logs,omitempty"`
+	Deletions []Deletion `json:"deletions,omitempty"`
+}
+
+// A NodeNote names another node.
+type NodeNote struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Since is the ID of the last restore before the node was first noted. A
+	// machine that was brought in for a restore has nothing from before it.
+	Since uint64 `json:"since,omitempty"`
+}
+
+// A LogNote is a log as a node last saw it.
+type LogNote struct {
+	ID      uint64 `json:"id"`
+	Name    string `json:"name"`
+	Version int64  `json:"version"`
+	// Open is the open segment, up to the last commit point that the node had heard of.
+	Open   chain.Link     `json:"open"`
+	Trim   batch.Position `json:"trim,omitempty"`
+	LostTo batch.Position `json:"lost_to,omitempty"`
+	// Resumes is where a successor may have gone on, if the open segment has been forfeited.
+	Resumes batch.Position `json:"resumes,omitempty"`
+	Layout  chain.Layout   `json:"layout"`
+	Policy  chain.Policy   `json:"policy,omitzero"`
+	Goal    chain.Goal     `json:"goal,omitzero"`
+	// Archives are the places, other than the nodes, that hold its segments or are about to.
+	Archives []chain.Destination `json:"archives,omitempty"`
+}
+
+// compare orders two notes of one log by their age, oldest first.
+func (n LogNote) compare(other LogNote) int {
+	return cmp.Or(cmp.Compare(n.Open.End.Position, other.Open.End.Position), cmp.Compare(n.Open.Number, other.Open.Number), cmp.Compare(n.Version, other.Version))
+}
+
+// A Deletion says that a log may have been deleted while the segment with
+// some number was open. A log that has a later segment was not.
+type Deletion struct {
+	Log    uint64 `json:"log"`
+	Number uint64 `json:"number"`
+}
+
+// ReadNotes decodes what a [Notebook] has saved. No bytes are no notes.
+func ReadNotes(saved []byte) (n Notes, _ error) {
+	if len(saved) == 0 {
+		return n, nil
+	}
+	if err := json.Unmarshal(saved, &n); err != nil {
+		return Notes{}, err
+	}
+	if n.Format != notesFormat {
+		return Notes{}, fmt.Errorf("the notes have format %d, and this version knows %d", n.Format, notesFormat)
+	}
+	return n, nil
+}
+
+func (n Notes) encode() []byte {
+	n.Format = notesFormat
+	text, err := json.Marshal(n)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}
+
+// withDeletion returns a list that has one more deletion, in place of any earlier one of the same log.
+func withDeletion(deletions []Deletion, d Deletion) []Deletion {
+	var others []Deletion
+	for _, old := range deletions {
+		if old.Log == d.Log {
+			d.Number = max(d.Number, old.Number)
+		} else {
+			others = append(others, old)
+		}
+	}
+	return append(others[max(0, len(others)+1-maxDeletions):], d)
+}
+
+// withArchive returns a list that has a destination, if that is a place with an address of its own.
+func withArchive(archives []chain.Destination, d chain.Destination) []chain.Destination {
+	if d.Location == "" || slices.Contains(archives, d) {
+		return archives
+	}
+	return append(slices.Clip(archives), d)
+}

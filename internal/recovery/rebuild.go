@@ -1,0 +1,275 @@
+// Package recovery makes the logs' chains again after the metadata store was lost.
+//
+// Every segment's first batch describes it, and names its predecessor with the edge at
+// which the chain ended that. So a chain can be walked backwards from its last segment,
+// wherever the copies are by now. A backup is one more source of the same facts.
+//
+//	notes.go, notebook.go  what each node writes down beforehand, which no copy would show
+//	inventory.go           what a node's disk, an archive or the etcd protocol holds
+//	compare.go             whether an inventory may be that of an older copy of a disk
+//	evidence.go            all the answers, sorted by log and by segment
+//	assemble.go            the best placement for a segment, from the copies that were found
+//	walk.go                the chain
+//	tail.go                where its last segment ends, and whether the log may go on from there
+//	converge.go            whether it replaces the chain that another node has stored
+//
+// Two rules keep ghosts out. A segment ends where its successor says, never where its
+// bytes stop. And the last segment found is taken to be the last only if everything that
+// could hold a later one has answered. Until then the log is held: see [chain.Hold].
+//
+// Any node may rebuild, and may stop at any line. Each round starts from the chain that
+// the last one stored, and replaces it by compare-and-swap, so a node that answers late
+// or dies early only costs another round.
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// Each node leaves the work for this long to each node that is up and comes before it by name.
+	turnEvery = 3 * time.Second
+	// While nothing changes, rounds slow down from minPause to maxPause.
+	minPause, maxPause = 50 * time.Millisecond, 5 * time.Second
+)
+
+// A Rebuilder is one node's part in a restore. In a store that was never restored it only answers questions.
+type Rebuilder struct {
+	*Notebook
+	copies *disk.Store
+	// compared is nil for a node without witnesses.
+	compared func(nodes []string) bool
+
+	// What the nodes and the places have said is kept between rounds, since a held log's copies do not change.
+	nodes  map[string]*source[*inventory]
+	places map[chain.Destination]*source[[]stored]
+	// weighed has, by each log's ID, the view from which this node last stored a chain, or found none to store.
+	weighed map[uint64]uint64
+	// failure says why the last round did not finish.
+	failure error
+	// news is set, and changed broadcast, when another round is due at once.
+	news    bool
+	changed loop.Signal
+}
+
+// A source is a node or a place, and its latest answer.
+type source[T any] struct {
+	answer T
+	// run is the process that gave the answer or is being asked, if the source is a node.
+	run    uint64
+	asking *loop.Task
+	// tried is set once a question has ended, and answered once one has succeeded. err is how the last one ended.
+	tried, answered bool
+	err             error
+	// stale is set if it is to be asked again, although it has answered.
+	stale bool
+}
+
+// Start starts a node's rebuilder, on the store that holds the node's copies. Unless it is nil,
+// compared reports whether the witnesses on some nodes have all answered this one, and none has refuted its disk.
+func Start(notebook *Notebook, copies *disk.Store, compared func(nodes []string) bool) *Rebuilder {
+	r := &Rebuilder{
+		Notebook: notebook, copies: copies, compared: compared,
+		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{}, weighed: map[uint64]uint64{},
+	}
+	accountMethod.Serve(r.Endpoint, r.serveAccount)
+	copiesMethod.Serve(r.Endpoint, r.serveCopies)
+	compareMethod.Serve(r.Endpoint, r.serveCompare)
+	r.peers.OnChange(r.wake)
+	r.logs.Store.OnNodes(r.wake)
+	r.logs.Store.OnChain(func(name string) {
+		if c := r.logs.Store.Chain(name); c == nil || c.Hold != nil {
+			r.wake()
+		}
+	})
+	r.Go(r.run)
+	return r
+}
+
+func (r *Rebuilder) wake() {
+	r.news = true
+	r.changed.Broadcast()
+}
+
+func (r *Rebuilder) run(t *loop.Task) {
+	store := r.logs.Store
+	store.AwaitLoaded(t)
+	backoff := loop.Backoff{Min: minPause, Max: maxPause}
+	for began := t.Now(); store.Restoring(); {
+		r.news, r.failure = false, nil
+		ahead := slices.IndexFunc(r.up(), func(p *peers.Peer) bool { return p.Name == r.Name })
+		if ahead >= 0 && r.peers.Acquainted() && t.Since(began) >= time.Duration(ahead)*turnEvery {
+			r.failure = r.round(t)
+		}
+		if t.Sleep(minPause); r.news || r.changed.WaitFor(t, backoff.Next(t.Loop)) {
+			backoff.Reset()
+		}
+	}
+	r.nodes, r.places, r.weighed, r.failure = nil, nil, nil, nil
+}
+
+func (r *Rebuilder) up() []*peers.Peer {
+	return slices.DeleteFunc(slices.Clone(r.peers.All()), func(p *peers.Peer) bool { return !p.Up })
+}
+
+// round asks whoever has not answered, and rebuilds every log that is held or has no chain yet.
+func (r *Rebuilder) round(t *loop.Task) error {
+	store := r.logs.Store
+	if err := store.Sync(t); err != nil || !store.Restoring() {
+		return err
+	}
+	r.askNodes(t)
+	r.compareDisks(t)
+	e := r.gather(t)
+	if err := r.enrol(t, e); err != nil {
+		return err
+	}
+	r.askPlaces(t, e)
+	if !e.remembers && len(store.Chains()) == 0 && len(store.Restoration().Archives) == 0 {
+		return errors.New("no node that has answered remembers the old cluster: restore and start its nodes, or restore with a backup or with --archive")
+	}
+
+	var failures []error
+	for _, l := range e.candidates(store) {
+		if err := r.rebuild(t, e, l); err != nil {
+			failures = append(failures, fmt.Errorf("log %q: %w", l.name, err))
+		}
+	}
+	if len(failures) > 0 {
+		return errors.Join(failures...)
+	}
+	stage := metastore.Done
+	if slices.ContainsFunc(e.silent, func(name string) bool { n, _ := store.Node(name); return n.State == metastore.Serving }) {
+		stage = metastore.Partial
+	} else if slices.ContainsFunc(store.Chains(), func(c *chain.Chain) bool { return c.Hold != nil }) {
+		stage = metastore.Complete
+	}
+	return store.AdvanceRestoration(t, stage)
+}
+
+// ask puts a question to a source, unless it has answered or is being asked.
+func ask[T any](r *Rebuilder, s *source[T], question func(*loop.Task) (T, error)) {
+	if s.answered && !s.stale || s.asking.Running() {
+		return
+	}
+	s.stale = false
+	s.asking = r.Go(func(t *loop.Task) {
+		s.answer, s.err = question(t)
+		if s.err == nil && !s.answered || !s.tried {
+			s.tried, s.answered = true, s.err == nil
+			r.wake()
+		}
+	})
+}
+
+// awaitFirstAnswers waits for each source that is being asked for the first time. A large
+// disk takes minutes to list, and a chain made meanwhile would call its segments missing.
+func awaitFirstAnswers[K comparable, T any](t *loop.Task, r *Rebuilder, sources map[K]*source[T]) {
+	for slices.ContainsFunc(slices.Collect(maps.Values(sources)), func(s *source[T]) bool { return !s.tried }) {
+		r.changed.Wait(t)
+	}
+}
+
+func (r *Rebuilder) askNodes(t *loop.Task) {
+	for _, p := range r.up() {
+		name, run := p.Name, p.Run
+		if s := r.nodes[name]; s == nil || s.run != run { // It may have restarted with another disk.
+			if s != nil {
+				s.asking.Cancel()
+			}
+			r.nodes[name] = &source[*inventory]{run: run}
+		}
+		s := r.nodes[name]
+		ask(r, s, func(t *loop.Task) (*inventory, error) {
+			found, err := r.takeInventory(t, name, run)
+			if err != nil {
+				return s.answer, err
+			}
+			if s.answered { // The same run has the same disk.
+				found.comparedWith = s.answer.comparedWith
+			}
+			s.stale = slices.ContainsFunc(found.copies, func(c copyReport) bool { return c.Failed })
+			return found, nil
+		})
+	}
+	awaitFirstAnswers(t, r, r.nodes)
+}
+
+// askPlaces goes on until it knows of no more: the segments at one place may name another.
+func (r *Rebuilder) askPlaces(t *loop.Task, e *evidence) {
+	for places := e.unasked(t, r.logs.Store); len(places) > 0; places = e.unasked(t, r.logs.Store) {
+		for _, place := range places {
+			if r.places[place] == nil {
+				r.places[place] = new(source[[]stored])
+			}
+			s := r.places[place]
+			ask(r, s, func(t *loop.Task) ([]stored, error) { return r.list(t, place, s.answer) })
+		}
+		awaitFirstAnswers(t, r, r.places)
+		for _, place := range places {
+			e.addPlace(place, r.places[place].answer, r.places[place].answered)
+		}
+	}
+}
+
+// enrol gives the store a record of each node of the old cluster that has not joined by itself, so that
+// status names those that are away, and repair replaces them. Those that had retired stay retired.
+func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
+	var records []metastore.Node
+	for _, note := range e.roster {
+		records = append(records, metastore.Node{Name: note.Name, Address: note.Address})
+	}
+	for _, name := range slices.Sorted(maps.Keys(e.retired)) {
+		records = append(records, metastore.Node{Name: name, State: metastore.Retired})
+	}
+	for _, record := range records {
+		edit := func(n *metastore.Node) error {
+			if n.Name == "" {
+				n.Name, n.Address = record.Name, record.Address
+			}
+			if n.Swept == 0 && record.State == metastore.Retired {
+				n.State, n.Metadata, n.EtcdMember = metastore.Retired, false, false
+			}
+			return nil
+		}
+		before, _ := r.logs.Store.Node(record.Name)
+		after := before
+		if _ = edit(&after); after == before {
+			continue
+		}
+		if err := r.logs.Store.UpdateNode(t, record.Name, edit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Problems says what keeps this node's notes or its rebuild from getting on.
+func (r *Rebuilder) Problems() []string {
+	var problems []string
+	if r.notes.Disk != r.disk {
+		r.ask() // An operator who finds the repair done may rely on that at once.
+	}
+	if r.err != nil {
+		problems = append(problems, fmt.Sprintf("%s cannot save the notes that a restore would need: %v", r.Name, r.err))
+	}
+	if r.failure != nil && !errors.Is(r.failure, metastore.ErrChanged) {
+		problems = append(problems, fmt.Sprintf("%s cannot rebuild the logs: %v", r.Name, r.failure))
+	}
+	for _, place := range slices.SortedFunc(maps.Keys(r.places), comparePlaces) {
+		if err := r.places[place].err; err != nil && r.logs.Store.Holding() {
+			problems = append(problems, fmt.Sprintf("%s cannot list %s: %v", r.Name, placeName(place), err))
+		}
+	}
+	return problems
+}

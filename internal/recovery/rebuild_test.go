@@ -1,0 +1,471 @@
+package recovery_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore/metastoretest"
+	"github.com/switchyard-log/switchyard/internal/recovery"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+	"github.com/switchyard-log/switchyard/loop/looptest"
+)
+
+// The simulator judges whole restores. These scenarios make up their segments, so as to reach what it
+// cannot make or seldom does. One node rebuilds the log with the ID 1 from the shelves of an archive.
+
+const (
+	here, there = "file:///here", "file:///there"
+	gap         = 2_000_000_000_000
+)
+
+// A shelf is one placement.
+type shelf struct {
+	location string
+	batches  []batch.Batch
+	commit   loglet.Offset
+}
+
+// An archive is a [loglet.Lister] in memory. It takes no appends, so a log that is rebuilt stays as it was rebuilt.
+type archive struct {
+	loglet.Store
+	shelves map[uint64][]*shelf
+	down    string
+}
+
+func (a *archive) find(p loglet.Placement) *shelf {
+	for _, s := range a.shelves[p.ID] {
+		if s.location == p.Location || s.location == p.Mirror {
+			return s
+		}
+	}
+	return new(shelf)
+}
+
+func (a *archive) Locations() []string { return nil }
+
+func (a *archive) List(_ *loop.Task, location string) (all []loglet.Placement, _ error) {
+	if location == a.down {
+		return nil, errors.New("it is down")
+	}
+	for _, id := range slices.Sorted(maps.Keys(a.shelves)) {
+		if p := (loglet.Placement{ID: id, Location: location}); len(a.find(p).batches) > 0 {
+			all = append(all, p)
+		}
+	}
+	return all, nil
+}
+
+func (a *archive) Inspect(_ *loop.Task, p loglet.Placement) (loglet.Extent, error) {
+	return loglet.Extent{Tail: loglet.Offset(len(a.find(p).batches)), Commit: a.find(p).commit}, nil
+}
+
+func (a *archive) Read(_ *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
+	if batches := a.find(p).batches; int(r.From) < len(batches) {
+		return [][]byte{batches[r.From]}, nil
+	}
+	return nil, errors.New("no such batch")
+}
+
+func (a *archive) Fill(*loop.Task, loglet.Placement, loglet.Offset, loglet.Source) error {
+	return errors.New("it takes no writes")
+}
+
+func (a *archive) Delete(_ *loop.Task, p loglet.Placement) error {
+	delete(a.shelves, p.ID)
+	return nil
+}
+
+type scenario struct {
+	*loop.Task
+	t       *testing.T
+	archive archive
+	notes   recovery.Notes
+	engine  *engine.Engine
+	// unheard is set while the node's witnesses have not answered.
+	unheard bool
+}
+
+// A segment is one that has been made up.
+type segment struct {
+	*shelf
+	description chain.Description
+}
+
+func tell(t *testing.T, script func(*scenario)) {
+	t.Parallel()
+	looptest.Run(t, func(task *loop.Task) {
+		script(&scenario{Task: task, t: t, archive: archive{shelves: map[uint64][]*shelf{}}, notes: recovery.Notes{
+			Format: 1, Disk: 1, Complete: true, Nodes: []recovery.NodeNote{{Name: "a"}},
+			Logs: []recovery.LogNote{{ID: 1, Name: "log", Archives: []chain.Destination{{Protocol: api.ArchiveProtocol, Location: here}}}},
+		}})
+	})
+}
+
+// write makes a segment of one batch for each entry, after its checkpoint. The last batch is not known to be committed.
+func (s *scenario) write(d chain.Description, entries int) segment {
+	d.Log, d.Name, d.Layout = max(d.Log, 1), "log", chain.Layout{Protocol: "none", Replicas: 1}
+	d.Segment.ID, d.Segment.Sequencer, d.Segment.Origin.Time = s.NewID(), "a", s.Now()
+	d.Segment.Placement = loglet.Placement{Protocol: api.ArchiveProtocol, ID: d.Segment.ID, Location: here}
+	batches := []batch.Batch{batch.Checkpoint(d.Segment.ID, d.Segment.Beginning(), s.Now(), d.Encode(), nil, true)}
+	for range entries {
+		record := batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{[]byte("entry")})}
+		batches = append(batches, batch.Encode(d.Segment.ID, batches[len(batches)-1].End(), s.Now(), []batch.Record{record}))
+	}
+	written := segment{&shelf{here, batches, loglet.Offset(entries)}, d}
+	s.archive.shelves[d.Segment.ID] = []*shelf{written.shelf}
+	return written
+}
+
+// next describes a successor of the segment that keeps so many of its entries.
+func (s segment) next(entries int) chain.Description {
+	own, end := s.description.Segment, s.batches[entries].End()
+	return chain.Description{
+		Segment:  chain.Segment{Number: own.Number + 1, Start: end.Position},
+		Previous: &chain.Link{Number: own.Number, ID: own.ID, End: end}, LostTo: s.description.LostTo, Log: s.description.Log,
+	}
+}
+
+func (s *scenario) restore() {
+	kv := &metastoretest.Client{Store: new(metastoretest.Store)}
+	require.NoError(s.t, metastore.Restore(s.Task, kv, "none", metastore.NoBackup()))
+	copies, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
+	require.NoError(s.t, err)
+	notes, err := json.Marshal(s.notes)
+	require.NoError(s.t, err)
+	s.engine = engine.New(engine.Config{
+		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
+		Limits: dedup.DefaultLimits, Notes: recovery.File{Found: notes}, Logger: slog.New(slog.DiscardHandler),
+		Compared: func([]string) bool { return !s.unheard },
+		Protocols: func(*engine.Engine) virtuallog.Protocols {
+			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
+		},
+	})
+	require.NoError(s.t, s.engine.Join(s.Task))
+}
+
+// expect waits for the chain to settle, and compares its ranges, of which a missing one has a question mark, and its hold.
+func (s *scenario) expect(ranges, hold string) *chain.Chain {
+	s.t.Helper()
+	s.Sleep(12 * time.Second)
+	c := s.engine.Store.Chain("log")
+	require.NotNil(s.t, c)
+	var got []string
+	for segment := range c.Segments.All() {
+		switch {
+		case segment.End == nil:
+			got = append(got, fmt.Sprint(segment.Start, "-", segment.Restored.Position))
+		case segment.Unplaced():
+			got = append(got, fmt.Sprint(segment.Start, "?", segment.End.Position))
+		case !segment.Empty():
+			got = append(got, fmt.Sprint(segment.Start, "-", segment.End.Position))
+		}
+	}
+	require.Equal(s.t, ranges, strings.Join(got, " "))
+	if hold == "" {
+		require.NoError(s.t, c.Refusal())
+	} else {
+		require.ErrorContains(s.t, c.Refusal(), hold)
+		require.Contains(s.t, s.engine.Problems(s.Task), c.Refusal().Error())
+	}
+	return c
+}
+
+func TestASegmentEndsWhereItsSuccessorSaysAndTheLastWhereItsBytesDo(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 9)
+		s.write(first.next(5), 4) // It was sealed as empty, so all of it is ghosts.
+		third := first.next(5)
+		third.Segment.Number++
+		s.write(third, 3)
+		s.restore()
+		s.expect("0-5 5-8", "")
+		require.Len(t, s.archive.shelves, 2, "the empty segment has been collected")
+	})
+}
+
+func TestASuccessorThatWasDroppedIsIgnored(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 9)
+		for attempt, entries := range []int{9, 8, 6} {
+			next := first.next(entries)
+			next.Segment.Attempt = uint64(attempt + 1)
+			s.write(next, 3-attempt)
+		}
+		s.restore()
+		s.expect("0-6 6-7", "")
+	})
+}
+
+func TestTwoSuccessorsOfWhichNeitherDropsTheOtherDecideNothing(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 9)
+		s.write(first.next(6), 0).commit = 1
+		s.write(first.next(6), 0).commit = 1
+		s.restore()
+		s.expect("0-6 6-6", "two segments claim")
+	})
+}
+
+func TestWhileANodeIsSilentTheLogEndsAtItsCommitPointAndNothingIsCollected(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+		s.notes.Logs[0].Trim = 4
+		s.write(s.write(chain.Description{}, 4).next(4), 5)
+		s.restore()
+		s.expect("4-8", "b may hold a later part")
+		require.Len(t, s.archive.shelves, 2)
+
+		require.NoError(t, s.engine.Keeper.Retire(s.Task, "b"))
+		s.expect("4-8", "b may hold a later part") // Retiring a node is not its answer.
+	})
+}
+
+func TestADiskIsNoAnswerUntilItsWitnessesHaveHadTheirSay(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.write(chain.Description{}, 9)
+		s.unheard = true
+		s.restore()
+		s.Sleep(time.Minute)
+		s.expect("0-8", "a may be on an older copy of its disk")
+		s.unheard = false
+		s.expect("0-9", "")
+	})
+}
+
+func TestWhileANodeIsSilentABeginThatMayNotHaveCommittedEndsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		entries int
+		noted   bool
+		ranges  string
+	}{
+		"it may have been dropped":   {ranges: "0-3"},
+		"it has committed":           {entries: 1, ranges: "0-8 8-8"},
+		"a node saw it in the chain": {noted: true, ranges: "0-8 8-8"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+				first := s.write(chain.Description{}, 9)
+				first.commit = 4
+				if last := s.write(first.next(8), c.entries).description.Segment; c.noted {
+					s.notes.Logs[0].Open = chain.Link{Number: last.Number, ID: last.ID, End: last.Beginning()}
+				}
+				s.restore()
+				s.expect(c.ranges, "b may hold a later part")
+			})
+		})
+	}
+}
+
+func TestAnEarlierRoundsGuessDoesNotProveABegin(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+		first := s.write(chain.Description{}, 9)
+		first.commit, first.location = 4, "not mounted"
+		s.write(first.next(8), 0)
+		s.restore()
+		s.expect("0?8 8-8", "b may hold a later part")
+
+		first.location = here
+		s.expect("0-3", "b may hold a later part")
+	})
+}
+
+func TestALogGoesOnBeyondABeginThatWasSetAside(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+		first := s.write(chain.Description{}, 9)
+		first.commit = 4
+		resumed := first.next(8)
+		resumed.Segment.Start = gap
+		s.write(resumed, 0)
+		s.restore()
+		c := s.expect("0-3", "b may hold a later part")
+		require.Greater(t, c.Resumption(*c.Open().Restored, true), batch.Position(gap))
+	})
+}
+
+func TestADiskThatWasReplacedIsNoAnswer(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Disk = 2
+		s.write(chain.Description{}, 5)
+		s.restore()
+		s.expect("0-4", "on a disk that was lost")
+	})
+}
+
+func TestALogDoesNotGoOnBelowWhatANodeSawCommitted(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.write(chain.Description{}, 5)
+		s.notes.Logs[0].Open = chain.Link{Number: 1, ID: 77, End: batch.Edge{Offset: 3, Position: 7}}
+		s.restore()
+		s.expect("0-4", "it had reached position 7")
+	})
+}
+
+func TestMissingSegmentsAreNotTakenForTrimmedOnesAndAreFoundLater(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 9)
+		first.commit = 4
+		second := s.write(first.next(6), 4)
+		s.write(second.next(4), 2)
+		second.location = "not mounted"
+		s.restore()
+		s.expect("0-3 3?10 10-12", "from position 3")
+
+		second.location = here
+		s.expect("0-6 6-10 10-12", "")
+	})
+}
+
+func TestACommitPointIsNotTakenForAnEndAfterARoundThatSawLess(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+		first := s.write(chain.Description{}, 2) // While it is missing, the archive is listed again.
+		second := s.write(first.next(2), 2)
+		second.commit = 3 // Beyond that it has one batch, with no entries.
+		second.batches = append(second.batches, batch.Encode(second.description.Segment.ID, second.batches[2].End(), s.Now(), nil))
+		third := s.write(second.next(3), 0)
+		last := s.write(third.next(0), 2)
+		first.location, third.location = "not mounted", "not mounted"
+		s.restore()
+		s.expect("0?2 2-4 4-5", "b may hold a later part")
+		last.location = "not mounted"
+		s.expect("0?2 2-4 4-5", "b may hold a later part")
+
+		first.location, third.location, last.location = here, here, here
+		c := s.expect("0-2 2-4 4-4 4-5", "b may hold a later part")
+		require.EqualValues(t, 4, c.Segment(1).End.Offset)
+	})
+}
+
+func TestAcceptingTheLossOfMissingSegmentsLeavesNoGapAtTheTail(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 6)
+		s.write(first.next(6), 2)
+		first.location = "gone"
+		s.restore()
+		s.expect("0?6 6-8", "from position 0")
+
+		for number, want := range map[uint64]batch.Position{0: 6, 1: 0} {
+			lost, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, number, new(batch.Position))
+			require.NoError(t, err)
+			require.Equal(t, want, lost.To)
+		}
+		require.EqualValues(t, 6, s.expect("6-8", "").LostTo)
+	})
+}
+
+func TestACutBringsBackNoTrimmedSegmentThatCannotBeRead(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 4)
+		// The second segment's checkpoint has two parts. The last one's is unfinished, so the next sequencer needs the former.
+		unfinished := func(of segment) batch.Batch {
+			return batch.Checkpoint(of.description.Segment.ID, of.description.Segment.Beginning(), s.Now(), of.description.Encode(), nil, false)
+		}
+		second := s.write(first.next(4), 0)
+		id, record := second.description.Segment.ID, batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{[]byte("entry")})}
+		second.batches[0] = unfinished(second)
+		second.batches = append(second.batches, batch.Checkpoint(id, second.batches[0].End(), s.Now(), nil, nil, true))
+		second.batches = append(second.batches, batch.Encode(id, second.batches[1].End(), s.Now(), []batch.Record{record}))
+		last := s.write(second.next(2), 0)
+		last.batches[0], last.commit = unfinished(last), 1
+		// The archive is gone. Another has the later segments, and the start of the first, which is trimmed.
+		s.notes.Logs[0].Trim, s.archive.down, second.location, last.location = 4, here, there, there
+		s.notes.Logs[0].Archives = append(s.notes.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+		s.archive.shelves[s.NewID()], first.location = []*shelf{{there, first.batches[:2], 1}}, "gone"
+		s.restore()
+		s.expect("4-5 5-5", "may hold a later part")
+
+		second.batches = second.batches[:1]
+		_, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, 1, new(batch.Position))
+		require.NoError(t, err)
+		s.expect("4-4 5-5", "may hold a later part")
+	})
+}
+
+func TestATrimmedSegmentThatWasGivenUpStaysSo(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 4)
+		last := s.write(first.next(4), 0)
+		begin := last.description.Segment // Its checkpoint is unfinished, so the next sequencer needs the first segment's.
+		last.batches[0], last.commit = batch.Checkpoint(begin.ID, begin.Beginning(), s.Now(), last.description.Encode(), nil, false), 1
+		s.notes.Logs[0].Trim, s.archive.down, last.location = 4, here, there
+		s.notes.Logs[0].Archives = append(s.notes.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+		s.archive.shelves[s.NewID()], first.location = []*shelf{{there, first.batches[:2], 1}}, "gone"
+		s.restore()
+		s.expect("0-4 4-4", "may hold a later part")
+
+		_, err := s.engine.AcceptLoss(s.Task, engine.Ref{Name: "log"}, 0, new(batch.Position))
+		require.NoError(t, err)
+		s.expect("4-4", "may hold a later part")
+	})
+}
+
+func TestSegmentsThatWereGivenUpDoNotComeBackAsTheTail(t *testing.T) {
+	tell(t, func(s *scenario) {
+		first := s.write(chain.Description{}, 6)
+		s.write(s.write(first.next(6), 2).next(2), 2) // Their machines were away when the loss was accepted.
+		resumed := first.next(5)
+		resumed.Segment.Start, resumed.LostTo = gap, gap
+		s.write(resumed, 1)
+		s.restore()
+		s.expect(fmt.Sprint("0-5 ", gap, "-", gap+1), "")
+	})
+}
+
+func TestAMirrorAnswersForAnArchiveThatIsDown(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.notes.Logs[0].Archives[0].Mirror, s.archive.down = there, here
+		first := s.write(chain.Description{}, 6)
+		second := s.write(first.next(6), 1)
+		first.location, second.location = there, there
+		s.restore()
+		sealed := s.expect("0-6 6-7", "").Segment(0)
+		require.Equal(t, []any{here, there, false}, []any{sealed.Placement.Location, sealed.Placement.Mirror, sealed.Whole})
+	})
+}
+
+func TestAnotherClustersLogInTheSameArchiveIsLeftAlone(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.write(chain.Description{}, 3)
+		s.Sleep(time.Second)
+		s.write(s.write(chain.Description{Log: 2}, 8).next(8), 1)
+		s.restore()
+		s.expect("0-3", "")
+		require.Len(t, s.archive.shelves, 3)
+	})
+}
+
+func TestADeletionCountsUnlessTheLogWentOn(t *testing.T) {
+	for number, hold := range map[uint64]string{0: "", 1: "is disabled"} {
+		t.Run(fmt.Sprint("at segment ", number), func(t *testing.T) {
+			tell(t, func(s *scenario) {
+				s.write(s.write(chain.Description{}, 3).next(3), 0).commit = 1
+				s.notes.Deletions = []recovery.Deletion{{Log: 1, Number: number}}
+				s.restore()
+				s.expect("0-3 3-3", hold)
+			})
+		})
+	}
+}

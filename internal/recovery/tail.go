@@ -1,0 +1,307 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Where the last segment that was found ends is the one thing that no successor can say.
+//
+// Suppose that it has no successor with a description. Then no later segment acknowledged
+// anything or answered a tail check, since a sequencer does neither before its first batch has
+// committed. So any end will do that covers the segment's own commits, as after any seal, even if
+// the lost chain had given it a lower one. Every process that could append to it has stopped.
+//
+// Suppose that such a successor cannot be ruled out. Then whatever lies beyond the
+// highest recorded commit point may be a ghost, at a position that the successor gave to another entry.
+// That goes for the segment's own begin too: see [walk.setAsideUnproven].
+
+// doubt keeps the tail from being decided. The first reason stands.
+func (w *walk) doubt(format string, args ...any) {
+	w.hold.Doubt = cmp.Or(w.hold.Doubt, fmt.Sprintf(format, args...))
+}
+
+// unanswered names the nodes and the places that may hold more of the log.
+func (w *walk) unanswered() []string {
+	names := slices.Clone(w.e.silent)
+	for _, place := range uniquePlaces(slices.Concat(w.e.anyLog, w.archives)) {
+		if w.e.silentPlace(place) {
+			names = append(names, placeName(place))
+		}
+	}
+	return names
+}
+
+// ruleOutSuccessor raises a doubt unless everything that could hold a later segment has answered.
+// That is every node, and not just a majority: the log may have been swapped to a single copy.
+func (w *walk) ruleOutSuccessor() {
+	if names := w.unanswered(); len(names) > 0 {
+		w.hold.Unanswered = names
+		w.doubt("%s may hold a later part of it, and has not answered (a node must be restored and started)", strings.Join(names, " or "))
+	}
+	if !w.e.remembers {
+		w.doubt("no node remembers the old cluster")
+	}
+	if len(w.e.bereft) > 0 {
+		w.doubt("%s may have held a later part of it, on a disk that was lost", strings.Join(w.e.bereft, " or "))
+	}
+	if len(w.e.uncompared) > 0 {
+		w.doubt("%s may be on an older copy of its disk, and has not yet heard from every node that could tell", strings.Join(w.e.uncompared, " or "))
+	}
+	if len(w.e.blind) > 0 {
+		w.doubt("%s has a damaged copy that may be a later part of it", strings.Join(w.e.blind, " or "))
+	}
+	if w.deleted() {
+		w.doubt("its deletion may have removed a later part of it")
+	}
+}
+
+// endLast begins the chain with its last segment, which stays open, and finds how far that may be read.
+func (w *walk) endLast(last *chain.Segment) {
+	w.segments = []*chain.Segment{last}
+	known := w.inKnown(last.Number, last.ID)
+	if known != nil && known.End == nil && known.ID == w.hold.Last && !w.deleted() {
+		last.Restored = nil // By the operator's word it is as the lost store had it, and an ordinary seal ends it.
+		return
+	}
+	end := w.committed(last)
+	last.End, last.Restored, last.Sealed = nil, &end, time.Time{}
+	if known != nil && w.known.Hold.Surveyed && w.known.Hold.Doubt == "" {
+		return // An earlier round has decided, and its witnesses need not answer again.
+	}
+
+	original := last.Placement
+	found := w.e.segment(last.ID)
+	if found.description != nil {
+		original = found.description.Segment.Placement
+	}
+	a := w.locate(last, endless)
+	w.ruleOutSuccessor()
+	if slices.ContainsFunc(w.described, func(s *traces) bool { return s != found && !later(last, &s.description.Segment) }) {
+		w.doubt("two segments claim to be its last")
+	}
+	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !w.e.sound(original, end.Offset > 0) {
+		w.doubt("too few copies of its last segment were found")
+	}
+	if len(w.notes) == 0 && a.stored != nil && a.stored.Protocol == api.ArchiveProtocol {
+		w.doubt("its last segment is in an archive, so it must have had a later one")
+	}
+	if w.hold.Doubt != "" {
+		return
+	}
+	tail, err := w.edgeAt(last, a.tail(1))
+	if err == nil && tail.Position < max(w.reached(), w.head.Trim) {
+		w.doubt("it had reached position %d, and its copies end at %d", max(w.reached(), w.head.Trim), tail.Position)
+		return
+	}
+	if err == nil {
+		err = w.replicate(last, a, tail.Offset)
+	}
+	if err != nil {
+		w.logger.Warn("cannot settle the last segment of a restored log", "log", w.name, "error", err)
+		w.doubt("the end of its last segment cannot be read, or cannot be copied to a majority")
+		w.forget(last.Placement)
+		return
+	}
+	last.Restored = &tail
+}
+
+// setAsideUnproven ends a log that is in doubt one segment earlier, unless the last is known to have taken over.
+//
+// A successor seals the open segment, finds a batch that is on one replica, and writes its begin, which reaches
+// one replica too. Another node seals both, finds neither batch, and drops the successor. Its own successor, on
+// nodes that are now silent, gives that batch's positions to other entries. So a begin that is not known to have
+// committed says nothing of where its predecessor ends, and that one is read only up to its commit point.
+func (w *walk) setAsideUnproven() {
+	last := w.segments[0]
+	noted := func(note LogNote) bool { return note.Open.ID == last.ID }
+	if w.hold.Doubt == "" || last.Restored.Offset > 0 || slices.ContainsFunc(w.notes, noted) {
+		return
+	}
+	// A link to an earlier segment only repeats the chain, and what is below the trim point is not shown.
+	link := w.previous(last)
+	if link == nil || link.Number+1 != last.Number || link.End.Position <= w.head.Trim {
+		return
+	}
+	before := w.linked(*link)
+	if before == nil || before.End != nil && w.inKnown(last.Number, last.ID) != nil {
+		return // Nothing of it is shown, or a chain has had both.
+	}
+	end := w.committed(before)
+	if last.Start > link.End.Position && end.Offset >= link.End.Offset {
+		return // An operator has given up what follows the link, which must not come back.
+	}
+	before.End, before.Restored, before.Sealed, before.Forfeit, before.Contested = nil, &end, time.Time{}, nil, false
+	w.locate(before, endless)
+	w.segments[0] = before
+	// The begin may have committed after all, so the log must go on beyond the positions that followed it.
+	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(last.Start, w.Since(cmp.Or(last.Origin.Time, w.Now()))))
+}
+
+// moved reports whether a segment has a copy outside its first placement. Only a sealed
+// segment gets one, and gives up an old copy only for a whole one.
+func (e *evidence) moved(s *traces, original loglet.Placement) bool {
+	return slices.ContainsFunc(s.copies, func(c foundCopy) bool { return !original.Has(loglet.Member{Copy: c.ID}) }) ||
+		slices.ContainsFunc(s.stored, func(p stored) bool { return p.ID != original.ID })
+}
+
+// sound reports whether each batch that a majority of a placement had acknowledged is sure to have been
+// found. Of each stripe, a majority must not have lost anything. If the segment is known to have committed
+// something, a majority must also have its file: only one that was sealed as empty may be half deleted.
+func (e *evidence) sound(p loglet.Placement, committed bool) bool {
+	return !slices.ContainsFunc(groups(p), func(members []loglet.Member) bool {
+		present, unharmed := 0, 0
+		for _, m := range members {
+			if node := e.answered[m.Node]; node != nil && node.disk == m.Disk {
+				c := node.find(m.Copy)
+				if c != nil {
+					present++
+				}
+				if c == nil || !c.Damaged {
+					unharmed++
+				}
+			}
+		}
+		return unharmed <= len(members)/2 || committed && present <= len(members)/2
+	})
+}
+
+// committed returns the highest edge of a segment that is known to have been in the chain.
+func (w *walk) committed(s *chain.Segment) batch.Edge {
+	end := s.Beginning()
+	raise := func(edge *batch.Edge) {
+		if edge != nil && edge.Offset > end.Offset {
+			end = *edge
+		}
+	}
+	if known := w.inKnown(s.Number, s.ID); known != nil {
+		raise(known.End)
+		raise(known.Restored)
+	}
+	for _, note := range w.notes {
+		if note.Open.ID == s.ID {
+			raise(&note.Open.End)
+		}
+	}
+	for _, a := range w.e.segment(s.ID).assemblies(endless, s.Placement) {
+		if commit := min(a.commit(), a.tail(1)); commit > end.Offset {
+			copied := *s
+			copied.End = nil
+			copied.Placement, _ = w.e.place(a, commit, w.head.Layout.Replicas, w.NewID)
+			if edge, err := w.edgeAt(&copied, commit); err == nil { // A lower one is as true.
+				raise(&edge)
+			}
+		}
+	}
+	return end
+}
+
+// edgeAt reads the edge before an offset.
+func (w *walk) edgeAt(s *chain.Segment, offset loglet.Offset) (batch.Edge, error) {
+	if offset == 0 {
+		return s.Beginning(), nil
+	}
+	batches, err := w.logs.ReadSegment(w.t, s, loglet.Range{From: offset - 1, To: offset, Limit: 1})
+	if err != nil {
+		return s.Beginning(), err
+	}
+	return batches[0].End(), nil
+}
+
+// replicate puts each batch below a length on a majority, as a seal does, before anyone may read it.
+func (w *walk) replicate(s *chain.Segment, a assembly, length loglet.Offset) error {
+	members := groups(s.Placement)
+	if a.stored != nil || a.within(s.Placement).tail(len(members[0])/2+1) >= length {
+		return nil
+	}
+	store, err := w.logs.Protocols.Store(s.Placement.Protocol)
+	if err != nil {
+		return err
+	}
+	source := func(t *loop.Task, from, to loglet.Offset) (raw [][]byte, _ error) {
+		batches, err := w.logs.ReadSegment(t, s, loglet.Range{From: from, To: to, Limit: loglet.BulkRead})
+		for _, b := range batches {
+			raw = append(raw, b)
+		}
+		return raw, err
+	}
+	failures := map[string]error{}
+	err = loop.Each(w.t, s.Placement.Nodes(), func(t *loop.Task, _ int, node string) error {
+		if err := store.Fill(t, s.Placement.On(node), length, source); err != nil {
+			failures[node] = err
+		}
+		return failures[node]
+	})
+	if slices.ContainsFunc(members, func(group []loglet.Member) bool {
+		return len(slices.DeleteFunc(slices.Clone(group), func(m loglet.Member) bool { return failures[m.Node] != nil })) <= len(group)/2
+	}) {
+		return errors.Join(errors.New("too few members take the batches"), err)
+	}
+	return nil
+}
+
+// within returns the assembly with only the copies that a placement has.
+func (a assembly) within(p loglet.Placement) (kept assembly) {
+	for _, copies := range a.stripes {
+		kept.stripes = append(kept.stripes, slices.DeleteFunc(slices.Clone(copies), func(c foundCopy) bool { return !p.Has(loglet.Member{Copy: c.ID}) }))
+	}
+	return kept
+}
+
+// forget has a placement's nodes asked again, since a read that failed may have found damage.
+func (r *Rebuilder) forget(p loglet.Placement) {
+	for _, node := range p.Nodes() {
+		if s := r.nodes[node]; s != nil && s.answered {
+			delete(r.nodes, node)
+		}
+	}
+}
+
+// judge completes the hold, once the walk has all the segments.
+func (w *walk) judge() {
+	last := w.segments[0]
+	w.hold.Surveyed = true
+	switch {
+	case w.hold.Confirmed || last.Restored == nil:
+	case w.deleted():
+		w.hold.Disabled = "its deletion had been asked for"
+	case !w.ours || w.known != nil && w.known.Hold.Disabled == onlyArchived:
+		w.hold.Disabled = onlyArchived
+	case len(w.described) == 0 && len(w.unanswered()) == 0:
+		w.hold.Disabled = "no copy of it was found, so it may have been deleted"
+	case len(w.notes) == 0 && len(w.unanswered()) == 0 && w.e.remembers:
+		// Every node notes a log as soon as it hears of it. The notes of its deletion may have gone with nodes that were replaced since.
+		w.hold.Disabled = "no node remembers it, so it may have been deleted"
+	}
+	if len(w.described) == 0 && last.Restored != nil {
+		w.doubt("no copy of it was found")
+	}
+	if last.Restored == nil {
+		w.hold = chain.Hold{} // What is missing of it stays so, as it would have without the restore.
+		return
+	}
+	if w.hold.Missing != nil { // An archive that is a folder looks empty until it is mounted.
+		for _, place := range w.archives {
+			if s := w.places[place]; s != nil {
+				s.stale = true
+			}
+		}
+	}
+	opened := cmp.Or(last.Origin.Time, w.Now())
+	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(max(last.Restored.Position, w.reached()), w.Since(opened)))
+	for _, note := range w.notes {
+		w.hold.Beyond = max(w.hold.Beyond, note.Resumes)
+	}
+}
+
+const onlyArchived = "only an archive has it, so it may have been deleted or belong to another cluster"

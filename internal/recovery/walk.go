@@ -1,0 +1,406 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A walk makes one log's chain, from its last segment backwards.
+type walk struct {
+	*Rebuilder
+	*logEvidence
+	e *evidence
+	t *loop.Task
+
+	head chain.Head
+	hold chain.Hold
+	// segments are those so far, last first.
+	segments []*chain.Segment
+}
+
+// rebuild stores the best chain that the evidence allows, if that is better than the one in the store.
+func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
+	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t}
+	last := w.findLast()
+	w.makeHead(last)
+	w.endLast(last)
+	w.setAsideUnproven()
+	w.walkBack()
+	w.judge()
+	next, err := w.chain()
+	if err != nil { // The other logs must not wait for this one.
+		w.segments, w.hold.Doubt = w.segments[:1], "its segments do not fit together ("+err.Error()+")"
+		w.segments[0].Restored = new(w.committed(w.segments[0]))
+		next, err = w.chain()
+	}
+	if err != nil {
+		return err
+	}
+	view := w.view()
+	if l.old != nil {
+		if w.heardLess(next) {
+			return nil
+		}
+		if w.same(next) || w.yields(next, view) {
+			r.weighed[l.id] = view
+			return nil
+		}
+	}
+	var leftovers []loglet.Placement
+	if next.Hold == nil && len(w.unanswered()) == 0 {
+		leftovers = w.leftovers()
+	}
+	if err := r.logs.Store.Replace(t, l.old, next, leftovers); err != nil {
+		return err
+	}
+	r.weighed[l.id] = view
+	r.logger.Info("rebuilt a log", "log", l.name, "segments", next.Segments.Len(), "from", next.Trim, "held", next.Refusal())
+	return nil
+}
+
+// later reports whether a comes after b in their log. A log that went on after an accepted loss used
+// the numbers of the lost segments again, and a node that was away then may still have those. Of two
+// successors with one number, the later attempt replaced the earlier, which had then taken over nothing.
+func later(a, b *chain.Segment) bool {
+	return cmp.Or(cmp.Compare(a.Era(), b.Era()), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Attempt, b.Attempt)) > 0
+}
+
+// findLast returns a copy of the latest segment that is known to have been written to. One that was only
+// recorded had acknowledged nothing, and the backup that has it may be from before an earlier restore.
+func (w *walk) findLast() *chain.Segment {
+	var last *chain.Segment
+	if w.known != nil {
+		for s := range w.known.Segments.All() {
+			written := s.End != nil && !s.Empty() || s.End == nil && (s.Restored.Offset > 0 || w.known.Hold.Surveyed || s.ID == w.known.Hold.Last)
+			if written && !s.Unplaced() {
+				last = s
+			}
+		}
+	}
+	for _, s := range w.described {
+		if !w.prepared(s) && (last == nil || later(&s.description.Segment, last)) {
+			last = &s.description.Segment
+		}
+	}
+	switch {
+	case last == nil && w.known != nil:
+		last = w.known.Open()
+	case last == nil:
+		last = &chain.Segment{ID: w.NewID(), Number: w.notes[len(w.notes)-1].Open.Number, Sequencer: w.Name}
+		for _, note := range w.notes {
+			last.Start, last.StartTime = max(last.Start, note.Trim), max(last.StartTime, note.Open.End.Time)
+		}
+	case w.inKnown(last.Number, last.ID) != nil:
+		last = w.inKnown(last.Number, last.ID)
+	}
+	return new(*last)
+}
+
+// prepared reports whether a segment is the successor that the lost store had ready for the one that is last by an operator's
+// word. It may have taken over since, but no other can have. The chain keeps it, and an ordinary handover finds out.
+func (w *walk) prepared(s *traces) bool {
+	c := w.known
+	return c != nil && c.Open().ID == c.Hold.Last && c.SuccessorID() == s.description.Segment.ID && !w.deleted()
+}
+
+// inKnown returns the segment with a number and an ID, if the chain in the store has it.
+func (w *walk) inKnown(number, id uint64) *chain.Segment {
+	if w.known == nil {
+		return nil
+	}
+	if s := w.known.Segment(number); s != nil && s.ID == id && (!s.Unplaced() || s.End == nil) {
+		return s
+	}
+	return nil
+}
+
+// makeHead takes the settings from whatever saw the log last. Positions only rise, so the highest counts.
+func (w *walk) makeHead(last *chain.Segment) {
+	h, d := &w.head, w.e.segment(last.ID).description
+	if w.known != nil {
+		*h = w.known.Head
+		w.hold = chain.Hold{Confirmed: h.Hold.Confirmed, Last: h.Hold.Last, Beyond: h.Hold.Beyond}
+	}
+	current := w.inKnown(last.Number, last.ID) != nil
+	if d != nil && !current {
+		h.Layout, h.Policy, h.Goal = d.Layout, d.Policy, d.Goal
+	}
+	if len(w.notes) > 0 && !(current && w.known.Hold.Surveyed) {
+		if note := w.notes[len(w.notes)-1]; note.Open.Number >= last.Number {
+			h.Layout, h.Policy, h.Goal = note.Layout, note.Policy, note.Goal
+		}
+	}
+	if d != nil {
+		h.Trim, h.LostTo = max(h.Trim, d.Trim), max(h.LostTo, d.LostTo)
+	}
+	for _, note := range w.notes {
+		h.Trim, h.LostTo = max(h.Trim, note.Trim), max(h.LostTo, note.LostTo)
+	}
+	h.ID, h.TrimWish, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
+	if w.known == nil || !w.known.Hold.Surveyed {
+		h.Wish, h.TrimPaused = nil, true
+	}
+}
+
+// walkBack adds the segments before those that the walk has, as far as the trim point.
+func (w *walk) walkBack() {
+	for i := 0; ; i++ {
+		w.t.Breathe(i)
+		next := w.segments[len(w.segments)-1]
+		link := w.previous(next)
+		if link == nil {
+			return
+		}
+		s, whole := w.sealed(*link)
+		// The next sequencer starts from the last checkpoint, so that one is needed even if it is trimmed.
+		needed := !slices.ContainsFunc(w.segments, func(s *chain.Segment) bool {
+			end := cmp.Or(s.End, s.Restored)
+			return end != nil && end.Checkpointed()
+		})
+		// An operator's cut may have taken that checkpoint. A trimmed segment that is only
+		// hoped for must not then join the chain behind the operator, for the next sequencer to wait on.
+		if known := w.inKnown(link.Number, link.ID); link.End.Position <= min(w.head.Trim, w.head.LostTo) && (known == nil || known.Empty()) {
+			whole = whole && w.found(s)
+		}
+		if needed && !whole {
+			w.doubt("the segment before its last one was not found")
+		}
+		if link.End.Position <= w.head.Trim && (!needed || !whole) {
+			return
+		}
+		if s == nil {
+			w.bridge(*link)
+			continue
+		}
+		if known := w.inKnown(s.Number, s.ID); known != nil && w.e.segment(next.ID).description == nil {
+			s.Restored = known.Restored // An end that an earlier round took from a commit point is no more exact now.
+		}
+		if w.prepend(s); !whole {
+			w.hold.Missing = &s.Start
+		}
+	}
+}
+
+// previous returns the link to the last segment before s that is not empty, or nil if there is none.
+// The chain in the store comes first, since it has the losses that an operator has accepted.
+func (w *walk) previous(s *chain.Segment) *chain.Link {
+	var described *chain.Link
+	if d := w.e.segment(s.ID).description; d != nil {
+		described = d.Previous
+	}
+	if w.inKnown(s.Number, s.ID) == nil {
+		return described
+	}
+	givenUp := false
+	for before := w.known.Segment(s.Number - 1); before != nil; before = w.known.Segment(before.Number - 1) {
+		switch {
+		case before.Empty():
+			givenUp = givenUp || described != nil && described.ID == before.ID
+		case before.Restored != nil && described != nil && !givenUp:
+			return described // The chain has only that segment's commit point: see [walk.bridge].
+		default:
+			return &chain.Link{Number: before.Number, ID: before.ID, End: *before.End}
+		}
+	}
+	if described != nil && described.End.Position > w.head.Trim {
+		return nil // It has been given up.
+	}
+	return described
+}
+
+// linked returns a copy of the segment that a link names, or nil if nothing is known of it.
+func (w *walk) linked(link chain.Link) *chain.Segment {
+	if s := w.inKnown(link.Number, link.ID); s != nil {
+		return new(*s)
+	}
+	if d := w.e.segment(link.ID).description; d != nil {
+		return new(d.Segment)
+	}
+	return nil
+}
+
+// sealed is [walk.linked] with the link's end and the best placement. It also says
+// whether all of the segment has been found, or may yet be on a node that has not answered.
+func (w *walk) sealed(link chain.Link) (_ *chain.Segment, whole bool) {
+	s := w.linked(link)
+	if s == nil {
+		return nil, false
+	}
+	s.End, s.Restored, s.Forfeit = &link.End, nil, nil
+	found := w.locate(s, link.End.Offset)
+	return s, found.tail(1) >= link.End.Offset || w.awaited(s.Placement)
+}
+
+// found reports whether those that have answered hold all of a sealed segment.
+func (w *walk) found(s *chain.Segment) bool {
+	return slices.ContainsFunc(w.e.segment(s.ID).assemblies(s.End.Offset, s.Placement), func(a assembly) bool { return a.tail(1) >= s.End.Offset })
+}
+
+// locate gives a segment the best placement of those that were found. It keeps the one
+// that it has if that may be better, and is out of reach.
+func (w *walk) locate(s *chain.Segment, length loglet.Offset) assembly {
+	found, original := w.e.segment(s.ID), s.Placement
+	if found.description != nil {
+		original = found.description.Segment.Placement
+	}
+	s.Moving = nil
+	a, ok := best(found.assemblies(length, original), length, w.head.Layout.Replicas, s.Placement, original)
+	if !ok {
+		return assembly{stored: new(stored)}
+	}
+	if a.tail(1) >= length || length == endless || !w.awaited(s.Placement) || a.resembles(s.Placement) {
+		s.Placement, s.Whole = w.e.place(a, length, w.head.Layout.Replicas, w.NewID, s.Placement, original)
+	}
+	if a.stored != nil && s.Placement.ID == a.stored.ID {
+		w.findMirror(s, found)
+	}
+	return a
+}
+
+// findMirror gives an archived segment its second location again: the one at which it was also found,
+// or else the one that the log's archive has. Repair then writes the copy that is missing there.
+func (w *walk) findMirror(s *chain.Segment, found *traces) {
+	p := &s.Placement
+	var locations []string
+	for _, other := range found.stored {
+		if other.ID == p.ID {
+			locations = append(locations, other.Location)
+		}
+	}
+	pair := slices.IndexFunc(w.archives, func(d chain.Destination) bool {
+		return d.Mirror != "" && !slices.ContainsFunc(locations, func(l string) bool { return l != d.Location && l != d.Mirror })
+	})
+	switch alone := slices.Contains(w.archives, chain.Destination{Protocol: p.Protocol, Location: p.Location}); {
+	case pair >= 0 && (len(locations) > 1 || !alone && p.Location != ""):
+		p.Location, p.Mirror, s.Whole = w.archives[pair].Location, w.archives[pair].Mirror, s.Whole && len(locations) > 1
+	case len(locations) > 1 && p.Location != "":
+		p.Location, p.Mirror = locations[0], locations[1]
+	}
+}
+
+// awaited reports whether some part of a placement is with a node or at a place that has not answered.
+func (w *walk) awaited(p loglet.Placement) bool {
+	if len(p.AllMembers()) > 0 {
+		return slices.ContainsFunc(p.Nodes(), func(name string) bool { return slices.Contains(w.e.silent, name) })
+	}
+	return slices.ContainsFunc(slices.Concat(w.e.anyLog, w.archives), func(place chain.Destination) bool {
+		return place.Protocol == p.Protocol && (p.Location == "" || place.Location == p.Location) && w.e.silentPlace(place)
+	})
+}
+
+// bridge crosses a stretch of segments of which nothing was found, the last of which a link names.
+// The segment before that stretch has lost its successor, so it is trusted only up to its commit point.
+func (w *walk) bridge(link chain.Link) {
+	var earlier []*chain.Segment
+	for _, s := range w.described {
+		earlier = append(earlier, &s.description.Segment)
+	}
+	if w.known != nil {
+		earlier = slices.AppendSeq(earlier, w.known.Segments.All())
+	}
+	earlier = slices.DeleteFunc(earlier, func(s *chain.Segment) bool {
+		return s.Number >= link.Number || s.Start > link.End.Position || s.Empty() || s.Unplaced()
+	})
+	slices.SortStableFunc(earlier, func(a, b *chain.Segment) int { return compareBools(later(b, a), later(a, b)) })
+
+	gap := &chain.Segment{Number: link.Number, ID: link.ID, Start: w.head.Trim, End: &link.End}
+	var (
+		before *chain.Segment
+		whole  bool
+	)
+	for _, s := range earlier {
+		if end := w.committed(s); end.Offset > 0 && end.Position <= link.End.Position {
+			if end.Position > w.head.Trim {
+				before, whole = w.sealed(chain.Link{Number: s.Number, ID: s.ID, End: end})
+				gap.Start, gap.StartTime, before.Restored = end.Position, end.Time, &end
+			}
+			break
+		}
+	}
+	if gap.Start < link.End.Position { // Or else the stretch had no entries.
+		w.prepend(gap)
+		w.hold.Missing = &gap.Start
+	}
+	if before != nil {
+		if w.prepend(before); !whole {
+			w.hold.Missing = &before.Start
+		}
+	}
+}
+
+// prepend adds a sealed segment, and stand-ins for the empty ones between it and the next.
+func (w *walk) prepend(s *chain.Segment) {
+	next := w.segments[len(w.segments)-1]
+	if s.Sealed.IsZero() {
+		s.Sealed = next.Origin.Time
+	}
+	for number := next.Number - 1; number > s.Number; number-- {
+		empty := &chain.Segment{Number: number, Start: s.End.Position, StartTime: s.End.Time, Sealed: s.Sealed}
+		empty.End = new(empty.Beginning())
+		if w.known != nil && w.known.Segment(number) != nil && w.known.Segment(number).Empty() {
+			empty.ID, empty.Origin = w.known.Segment(number).ID, w.known.Segment(number).Origin
+		}
+		w.segments = append(w.segments, empty)
+	}
+	w.segments = append(w.segments, s)
+}
+
+// chain puts the walk's result together.
+func (w *walk) chain() (*chain.Chain, error) {
+	change := &chain.Change{Head: w.head, Segments: slices.Clone(w.segments)}
+	slices.Reverse(change.Segments)
+	change.Head.First, change.Head.Hold = change.Segments[0].Number, nil
+	if w.hold.Disabled != "" || w.hold.Doubt != "" || w.hold.Missing != nil {
+		change.Head.Hold, w.hold.By = &w.hold, w.Name
+	}
+	// Only a last segment that an ordinary handover is to end still needs its successor ended too.
+	if w.segments[0].Restored != nil {
+		change.Head.Successor = nil
+	}
+	for _, s := range w.described {
+		change.Head.Attempts = max(change.Head.Attempts, s.description.Segment.Attempt)
+	}
+	for i, s := range change.Segments {
+		if i > 0 && change.Segments[i-1].Date.IsZero() || s.End == nil {
+			s.Date = time.Time{} // Segments are dated in order.
+		}
+	}
+	return (*chain.Chain)(nil).Apply(w.name, 0, change)
+}
+
+// leftovers lists the log's copies that its chain does not name: those that had been trimmed,
+// replaced or sealed as empty, and whose deletion was lost with the store.
+func (w *walk) leftovers() (all []loglet.Placement) {
+	kept := map[uint64]*chain.Segment{}
+	for _, s := range w.segments {
+		if !s.Empty() {
+			kept[s.ID] = s
+		}
+	}
+	for _, found := range w.described {
+		if w.prepared(found) && w.segments[0].Restored == nil {
+			continue
+		}
+		s := kept[found.description.Segment.ID]
+		rest := loglet.Placement{Protocol: replicated, ID: w.NewID()}
+		for _, c := range found.copies {
+			if m := (loglet.Member{Node: c.node, Disk: w.e.answered[c.node].disk, Copy: c.ID}); s == nil || !s.Placement.Has(m) {
+				rest.Members = append(rest.Members, m)
+			}
+		}
+		if len(rest.Members) > 0 {
+			all = append(all, rest)
+		}
+		for _, p := range found.stored {
+			if s == nil || s.Placement.ID != p.ID {
+				all = append(all, p.Placement)
+			}
+		}
+	}
+	return all
+}

@@ -1,0 +1,93 @@
+package auth
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/base64"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
+)
+
+// Some of etcd's clients, such as kube-apiserver, cannot send an access token. The
+// config database lets them in by the common name of a client certificate.
+
+// identify finds the caller by its access token, or if it sent none by its certificate.
+func (g *Gate) identify(token string, certificate *x509.Certificate) (*Caller, error) {
+	if token != "" || certificate == nil || g.Certified[certificate.Subject.CommonName] == nil {
+		return g.Keyring.Authenticate(token)
+	}
+	// The handshake checked the date, but a connection can last longer than a certificate.
+	name := certificate.Subject.CommonName
+	if time.Now().After(certificate.NotAfter) {
+		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "the certificate of %s has expired", name)
+	}
+	return &Caller{name, g.Certified[name], context.Background()}, nil
+}
+
+// certificateHeader carries a verified certificate from a gateway to the server behind it.
+const certificateHeader = "switchyard-certificate"
+
+func (g *Gate) certificateOf(ctx context.Context, call *tap.Info) *x509.Certificate {
+	if g.behindGateway {
+		if values := call.Header[certificateHeader]; len(values) == 1 {
+			raw, _ := base64.StdEncoding.DecodeString(values[0])
+			certificate, _ := x509.ParseCertificate(raw)
+			return certificate
+		}
+	} else if p, ok := peer.FromContext(ctx); ok {
+		if info, ok := p.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
+			return info.State.VerifiedChains[0][0]
+		}
+	}
+	return nil
+}
+
+// BehindGateway puts the gate on a server that only a grpc-gateway in this process can
+// reach. That gateway must be served through [Gate.GuardGateway].
+func (g *Gate) BehindGateway() []grpc.ServerOption {
+	inner := *g
+	inner.behindGateway = true
+	return []grpc.ServerOption{grpc.InTapHandle(inner.admit), grpc.ChainUnaryInterceptor(inner.unary), grpc.ChainStreamInterceptor(inner.stream)}
+}
+
+// GuardGateway has an HTTP server turn away whoever may not read the database, except
+// from the open paths, and pass each caller's certificate on to the gate behind it.
+func (g *Gate) GuardGateway(server *http.Server, open ...string) {
+	type connKey struct{}
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	next, guarded := server.Handler, http.NewServeMux()
+	for _, path := range open {
+		guarded.Handle(path, next)
+	}
+	guarded.HandleFunc("/", func(w http.ResponseWriter, req *http.Request) {
+		certificate := certs.Shown(req.Context().Value(connKey{}).(net.Conn))
+		caller, err := g.identify(req.Header.Get("Authorization"), certificate)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+			return
+		}
+		if err := caller.Require(DBRead, g.Log); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		// This replaces whatever the caller has put in the header itself.
+		var raw []byte
+		if certificate != nil {
+			raw = certificate.Raw
+		}
+		req.Header.Set("Grpc-Metadata-"+certificateHeader, base64.StdEncoding.EncodeToString(raw))
+		next.ServeHTTP(w, req)
+	})
+	server.Handler = guarded
+}

@@ -1,0 +1,252 @@
+package auth
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// A token's text is sy_CLUSTER_REVISION_SECRET. Only the secret proves anything.
+// The rest tells a wrong token from one that is newer than the keyring.
+const textPrefix = "sy"
+
+// IDLength is how much of a token's digest is its ID.
+const IDLength = 12
+
+// NewSecret draws a secret. With 130 random bits it needs no salt and no slow hash.
+func NewSecret() (secret, digest string) {
+	secret = rand.Text()
+	return secret, digestOf(secret)
+}
+
+func digestOf(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:])
+}
+
+var (
+	errMissing      = api.Errorf(api.Error_UNAUTHENTICATED, "this needs an access token")
+	errMalformed    = api.Errorf(api.Error_UNAUTHENTICATED, "that is not an access token: one begins with %s_", textPrefix)
+	errOtherCluster = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is for another cluster")
+	errWrong        = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is not known here; one that has expired or been revoked is deleted a minute later")
+	errBehind       = api.Errorf(api.Error_REFUSED, "this node has not yet heard of the access token from the metadata store; try again")
+)
+
+// A Keyring is what one process knows of a cluster's access tokens. The zero
+// value knows nothing yet. It is safe for concurrent use.
+type Keyring struct {
+	mu      sync.RWMutex
+	cluster string
+	keys    map[string]key // by digest
+	// revision is one up to which keys has every token. later is closed when it rises.
+	revision int64
+	later    chan struct{}
+	// clockError is how far this machine's clock is ahead of the cluster's, if that is far.
+	clockError atomic.Int64
+	// kept is how many keys there were when the lapsed ones were last dropped.
+	kept int
+}
+
+type key struct {
+	*Caller
+	expires time.Time
+	lapse   context.CancelCauseFunc
+	expiry  *time.Timer
+	revoked bool
+	// disabled is set if it has lapsed only until an operator confirms it.
+	disabled bool
+}
+
+// Update takes in what became of the cluster's tokens up to a revision of its metadata store.
+// Some may have been deleted, which are given by their digests.
+func (k *Keyring) Update(cluster string, revision int64, tokens []*api.AccessToken, deleted ...string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.update(cluster, revision, tokens)
+	for _, digest := range deleted {
+		k.drop(digest)
+	}
+}
+
+// Replace is Update with all the tokens that there are. The rest lapse, since nobody could revoke
+// them now. They may be another cluster's, whose revisions start again.
+func (k *Keyring) Replace(cluster string, revision int64, tokens []*api.AccessToken) {
+	listed := make(map[string]bool, len(tokens))
+	for _, token := range tokens {
+		listed[token.Digest] = true
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for digest := range k.keys {
+		if !listed[digest] {
+			k.drop(digest)
+		}
+	}
+	k.revision = 0
+	k.update(cluster, revision, tokens)
+}
+
+func (k *Keyring) update(cluster string, revision int64, tokens []*api.AccessToken) {
+	if k.keys == nil {
+		k.keys = map[string]key{}
+	}
+	for _, token := range tokens {
+		found, known := k.keys[token.Digest]
+		if known = known && !found.disabled; !known && token.Expires != nil {
+			found = k.newKey(token.Principal, token.Grants, token.Expires.AsTime())
+		} else if !known {
+			found = k.newKey(token.Principal, token.Grants, time.Time{})
+		}
+		if token.Revoked {
+			found.revoked = true
+			found.end(api.Errorf(api.Error_UNAUTHENTICATED, "access token %s has been revoked", token.Id))
+		} else if token.Disabled && !found.revoked {
+			found.disabled = true
+			// The refusal is worth a retry, so that services which are running outlast the restore.
+			found.end(api.Errorf(api.Error_REFUSED, "access token %s comes from a backup, and is disabled until an operator runs 'switchyard access confirm'", token.Id))
+		}
+		k.keys[token.Digest] = found
+	}
+	if revision > k.revision && k.later != nil {
+		close(k.later)
+		k.later = nil
+	}
+	k.cluster, k.revision = cluster, max(k.revision, revision)
+}
+
+func (k *Keyring) drop(digest string) {
+	if found, ok := k.keys[digest]; ok {
+		found.end(errWrong)
+		delete(k.keys, digest)
+	}
+}
+
+// dropLapsed is for a keyring that does not hear of deletions. It waits until the keys have
+// doubled, so that it costs little for each.
+func (k *Keyring) dropLapsed() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.keys) > 2*k.kept+1000 {
+		maps.DeleteFunc(k.keys, func(_ string, found key) bool { return found.valid.Err() != nil })
+		k.kept = len(k.keys)
+	}
+}
+
+func (k *Keyring) newKey(principal string, grants Grants, expires time.Time) key {
+	valid, lapse := context.WithCancelCause(context.Background())
+	made := key{Caller: &Caller{principal, grants, valid}, lapse: lapse, expires: expires}
+	if !expires.IsZero() {
+		made.expiry = time.AfterFunc(expires.Sub(k.Now()), func() { lapse(expired(expires)) })
+	}
+	return made
+}
+
+func (k key) end(reason error) {
+	if k.lapse(reason); k.expiry != nil {
+		k.expiry.Stop()
+	}
+}
+
+// Now is the time by which tokens expire.
+func (k *Keyring) Now() time.Time { return time.Now().Add(-time.Duration(k.clockError.Load())) }
+
+// SetTime tells the keyring the cluster's time. A machine whose date is wrong would otherwise turn
+// away every client for good, or let in those whose tokens have expired. A few seconds are ignored.
+func (k *Keyring) SetTime(now time.Time) {
+	const tolerance = 10 * time.Second
+	if k.Now().Sub(now).Abs() <= tolerance {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.clockError.Store(int64(time.Since(now)))
+	for digest, old := range k.keys {
+		if old.expiry == nil || old.revoked || old.disabled {
+			continue
+		}
+		if old.expiry.Stop() {
+			old.expiry.Reset(old.expires.Sub(now))
+		} else {
+			k.keys[digest] = k.newKey(old.principal, old.grants, old.expires)
+		}
+	}
+}
+
+func expired(at time.Time) error {
+	return api.Errorf(api.Error_UNAUTHENTICATED, "the access token expired at %s", at.Format(time.RFC3339))
+}
+
+// Await returns once the keyring is past a revision, or ctx ends.
+func (k *Keyring) Await(ctx context.Context, revision int64) {
+	k.mu.Lock()
+	if k.later == nil {
+		k.later = make(chan struct{})
+	}
+	past, later := k.revision > revision, k.later
+	k.mu.Unlock()
+	if !past {
+		select {
+		case <-later:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Cluster is the identity of the cluster whose tokens these are.
+func (k *Keyring) Cluster() string {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return k.cluster
+}
+
+// Text spells the token that has a secret and was stored at a revision.
+func (k *Keyring) Text(revision int64, secret string) string {
+	return fmt.Sprintf("%s_%s_%d_%s", textPrefix, k.Cluster(), revision, secret)
+}
+
+// Authenticate finds the caller who has a token's text, with or without "Bearer"
+// before it. It never waits.
+func (k *Keyring) Authenticate(text string) (*Caller, error) {
+	if scheme, rest, ok := strings.Cut(text, " "); ok && strings.EqualFold(scheme, "Bearer") {
+		text = rest
+	}
+	if text == "" {
+		return nil, errMissing
+	}
+	parts := strings.SplitN(text, "_", 4)
+	if len(parts) != 4 || parts[0] != textPrefix {
+		return nil, errMalformed
+	}
+	revision, err := strconv.ParseInt(parts[2], 10, 64)
+	if err != nil {
+		return nil, errMalformed
+	}
+	digest := digestOf(parts[3])
+
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	found, ok := k.keys[digest]
+	switch {
+	case !ok && k.cluster != "" && parts[1] != k.cluster:
+		return nil, errOtherCluster
+	case !ok && revision > k.revision:
+		return nil, errBehind
+	case !ok:
+		return nil, errWrong
+	case found.valid.Err() != nil:
+		return nil, context.Cause(found.valid)
+	case !found.expires.IsZero() && k.Now().After(found.expires): // A timer does not follow the wall clock.
+		return nil, expired(found.expires)
+	}
+	return found.Caller, nil
+}

@@ -1,0 +1,174 @@
+package grpcapi
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// mirrorWait is how long MirrorAccessTokens waits for news. A client takes a much longer silence for a stall.
+const mirrorWait = 500 * time.Millisecond
+
+var errUnguarded = api.Errorf(api.Error_INVALID, "this cluster has no access control: its nodes were started without --certs")
+
+// maxTokenBytes is how much of the metadata store the access tokens may take. That is about 400,000 of them.
+const maxTokenBytes = 128 << 20
+
+// clockEvery is how often the keyring is told the time that the nodes agree on.
+const clockEvery = 10 * time.Second
+
+// fillKeyring keeps the keyring in step with the mirror of the metadata store. No token passes through the loop.
+func (s *Server) fillKeyring() {
+	// An empty mirror may be waiting for a restore, whose tokens name the old cluster.
+	// Until the keyring is first updated, it calls no token wrong.
+	s.Engine.Store.Tokens.Observe(func(news metastore.TokenNews) {
+		if tokens := describeAccessTokens(news.Changed...); news.Whole {
+			s.Keyring.Replace(s.Cluster, int64(news.Revision), tokens)
+		} else {
+			s.Keyring.Update(s.Cluster, int64(news.Revision), tokens, news.Deleted...)
+		}
+	})
+	s.Loop.Post(func() {
+		tell := func() {
+			now := s.Engine.Peers.Now()
+			s.Loop.Offload(func(context.Context) { s.Keyring.SetTime(now) }, func() {})
+		}
+		s.Engine.Peers.OnChange(tell)
+		s.Loop.Every(clockEvery, tell)
+		tell()
+	})
+}
+
+// CreateAccessToken implements [api.AccessServer].
+func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTokenRequest) (*api.CreateAccessTokenResponse, error) {
+	if s.Keyring == nil {
+		return nil, errUnguarded // or anyone could leave one behind for the day when it has
+	}
+	if err := auth.Check(req.Principal, req.Grants); err != nil {
+		return nil, err
+	}
+	if s.Engine.Store.Tokens.Bytes() >= maxTokenBytes {
+		return nil, api.Errorf(api.Error_INVALID, "there are too many access tokens: revoke some, and wait a minute for them to be deleted")
+	}
+	secret, digest := auth.NewSecret()
+	token := metastore.AccessToken{
+		Digest: digest, Principal: req.Principal, Grants: req.Grants, Created: s.Keyring.Now().UTC(), CreatedBy: auth.From(ctx).Principal(),
+	}
+	if req.Ttl != nil {
+		if token.Expires = token.Created.Add(req.Ttl.AsDuration()); !token.Expires.After(token.Created) {
+			return nil, api.Errorf(api.Error_INVALID, "an access token's time to live must be above zero")
+		}
+	}
+	return call(ctx, s, func(t *loop.Task) (*api.CreateAccessTokenResponse, error) {
+		revision, err := s.Engine.Store.PutAccessToken(t, token)
+		if err != nil {
+			return nil, err
+		}
+		return &api.CreateAccessTokenResponse{Text: s.Keyring.Text(int64(revision), secret), AccessToken: describeAccessTokens(token)[0]}, nil
+	})
+}
+
+// ListAccessTokens implements [api.AccessServer].
+func (s *Server) ListAccessTokens(ctx context.Context, req *api.ListAccessTokensRequest) (*api.ListAccessTokensResponse, error) {
+	if err := s.Loop.Do(ctx, s.Engine.Store.SyncAccessTokens); err != nil {
+		return nil, public(err)
+	}
+	page := s.Engine.Store.Tokens.Page(metastore.Revision(req.After))
+	response := &api.ListAccessTokensResponse{AccessTokens: describeAccessTokens(page.Tokens...)}
+	if page.More {
+		response.Next = int64(page.Revision)
+	}
+	return response, nil
+}
+
+// RevokeAccessToken implements [api.AccessServer].
+func (s *Server) RevokeAccessToken(ctx context.Context, req *api.RevokeAccessTokenRequest) (*api.RevokeAccessTokenResponse, error) {
+	// A caller that revokes its own token should not be cut off before it has the answer.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+	defer cancel()
+	store := s.Engine.Store
+	// The store refuses the revocation of a token that has been confirmed meanwhile, so it looks again.
+	for {
+		if err := s.Loop.Do(ctx, store.SyncAccessTokens); err != nil {
+			return nil, public(err)
+		}
+		found := store.Tokens.Where(func(token *metastore.AccessToken) bool { return token.Digest[:auth.IDLength] == req.Id })
+		if len(found) == 0 {
+			return nil, api.Errorf(api.Error_INVALID, "no access token has that ID; one that expires or is revoked is deleted a minute later")
+		}
+		response, err := call(ctx, s, func(t *loop.Task) (*api.RevokeAccessTokenResponse, error) {
+			if token := found[0]; token.Revoked.IsZero() {
+				token.Revoked = s.Engine.Peers.Now().UTC()
+				if _, err := store.PutAccessToken(t, token); err != nil || token.Disabled {
+					return nil, err
+				}
+			}
+			return &api.RevokeAccessTokenResponse{Unconfirmed: store.Spread(t)}, nil
+		})
+		if response != nil || err != nil {
+			return response, err
+		}
+	}
+}
+
+// ConfirmAccessTokens implements [api.AccessServer].
+func (s *Server) ConfirmAccessTokens(ctx context.Context, req *api.ConfirmAccessTokensRequest) (*api.ConfirmAccessTokensResponse, error) {
+	store, named := s.Engine.Store, map[string]bool{}
+	for _, id := range req.Ids {
+		named[id] = true
+	}
+	chosen := func(token *metastore.AccessToken) bool { return req.All || named[token.Digest[:auth.IDLength]] }
+	err := s.Loop.Do(ctx, func(t *loop.Task) error {
+		err := store.ConfirmAccessTokens(t, chosen)
+		store.Spread(t) // A node that does not answer enables them when it next hears from the store.
+		return err
+	})
+	if err != nil {
+		return nil, public(err)
+	}
+	enabled := len(store.Tokens.Where(func(token *metastore.AccessToken) bool { return chosen(token) && token.Revoked.IsZero() }))
+	if !req.All && enabled < len(named) {
+		return nil, api.Errorf(api.Error_INVALID, "%d of those IDs belong to no access token, or to one that has been revoked", len(named)-enabled)
+	}
+	return &api.ConfirmAccessTokensResponse{Enabled: uint64(enabled)}, nil
+}
+
+// MirrorAccessTokens implements [api.AccessServer].
+func (s *Server) MirrorAccessTokens(ctx context.Context, req *api.MirrorAccessTokensRequest) (*api.MirrorAccessTokensResponse, error) {
+	if s.Keyring == nil {
+		return nil, errUnguarded
+	}
+	waiting, cancel := context.WithTimeout(ctx, mirrorWait)
+	defer cancel()
+	s.Keyring.Await(waiting, req.After)
+	page := s.Engine.Store.Tokens.Page(metastore.Revision(req.After))
+	response := &api.MirrorAccessTokensResponse{
+		Cluster: s.Cluster, Revision: int64(page.Revision), More: page.More, Purged: int64(page.Purged), Now: timestamppb.New(s.Keyring.Now()),
+	}
+	for _, token := range page.Tokens {
+		if token.Grants = auth.Grants(token.Grants).On(req.Log); len(token.Grants) > 0 {
+			response.AccessTokens = append(response.AccessTokens, describeAccessTokens(token)...)
+		}
+	}
+	return response, nil
+}
+
+func describeAccessTokens(tokens ...metastore.AccessToken) (all []*api.AccessToken) {
+	for _, token := range tokens {
+		described := &api.AccessToken{
+			Id: token.Digest[:auth.IDLength], Digest: token.Digest, Principal: token.Principal, Grants: token.Grants,
+			Created: timestamppb.New(token.Created), CreatedBy: token.CreatedBy, Revoked: !token.Revoked.IsZero(), Disabled: token.Disabled,
+		}
+		if !token.Expires.IsZero() {
+			described.Expires = timestamppb.New(token.Expires)
+		}
+		all = append(all, described)
+	}
+	return all
+}

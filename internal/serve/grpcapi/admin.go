@@ -1,0 +1,220 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// CreateLog implements [api.AdminServer].
+func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api.CreateLogResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.CreateLogResponse, error) {
+		if err := warnOfReplicas(req.Log, req.Layout, safeReplicas); err != nil && !req.Confirmed {
+			return nil, err
+		}
+		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
+	})
+}
+
+// DeleteLog implements [api.AdminServer].
+func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api.DeleteLogResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.DeleteLogResponse, error) {
+		if !req.Confirmed {
+			return nil, s.warnOfDeletion(t, req.Log)
+		}
+		return &api.DeleteLogResponse{}, s.Engine.DeleteLog(t, req.Log, cmp.Or(req.RequestId, t.NewID()))
+	})
+}
+
+// ListLogs implements [api.AdminServer].
+func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.ListLogsResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.ListLogsResponse, error) {
+		err := s.Engine.Store.Sync(t)
+		return &api.ListLogsResponse{Logs: visibleLogs(ctx, s.summaries())}, err
+	})
+}
+
+// Swap implements [api.AdminServer].
+func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.SwapResponse, error) {
+		if err := s.warnOfSwap(t, req.Log, req.Layout); err != nil && !req.Confirmed {
+			return nil, err
+		}
+		if !req.Confirmed {
+			if err := s.warnOfCapacity(t, req.Log, req.Layout.GetProtocol(), false); err != nil {
+				return nil, err
+			}
+		}
+		segment, err := s.Engine.Swap(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
+		if err != nil {
+			return nil, err
+		}
+		return &api.SwapResponse{Segment: s.describe(segment)}, nil
+	})
+}
+
+// GetChain implements [api.AdminServer].
+func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.GetChainResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.GetChainResponse, error) {
+		log, confirmed, err := s.Engine.Chain(t, req.Log)
+		if err == nil {
+			err = metastore.Persist(t, func() error { return s.Engine.Store.SyncCursors(t) })
+		}
+		if err != nil {
+			return nil, err
+		}
+		c := log.Chain
+		response := &api.GetChainResponse{
+			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), PendingTrim: pendingTrim(c),
+			Pinned: c.Layout.Pin.Nodes(),
+			Policy: describePolicy(c.Policy), Layout: &api.Layout{
+				Protocol: c.Layout.Protocol, Replicas: uint32(c.Layout.Replicas), Stripes: uint32(c.Layout.Stripes), SegmentBytes: c.Layout.SegmentBytes,
+			},
+		}
+		openBytes := log.Mark().Bytes
+		s.Engine.Store.Aside(t, func() { s.listCursors(c.ID, req.CursorPrefix, response) })
+		for segment := range c.Segments.All() {
+			t.Breathe(len(response.Segments))
+			response.Segments = append(response.Segments, s.describe(segment))
+		}
+		open := response.Segments[len(response.Segments)-1]
+		if open.Bytes, open.Unconfirmed = openBytes, !confirmed; c.Successor != nil {
+			response.Successor = &api.Segment{
+				Number: c.Successor.Number, Protocol: c.Successor.Placement.Protocol, Sequencer: c.Successor.Sequencer, Nodes: c.Successor.Placement.Nodes(),
+			}
+		}
+		return response, nil
+	})
+}
+
+// Status implements [api.AdminServer].
+func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	leader := make(chan string, 1)
+	go func() { leader <- s.MetadataLeader(ctx) }()
+	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
+		survey := s.Engine.Survey(t)
+		status := &api.StatusResponse{
+			Healthy: survey.Healthy(), Problems: survey.Problems, Warnings: survey.Warnings, Logs: s.summaries(),
+			UnderReplicatedSegments: uint64(survey.Repair.Segments), UnderReplicatedBytes: survey.Repair.Bytes,
+		}
+		for _, log := range status.Logs {
+			log.Status = logStatus(survey.Logs[log.Name])
+		}
+		for _, n := range s.Engine.Store.Nodes() {
+			status.Nodes = append(status.Nodes, s.nodeStatus(n))
+		}
+		return status, nil
+	})
+	if name := <-leader; err == nil {
+		status.MetadataLeader = name
+	}
+	return visibleStatus(ctx, status), err
+}
+
+func logStatus(l *engine.LogSurvey) *api.LogStatus {
+	if l == nil {
+		return nil // It was made during the survey.
+	}
+	status := &api.LogStatus{Tail: (*uint64)(l.Tail), EntriesPerSecond: l.Rate, Backlog: l.Backlog, Serving: !l.Stopped}
+	if len(l.Waits) > 0 {
+		status.LatencyP50, status.LatencyP99 = durationpb.New(l.Latency(0.5)), durationpb.New(l.Latency(0.99))
+	}
+	if l.Copies != nil {
+		status.Copies = new(uint32(*l.Copies))
+	}
+	return status
+}
+
+func wish(ctx context.Context, id uint64, l *api.Layout) chain.Wish {
+	return chain.Wish{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Pin: cmp.Or(l, new(api.Layout)).Pin, Layout: chain.Layout{
+		Protocol: l.GetProtocol(), Replicas: int(l.GetReplicas()), Stripes: int(l.GetStripes()), SegmentBytes: l.GetSegmentBytes(),
+	}}
+}
+
+// caller names a client to operators.
+func caller(ctx context.Context) string {
+	principal := auth.From(ctx).Principal()
+	p, ok := peer.FromContext(ctx)
+	switch {
+	case !ok:
+		return principal
+	case principal == "":
+		return p.Addr.String()
+	}
+	return principal + "@" + p.Addr.String()
+}
+
+func swappingTo(c *chain.Chain) string {
+	if c.Wish == nil {
+		return ""
+	}
+	return c.Wish.Layout.Protocol
+}
+
+func (s *Server) summaries() []*api.LogSummary {
+	var logs []*api.LogSummary
+	for _, c := range s.Engine.Store.Chains() {
+		logs = append(logs, &api.LogSummary{
+			Name: c.Name, Protocol: c.Open().Placement.Protocol, Sequencer: c.Open().Sequencer,
+			TrimPoint: uint64(c.Trim), Segments: uint64(c.Segments.Len()), SealedBytes: c.Segments.Bytes(), SwappingTo: swappingTo(c),
+			Pinned: c.Layout.Pin.Nodes(),
+		})
+	}
+	return logs
+}
+
+func (s *Server) describe(segment *chain.Segment) *api.Segment {
+	described := &api.Segment{
+		Number: segment.Number, Start: uint64(segment.Start), Protocol: segment.Placement.Protocol,
+		Sequencer: segment.Sequencer, Nodes: s.Engine.Keeper.Nodes(segment), UnderReplicated: s.Engine.Keeper.UnderReplicated(segment),
+		Location: segment.Placement.Location, Mirror: segment.Placement.Mirror, Moving: segment.Moving != nil,
+		Opened: timestamppb.New(segment.Origin.Time), Reason: segment.Origin.Reason, By: segment.Origin.By,
+	}
+	if segment.End != nil {
+		described.End, described.Bytes = new(uint64(segment.End.Position)), segment.End.Bytes
+	}
+	if segment.Origin.Pause > 0 {
+		described.Pause = durationpb.New(segment.Origin.Pause)
+	}
+	return described
+}
+
+func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
+	p := s.Engine.Peers.Get(n.Name)
+	status := &api.NodeStatus{
+		Name: n.Name, Endpoint: n.Address, Zone: n.Zone, Version: n.Version, MetadataMember: n.Metadata, EtcdMember: n.EtcdMember, FreeBytes: p.Free, UsedBytes: p.Used,
+	}
+	if p.Up && p.Fsync > 0 {
+		status.Fsync = durationpb.New(p.Fsync)
+	}
+	switch {
+	case n.State == metastore.Retiring:
+		status.State = "retiring"
+	case !p.Up:
+		status.State = "down"
+	case p.Draining:
+		status.State = "draining"
+	case p.Sick != "":
+		status.State = "sick"
+	default:
+		status.State = "up"
+	}
+	return status
+}
+
+func pendingTrim(c *chain.Chain) uint64 {
+	if c.TrimWish <= c.Trim {
+		return 0
+	}
+	return uint64(c.TrimWish)
+}

@@ -1,0 +1,178 @@
+package grpcapi
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Append implements [api.LogServer].
+func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.AppendResponse, error) {
+	// The request takes memory from here on, whatever it goes on to wait for.
+	share, err := s.budget.share(ctx, req.Log, proto.Size(req)+requestOverhead)
+	if err != nil {
+		return nil, err
+	}
+	defer share.drop()
+
+	record, err := newRecord(nil, 0, 0, req.Batch)
+	if err != nil {
+		return nil, err
+	}
+	log, err := s.findFor(ctx, req.Log, req.Writer)
+	if err != nil {
+		return nil, err
+	}
+	position, err := s.appendRecord(ctx, log, req, record, share)
+	if err != nil {
+		return nil, err
+	}
+	return &api.AppendResponse{Position: position}, nil
+}
+
+// AwaitTakeover implements [api.LogServer].
+func (s *Server) AwaitTakeover(ctx context.Context, req *api.AwaitTakeoverRequest) (*api.AwaitTakeoverResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.AwaitTakeoverResponse, error) {
+		log, err := s.find(t, req.Log)
+		if err != nil {
+			return nil, err
+		}
+		for ; !log.Deleted; log.Changed.Wait(t) {
+			// After a planned handover the old node still answers, and tells its writers itself.
+			to := log.Target()
+			if node, _ := s.Engine.Store.Node(to.Sequencer); to.Origin.Kind == chain.ForTakeover && node.Address != req.SequencerEndpoint {
+				return &api.AwaitTakeoverResponse{SequencerEndpoint: node.Address}, nil
+			}
+		}
+		return nil, log.Gone()
+	})
+}
+
+// ResetFence implements [api.LogServer].
+func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*api.ResetFenceResponse, error) {
+	share, err := s.budget.share(ctx, req.Log, requestOverhead)
+	if err != nil {
+		return nil, err
+	}
+	defer share.drop()
+	log, err := s.findFor(ctx, req.Log, &api.Writer{LogId: req.LogId})
+	if err != nil {
+		return nil, err
+	}
+	record := batch.Record{Fence: req.Fence, Generation: req.Generation, HasGeneration: true, EndsGeneration: true}
+	record.Sign()
+	_, err = s.appendRecord(ctx, log, &api.AppendRequest{Log: req.Log}, record, share)
+	if err != nil && api.AsError(err).Code != api.Error_FENCED { // It is fenced if it is a retry.
+		return nil, err
+	}
+	now, err := s.Tail(ctx, &api.TailRequest{Log: req.Log})
+	if err != nil {
+		return nil, err
+	} else if now.Generation <= req.Generation {
+		return nil, api.Errorf(api.Error_INVALID, "the fence is in generation %d, not %d", now.Generation, req.Generation)
+	}
+	return &api.ResetFenceResponse{Generation: now.Generation}, nil
+}
+
+// appendRecord appends a record under the request's token or, if it has none, one of the node's own.
+func (s *Server) appendRecord(ctx context.Context, log *virtuallog.Log, req *api.AppendRequest, record batch.Record, share *share) (position uint64, err error) {
+	terms := terms{
+		settled: req.Settled, pipelineStart: req.GetPipelineStart(), independent: req.PipelineStart == nil,
+		mayRaiseFence: auth.From(ctx).May(auth.Fence, req.Log),
+	}
+	var w *writer
+	if req.Writer != nil {
+		w, err = callersWriter(ctx, req.Writer)
+	} else if w = s.writers.take(log); w == nil {
+		w, err = s.newOwnWriter(ctx, log)
+		for worthWaiting(ctx, err) {
+			w, err = s.newOwnWriter(ctx, log)
+		}
+	}
+	if err != nil {
+		return 0, s.unlessReplaced(ctx, log, err)
+	}
+	if w.own { // Its callers share it unknowingly, so none may stop another.
+		terms.settled, terms.independent = w.next, true
+	}
+	w.stamp(&record, terms)
+	answer, err := s.appendOne(ctx, log, record, share)
+	if err != nil {
+		return 0, s.unlessReplaced(ctx, log, err)
+	}
+	failure := w.explain(answer.Err())
+	if w.own && !failure.Retryable() {
+		s.writers.put(log, w)
+	}
+	if failure != nil {
+		return 0, failure
+	}
+	return answer.Value, nil
+}
+
+// appendOne sends a record until it is answered or ctx ends.
+func (s *Server) appendOne(ctx context.Context, log *virtuallog.Log, record batch.Record, share *share) (dedup.Answer, error) {
+	type result struct {
+		answers []dedup.Answer
+		err     error
+	}
+	for attempt := 0; ; attempt++ {
+		share.hold() // for the gateway, which keeps the record even if ctx ends
+		done := make(chan result, 1)
+		s.Loop.Post(func() {
+			s.Engine.Gateway.Append(log, []batch.Record{record}, func(answers []dedup.Answer, err error) {
+				share.drop()
+				done <- result{answers, err}
+			})
+		})
+		select {
+		case r := <-done:
+			if r.err == nil && attempt > 0 && r.answers[0].Code == api.Error_REFUSED {
+				r.err = r.answers[0].Err()
+			}
+			if worthWaiting(ctx, r.err) {
+				continue
+			} else if e := api.AsError(r.err); attempt > 0 && e.GetCode() == api.Error_REFUSED {
+				return dedup.Answer{}, api.Errorf(api.Error_UNKNOWN, "%v", e) // An earlier attempt may have landed.
+			} else if r.err != nil {
+				return dedup.Answer{}, r.err
+			}
+			if attempt > 0 && r.answers[0].Code == api.Error_EXPIRED {
+				r.answers[0].Value = 0
+			}
+			return r.answers[0], nil
+		case <-ctx.Done():
+			return dedup.Answer{}, ctx.Err()
+		}
+	}
+}
+
+// unlessReplaced returns an append's error, but does not say that there is no log
+// if another has the name: this node may have been behind when it chose the old one.
+func (s *Server) unlessReplaced(ctx context.Context, log *virtuallog.Log, failure error) error {
+	if !errors.Is(failure, api.Errorf(api.Error_NO_SUCH_LOG, "")) {
+		return public(failure)
+	}
+	_, err := call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) {
+		if _, err := s.Engine.Logs.Latest(t, log.Name()); err != nil {
+			return nil, err
+		}
+		return nil, api.Errorf(api.Error_UNKNOWN, "log %q has been deleted, and another has its name", log.Name())
+	})
+	return err
+}
+
+// worthWaiting reports whether the gateway gave up before the caller's deadline did.
+func worthWaiting(ctx context.Context, err error) bool {
+	_, bounded := ctx.Deadline()
+	return bounded && ctx.Err() == nil && errors.Is(err, api.Errorf(api.Error_UNKNOWN, ""))
+}

@@ -1,0 +1,90 @@
+package grpcapi
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// warnOfArchive fails if a destination would leave segments that have a mirror with one copy.
+func (s *Server) warnOfArchive(t *loop.Task, name string, to chain.Destination) error {
+	if to.Protocol != api.ArchiveProtocol || to.Mirror != "" {
+		return nil
+	}
+	log, err := s.Engine.Logs.Latest(t, name)
+	if err == nil {
+		err = s.Engine.Keeper.Check(log, to) // Nobody should be asked to confirm a URL that is no good.
+	}
+	if err != nil {
+		return err
+	}
+	risk := fmt.Sprintf("without a mirror, %s will hold the only copy of what log %q archives, and one lost or deleted object there destroys entries", to.Location, name)
+	for segment := range log.Chain.Segments.All() {
+		if p := segment.Placement; p.Mirror != "" && !to.Holds(p) {
+			return unconfirmed("%s; segments that move there from %s also lose their mirror in %s", risk, p.Location, p.Mirror)
+		}
+	}
+	if old := log.Chain.Policy.Archive; old.Mirror != "" {
+		return unconfirmed("%s; its policy has had a mirror in %s", risk, old.Mirror)
+	}
+	return nil
+}
+
+// warnOfArchivePolicy is warnOfArchive for a policy, which is not asked about a destination that it has already.
+func (s *Server) warnOfArchivePolicy(t *loop.Task, name string, to chain.Destination) error {
+	log, err := s.Engine.Logs.Latest(t, name)
+	if err != nil || log.Chain.Policy.Archive == to {
+		return err
+	}
+	return s.warnOfArchive(t, name, to)
+}
+
+// TakeArchives implements [api.AdminServer].
+func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest) (*api.TakeArchivesResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.TakeArchivesResponse, error) {
+		claims, err := s.Engine.Keeper.ClaimArchives(t, "")
+		owned := map[string][]repair.Claim{}
+		for _, c := range claims {
+			if c.Owner != "" && (req.From == "" || c.Owner == req.From) {
+				owned[c.Owner] = append(owned[c.Owner], c)
+			}
+		}
+		switch owners := slices.Sorted(maps.Keys(owned)); {
+		case len(owners) > 1:
+			// One may be a live cluster, whose log a restore found in an archive that the two share.
+			return nil, api.Errorf(api.Error_INVALID, "several clusters own segments, so name the one that is gone: %s", describeOwners(owned))
+		case len(owners) == 1 && !req.Confirmed:
+			return nil, unconfirmed("%s; if that cluster still runs, as it does during a rehearsal, this one will delete entries that it needs", describeOwners(owned))
+		case len(owners) == 1:
+			_, err = s.Engine.Keeper.ClaimArchives(t, owners[0])
+		}
+		return &api.TakeArchivesResponse{}, err
+	})
+}
+
+func describeOwners(owned map[string][]repair.Claim) string {
+	const maxShown = 4
+	var sentences []string
+	for _, owner := range slices.Sorted(maps.Keys(owned)) {
+		var parts []string
+		for _, c := range owned[owner][:min(len(owned[owner]), maxShown)] {
+			if c.Log == "" {
+				parts = append(parts, "a deleted log in "+c.Location)
+			} else {
+				parts = append(parts, fmt.Sprintf("log %q in %s", c.Log, c.Location))
+			}
+		}
+		if more := len(owned[owner]) - maxShown; more > 0 {
+			parts = append(parts, fmt.Sprint(more, " more"))
+		}
+		sentences = append(sentences, fmt.Sprintf("cluster %s owns the segments of %s", owner, strings.Join(parts, ", ")))
+	}
+	return strings.Join(sentences, "; ")
+}

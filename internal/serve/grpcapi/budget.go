@@ -1,0 +1,216 @@
+package grpcapi
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/quota"
+)
+
+const (
+	// A node holds up to nodeBudget of unanswered appends. One log has at most half of that
+	// (see package quota), and one stream up to streamBudget.
+	nodeBudget   = 96 << 20
+	streamBudget = 12 << 20
+	// Beyond that, appends wait their turn: up to maxWaiting of them, shared in the same way, for up to maxWait.
+	maxWaiting = 96 << 20
+	maxWait    = time.Second
+	// To refuse a stream is to end it, and its writer then sends everything again. So a stream
+	// goes on waiting for as long as others of the log are being let in, up to maxStreamWait.
+	maxStreamWait = 30 * time.Second
+	// requestOverhead is what an append costs beyond its bytes.
+	requestOverhead = 256
+)
+
+// A budget bounds the memory of appends or, counting one byte for each, the reads that are starting. A log that is stuck keeps all that it is given,
+// so each log has a share, and waits only behind its own appends. Those are first come,
+// first served, and each stream waits with one request at a time, so a greedy writer gets
+// no more turns than any other. One connection can begin many reads, so those take turns by client.
+type budget struct {
+	patience time.Duration // of those that wait
+	refusal  error
+	refusals atomic.Uint64
+
+	mu            sync.Mutex
+	held, waiting quota.Quota
+	// queues has one for each log with appends that wait, in the order in which they get a turn.
+	queues []*budgetQueue
+}
+
+// A budgetQueue is never empty.
+type budgetQueue struct {
+	log     logKey
+	waiters quota.Line[*waiter]
+	moved   time.Time // when one was last let in
+}
+
+type waiter struct {
+	bytes   int
+	granted chan struct{}
+	// An unread request takes no memory while it waits. See [turn].
+	unread, stream bool
+}
+
+func (w *waiter) memory() int {
+	if w.unread {
+		return 0
+	}
+	return w.bytes
+}
+
+// A logKey stands for a log's name, which is all that is known of a request when it first takes memory.
+type logKey = uint64
+
+var logKeySeed = maphash.MakeSeed()
+
+func keyOf(log string) logKey { return maphash.String(logKeySeed, log) }
+
+// newBudget returns a budget for some kind of request, of which so much may be held and so much may wait.
+func newBudget(kind string, held, waiting int, patience time.Duration) *budget {
+	return &budget{
+		held: quota.Quota{Size: held}, waiting: quota.Quota{Size: waiting}, patience: patience,
+		refusal: api.Errorf(api.Error_REFUSED, "this node has more %s of the log than it can hold; try again", kind),
+	}
+}
+
+// tryAcquire is acquireAs for a caller that cannot wait.
+func (b *budget) tryAcquire(log logKey, bytes int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log }) && b.held.Take(log, bytes)
+}
+
+func (b *budget) acquireAs(ctx context.Context, log logKey, client quota.Client, bytes int) error {
+	return b.await(ctx, log, client, &waiter{bytes: bytes})
+}
+
+func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *waiter) error {
+	b.mu.Lock()
+	i := slices.IndexFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
+	if i < 0 && b.held.Take(log, w.bytes) {
+		b.mu.Unlock()
+		return nil
+	}
+	if !w.unread && !b.waiting.Allows(log, w.bytes) && (i < 0 || !b.queues[i].waiters.Welcomes(client)) {
+		b.mu.Unlock()
+		return b.refuse()
+	}
+	b.waiting.Add(log, w.memory())
+	if i < 0 {
+		i, b.queues = len(b.queues), append(b.queues, &budgetQueue{log: log})
+	}
+	q, began := b.queues[i], time.Now()
+	w.granted = make(chan struct{})
+	place := q.waiters.Join(client, w)
+	b.mu.Unlock()
+
+	for timeout := time.NewTimer(b.patience); ; {
+		select {
+		case <-w.granted:
+			return nil
+		case <-timeout.C:
+		case <-ctx.Done():
+		}
+		b.mu.Lock()
+		left := b.patience - time.Since(q.moved)
+		if !w.stream || left <= 0 || time.Since(began) >= maxStreamWait || ctx.Err() != nil {
+			break
+		}
+		b.mu.Unlock()
+		timeout.Reset(left)
+	}
+	defer b.mu.Unlock()
+	select {
+	case <-w.granted:
+		return nil
+	default:
+		q.waiters.Leave(place)
+		b.left(q, w)
+		b.grant() // The next may be smaller.
+		return b.refuse()
+	}
+}
+
+func (b *budget) left(q *budgetQueue, w *waiter) {
+	b.waiting.Add(q.log, -w.memory())
+	if q.waiters.Len() == 0 {
+		b.queues = slices.DeleteFunc(b.queues, func(other *budgetQueue) bool { return other == q })
+	}
+}
+
+// grant lets in the first append of one log after another, for as long as any fits.
+func (b *budget) grant() {
+	for passed := 0; passed < len(b.queues); passed++ {
+		q := b.queues[0]
+		b.queues = append(b.queues[1:], q)
+		if w := q.waiters.Next().Request; b.held.Take(q.log, w.bytes) {
+			q.waiters.Serve(q.waiters.Next())
+			q.moved = time.Now()
+			b.left(q, w)
+			close(w.granted)
+			passed = -1
+		}
+	}
+}
+
+func (b *budget) refuse() error {
+	b.refusals.Add(1)
+	return b.refusal
+}
+
+func (b *budget) release(log logKey, bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held.Add(log, -bytes)
+	b.grant()
+}
+
+// A share is part of the budget, which goes back when its last holder drops it.
+type share struct {
+	budget  *budget
+	log     logKey
+	bytes   int
+	holders atomic.Int32
+}
+
+// share is acquireAs for memory that may have several holders. The caller is the first.
+func (b *budget) share(ctx context.Context, log string, bytes int) (*share, error) {
+	return b.shareAs(ctx, log, "", bytes)
+}
+
+func (b *budget) shareAs(ctx context.Context, log string, client quota.Client, bytes int) (*share, error) {
+	s := &share{budget: b, log: keyOf(log), bytes: bytes}
+	if err := b.acquireAs(ctx, s.log, client, bytes); err != nil {
+		return nil, err
+	}
+	s.hold()
+	return s, nil
+}
+
+func (s *share) hold() { s.holders.Add(1) }
+
+func (s *share) drop() {
+	if s.holders.Add(-1) == 0 {
+		s.budget.release(s.log, s.bytes)
+	}
+}
+
+// AwaitRoom waits behind the log's other appends until one more would be admitted, and refuses if one would not.
+// It takes no room. It is for a caller that knows an append's log before it has spent anything on the entries.
+func (s *Server) AwaitRoom(ctx context.Context, log string) error {
+	share, err := s.budget.share(ctx, log, requestOverhead)
+	if err == nil {
+		share.drop()
+	}
+	return err
+}
+
+// Refusals is how many appends and reads have been turned away for lack of room.
+func (s *Server) Refusals() uint64 {
+	return s.budget.refusals.Load() + s.startingReads.refusals.Load() + s.startingFollowers.refusals.Load()
+}

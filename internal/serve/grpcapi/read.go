@@ -1,0 +1,200 @@
+package grpcapi
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/quota"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/serve/overload"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Each read that is starting has a step waiting on the loop, and tens of thousands would keep
+// appends and heartbeats waiting too. So only maxStarting are let onto the loop until they have
+// their first entries or, if they follow, their place. The others wait here, for less time than
+// a client takes to give a node up as silent.
+const (
+	maxStarting     = 512
+	maxWaitingReads = 8192
+	maxReadWait     = 250 * time.Millisecond
+)
+
+// Read implements [api.LogServer].
+func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
+	ctx := stream.Context()
+	var told *api.Routing
+	send := func(chunk *gateway.Chunk) error {
+		response := &readResponse{Chunk: chunk, written: make(chan struct{})}
+		if heartbeat := chunk.Count == 0 && chunk.LogID == 0; heartbeat || req.Follow {
+			response.routing = s.route(req.Log, heartbeat, &told)
+		}
+		if err := stream.SendMsg(response); err != nil || chunk.Count == 0 {
+			return err
+		}
+		select {
+		case <-response.written:
+			return nil
+		case <-ctx.Done():
+			return public(ctx.Err())
+		}
+	}
+	if req.Join {
+		return s.parallelReads.join(ctx, req, send)
+	}
+	send, end := s.parallelReads.share(ctx, req, send)
+	defer end()
+	return s.ReadChunks(ctx, req, send)
+}
+
+// ReadChunks is Read for any transport. An empty chunk is a heartbeat. Send must not return while it
+// has the chunk's memory, and must fail once the connection that ctx names is closed.
+func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func(*gateway.Chunk) error) error {
+	wanted, err := newRange(req)
+	if err != nil {
+		return public(err)
+	}
+	wanted.Client, wanted.Evict = caller(ctx), func() { go overload.From(ctx).Evict() }
+	starting := s.startingReads
+	if req.Follow {
+		starting = s.startingFollowers
+	}
+	place, err := starting.shareAs(ctx, req.Log, quota.Client(wanted.Client), 1)
+	if err != nil {
+		return err
+	}
+	started := sync.OnceFunc(place.drop)
+	defer started()
+
+	// A chunk counts against the node's memory for readers until it is taken, and the task
+	// reads no further than its read-ahead meanwhile. So a reader that stalls holds up nobody else.
+	type offer struct {
+		chunk gateway.Chunk
+		taken func(error)
+	}
+	offers, ended := make(chan offer, 1), make(chan error, 1)
+	var task *loop.Task
+	s.Loop.Post(func() {
+		task = s.Loop.Go(func(t *loop.Task) {
+			defer started()
+			ended <- s.read(t, req, wanted, func(chunk gateway.Chunk) {
+				if chunk.Count > 0 || req.Follow {
+					started()
+				}
+				_ = t.Wait(func(taken func(error)) { offers <- offer{chunk, taken} })
+			})
+		})
+	})
+	defer s.Loop.Post(func() { task.Cancel() })
+
+	heartbeat := time.NewTimer(math.MaxInt64) // There is none before the first response.
+	defer heartbeat.Stop()
+	var next batch.Position
+	for empty := 0; ; heartbeat.Reset(api.NextHeartbeat(api.FirstHeartbeat, empty)) {
+		var (
+			chunk gateway.Chunk
+			taken func(error)
+		)
+		select {
+		case o := <-offers:
+			if chunk, taken = o.chunk, o.taken; chunk.Count == 0 { // It holds nothing, so the task need not wait.
+				s.Loop.Post(func() { o.taken(nil) })
+			}
+			next = chunk.Position + batch.Position(chunk.Count)
+		case <-heartbeat.C:
+			chunk.Position = next
+		case err := <-ended:
+			if api.AsError(err).GetCode() == api.Error_REFUSED {
+				starting.refusals.Add(1)
+			}
+			return public(err)
+		case <-ctx.Done():
+			return public(ctx.Err())
+		}
+		if err := send(&chunk); err != nil {
+			return err
+		}
+		if empty++; chunk.Count > 0 {
+			empty = 0
+			s.Loop.Post(func() { taken(nil) })
+		}
+	}
+}
+
+func newRange(req *api.ReadRequest) (gateway.Range, error) {
+	r := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Last: req.Last, Limit: req.Limit, Follow: req.Follow}
+	if req.From != nil && (req.Since != nil || req.Last != nil) || req.Since != nil && req.Last != nil {
+		return r, api.Errorf(api.Error_INVALID, "a read takes only one of from, since and last")
+	}
+	if req.Since != nil {
+		if !req.Since.IsValid() {
+			return r, api.Errorf(api.Error_INVALID, "since is not a time between the years 1 and 9999")
+		}
+		r.Since = new(batch.TimeOf(req.Since.AsTime().Add(time.Microsecond - 1)))
+	}
+	return r, nil
+}
+
+func (s *Server) read(t *loop.Task, req *api.ReadRequest, wanted gateway.Range, deliver func(gateway.Chunk)) error {
+	log, err := s.findPinned(t, ref(req))
+	if err != nil {
+		return err
+	}
+	began := false
+	for chunk, err := range s.Engine.Gateway.Read(t, log, wanted) {
+		if err != nil && !began && log.Deleted {
+			return s.read(t, req, wanted, deliver) // Another log may have had the name all along.
+		} else if err != nil {
+			return err
+		}
+		began = true
+		deliver(chunk)
+	}
+	return nil
+}
+
+// Tail implements [api.LogServer].
+func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.TailResponse, error) {
+		for {
+			log, err := s.find(t, req.Log)
+			if err != nil {
+				return nil, err
+			}
+			tail, err := s.Engine.Gateway.Tail(t, log)
+			if err != nil && log.Deleted {
+				continue // Another log may have had the name all along.
+			} else if err != nil {
+				return nil, err
+			}
+			trim := min(log.Chain.Trim, tail.Mark.Position)
+			return &api.TailResponse{
+				Tail: uint64(tail.Mark.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
+				Birth: tail.Birth, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
+			}, nil
+		}
+	})
+}
+
+// Trim implements [api.LogServer].
+func (s *Server) Trim(ctx context.Context, req *api.TrimRequest) (*api.TrimResponse, error) {
+	return call(ctx, s, func(t *loop.Task) (*api.TrimResponse, error) {
+		var (
+			point batch.Position
+			err   error
+		)
+		switch {
+		case !req.Cancel:
+			point, err = s.Engine.Trim(t, ref(req), batch.Position(req.Before))
+		case req.Before == 0:
+			point, err = s.Engine.CancelTrim(t, ref(req))
+		default:
+			err = api.Errorf(api.Error_INVALID, "a request that cancels a trim has no position")
+		}
+		return &api.TrimResponse{TrimPoint: uint64(point)}, err
+	})
+}

@@ -1,0 +1,117 @@
+package grpcapi
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// reviewRoutesEvery applies while some node is down, when a log's routes can change though no node does.
+const reviewRoutesEvery = 100 * time.Millisecond
+
+// A routing is the gateway's routes as clients are told them. It is never modified, so
+// heartbeats and health checks use it without waiting for the loop.
+type routing struct {
+	stay *api.Routing
+	// leave has nil for a log that is served here, and otherwise applies to the logs that it lacks.
+	leave     map[string]*api.Routing
+	otherwise *api.Routing
+	serving   bool // whether there is no log that clients should leave for
+}
+
+// publishRoutes keeps the routing up to date.
+func (s *Server) publishRoutes(t *loop.Task) {
+	var changed loop.Signal
+	s.Engine.Peers.OnChange(changed.Broadcast)
+	s.Engine.Store.OnNodes(changed.Broadcast)
+	for {
+		routes := s.Engine.Gateway.Routes()
+		r := &routing{stay: &api.Routing{Endpoints: s.endpoints(routes.Up)}, leave: map[string]*api.Routing{}, otherwise: s.leaveFor(routes.Otherwise)}
+		r.serving = r.otherwise == nil
+		for log, nodes := range routes.Elsewhere {
+			r.leave[log] = s.leaveFor(nodes)
+			r.serving = r.serving && len(nodes) == 0
+		}
+		if old := s.routing.Load(); old != nil && sameRouting(old.stay, r.stay) {
+			r.stay = old.stay // Streams then need only compare pointers.
+		}
+		s.routing.Store(r)
+		if routes.Settled {
+			changed.Wait(t)
+		} else {
+			changed.WaitFor(t, reviewRoutesEvery)
+		}
+	}
+}
+
+func (s *Server) leaveFor(nodes []string) *api.Routing {
+	if len(nodes) == 0 {
+		return nil
+	}
+	return &api.Routing{Endpoints: s.endpoints(nodes), Leave: true}
+}
+
+func (s *Server) endpoints(nodes []string) (endpoints []string) {
+	for _, name := range nodes {
+		if node, ok := s.Engine.Store.Node(name); ok && node.State == metastore.Serving {
+			endpoints = append(endpoints, node.Address)
+		}
+	}
+	return endpoints
+}
+
+func sameRouting(a, b *api.Routing) bool {
+	return a == b || a != nil && b != nil && a.Leave == b.Leave && slices.Equal(a.Endpoints, b.Endpoints)
+}
+
+// route returns the routing for a stream's next response, or nil if it is what the stream was last told.
+// Only a heartbeat says to leave: a stream that gets answers is being served, whatever this node thinks.
+// Every heartbeat says it again, since the client may have found no other node the first time.
+func (s *Server) route(log string, heartbeat bool, told **api.Routing) *api.Routing {
+	r := s.routing.Load()
+	if r == nil {
+		return nil
+	}
+	now := r.stay
+	if heartbeat {
+		leave, known := r.leave[log]
+		if !known {
+			leave = r.otherwise
+		}
+		if leave != nil {
+			now = leave
+		}
+	}
+	if !now.Leave && sameRouting(*told, now) {
+		return nil
+	}
+	*told = now
+	return now
+}
+
+// A healthServer says of the Log service whether this node is worth moving to, and of the node as a whole that it is alive.
+type healthServer struct {
+	*health.Server
+	node *Server
+}
+
+func (s *Server) healthServer() healthServer { return healthServer{health.NewServer(), s} }
+
+// Check implements [grpc_health_v1.HealthServer].
+func (h healthServer) Check(ctx context.Context, req *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	if req.Service != api.Log_ServiceDesc.ServiceName {
+		return h.Server.Check(ctx, req)
+	}
+	status := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	if r := h.node.routing.Load(); r != nil && r.serving && (h.node.Ready == nil || h.node.Ready()) {
+		status = grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	return &grpc_health_v1.HealthCheckResponse{Status: status}, nil
+}

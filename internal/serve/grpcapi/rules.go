@@ -1,0 +1,93 @@
+package grpcapi
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Rules gives what each method needs. One that is not here needs [access.Cluster].
+var Rules = map[string]auth.Need{
+	api.Log_Append_FullMethodName:        auth.Append,
+	api.Log_AppendStream_FullMethodName:  auth.Append,
+	api.Log_AwaitTakeover_FullMethodName: auth.Append,
+	api.Log_Read_FullMethodName:          auth.Read,
+	api.Log_Tail_FullMethodName:          auth.Look,
+	api.Log_Identify_FullMethodName:      auth.Look,
+	api.Log_ResetFence_FullMethodName:    auth.Admin,
+	api.Log_Trim_FullMethodName:          auth.Admin,
+	api.Log_SetCursor_FullMethodName:     auth.Read, // and see ownCursor
+	api.Log_DeleteCursor_FullMethodName:  auth.Read,
+
+	api.Admin_CreateLog_FullMethodName: auth.Admin,
+	api.Admin_DeleteLog_FullMethodName: auth.Admin,
+	api.Admin_Swap_FullMethodName:      auth.Admin,
+	api.Admin_GetChain_FullMethodName:  auth.Read,
+	api.Admin_ListLogs_FullMethodName:  auth.Known, // and see visibleLogs
+	api.Admin_Status_FullMethodName:    auth.Known, // and see visibleStatus
+
+	api.Admin_GetRedundancy_FullMethodName: auth.Known, // and the reasons need more
+
+	api.Admin_MoveSegments_FullMethodName: auth.Admin, // and see mayArchive
+	api.Admin_SetPolicy_FullMethodName:    auth.Admin,
+	api.Admin_GetProgress_FullMethodName:  auth.Admin, // of a log; a node's names none
+
+	api.Access_MirrorAccessTokens_FullMethodName: auth.Admin,
+
+	grpc_health_v1.Health_Check_FullMethodName:                                   auth.Known,
+	grpc_health_v1.Health_Watch_FullMethodName:                                   auth.Known,
+	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      auth.Known,
+	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: auth.Known,
+}
+
+// ownCursor keeps a reader from moving another's cursor, and so letting the log be trimmed under it.
+func ownCursor(ctx context.Context, log, cursor string) error {
+	caller := auth.From(ctx)
+	if owner, _, _ := strings.Cut(cursor, "."); owner == caller.Principal() || caller.May(auth.Admin, log) {
+		return nil
+	}
+	return api.Errorf(api.Error_FORBIDDEN, "without admin on the log, %[1]s may change only the cursors named %[1]s or %[1]s.SOMETHING", caller.Principal())
+}
+
+// mayArchive keeps a log's admin from choosing a URL, which the nodes would write to
+// with their own rights. It may use the one that the log's policy has already.
+func (s *Server) mayArchive(ctx context.Context, t *loop.Task, name, location, mirror string) error {
+	if location == "" && mirror == "" || auth.From(ctx).May(auth.Cluster, "") {
+		return nil
+	}
+	log, err := s.Engine.Logs.Latest(t, name)
+	if err == nil && (log.Chain.Policy.Archive.Location != location || log.Chain.Policy.Archive.Mirror != mirror) {
+		err = api.Errorf(api.Error_FORBIDDEN, "to choose an archive's URL takes an access token that grants cluster")
+	}
+	return err
+}
+
+func visibleLogs(ctx context.Context, logs []*api.LogSummary) []*api.LogSummary {
+	caller := auth.From(ctx)
+	return slices.DeleteFunc(logs, func(log *api.LogSummary) bool { return !caller.Sees(log.Name) })
+}
+
+// visibleStatus names what a caller may see rather than what it may not, so that a new field starts out hidden.
+func visibleStatus(ctx context.Context, status *api.StatusResponse) *api.StatusResponse {
+	if status == nil || auth.From(ctx).May(auth.Metrics, "") {
+		return status
+	}
+	visible := &api.StatusResponse{Healthy: status.Healthy, MetadataLeader: status.MetadataLeader, Logs: visibleLogs(ctx, status.Logs)}
+	for _, n := range status.Nodes {
+		visible.Nodes = append(visible.Nodes, &api.NodeStatus{
+			Name: n.Name, Endpoint: n.Endpoint, Zone: n.Zone, State: n.State, MetadataMember: n.MetadataMember,
+		})
+	}
+	if !status.Healthy {
+		visible.Problems = []string{"something is wrong: an access token that grants metrics shows what"}
+	}
+	return visible
+}

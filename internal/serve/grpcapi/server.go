@@ -1,0 +1,155 @@
+// Package grpcapi is the gRPC face of a node: it checks requests, bounds how many
+// are in hand, and carries them to the engine's loop and back.
+package grpcapi
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/serve/overload"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// Config is what a server is made from.
+type Config struct {
+	Loop   *loop.Live
+	Engine *engine.Engine
+	// MetadataLeader names the node that leads the metadata store, if one does.
+	MetadataLeader func(context.Context) string
+	// Keyring, if there is access control, is kept filled with the tokens of the cluster that has this identity.
+	Keyring *auth.Keyring
+	Cluster string
+	// Connections are the clients'.
+	Connections *overload.Connections
+	// Ready, if set, reports whether the node lets calls in yet.
+	Ready func() bool
+}
+
+// A Server implements the API's services.
+type Server struct {
+	api.UnimplementedLogServer
+	api.UnimplementedAdminServer
+	api.UnimplementedAccessServer
+	Config
+
+	budget                           *budget
+	startingReads, startingFollowers *budget
+	parallelReads                    parallelReads
+	writers                          writerPool
+	routing                          atomic.Pointer[routing]
+
+	lookups       rounds[engine.Ref, engine.Lookup]
+	cursorChanges rounds[engine.CursorChange, error]
+}
+
+// New returns a server for an engine.
+func New(config Config) *Server {
+	s := &Server{
+		Config: config, budget: newBudget("appends", nodeBudget, maxWaiting, maxWait),
+		startingReads:     newBudget("reads", maxStarting, maxWaitingReads, maxReadWait),
+		startingFollowers: newBudget("new followers", maxStarting, maxWaitingReads, maxReadWait),
+	}
+	s.lookups.serve, s.cursorChanges.serve = s.lookUp, s.changeCursors
+	if s.Engine != nil { // Without one, a server can only list its methods.
+		s.Loop.Post(func() { s.Loop.Go(s.publishRoutes) })
+	}
+	if s.Keyring != nil {
+		s.fillKeyring()
+	}
+	return s
+}
+
+// GRPC returns a gRPC server with the API, health and reflection on it.
+func (s *Server) GRPC(options ...grpc.ServerOption) *grpc.Server {
+	g := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{}),
+		// Fixed windows spare every request the ping with which gRPC would size them.
+		grpc.StaticStreamWindowSize(4 << 20),
+		grpc.StaticConnWindowSize(16 << 20),
+		// A connection borrows these only while it reads or writes, but after a pause
+		// thousands do so at once.
+		grpc.ReadBufferSize(64 << 10),
+		grpc.WriteBufferSize(32 << 10),
+		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(4096),
+		grpc.MaxHeaderListSize(16 << 10),
+		grpc.ConnectionTimeout(10 * time.Second),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+	}, options...)...)
+	api.RegisterLogServer(g, s)
+	api.RegisterAdminServer(g, s)
+	api.RegisterAccessServer(g, s)
+	grpc_health_v1.RegisterHealthServer(g, s.healthServer())
+	reflection.Register(g)
+	return g
+}
+
+// Lines returns a server for the calls that the Go client sends by line.
+func (s *Server) Lines(guards direct.Guards) *direct.Server {
+	l := direct.NewServer(codec{}, guards)
+	l.Post = s.Loop.Post
+	api.RegisterLogServer(l, s)
+	grpc_health_v1.RegisterHealthServer(l, s.healthServer())
+	return l
+}
+
+// call runs f on the loop, and gives any error the API's form.
+func call[T any](ctx context.Context, s *Server, f func(*loop.Task) (T, error)) (T, error) {
+	value, err := loop.Run(ctx, s.Loop, f)
+	return value, public(err)
+}
+
+func public(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.AsError(err)
+}
+
+// find returns a log, which may be looked into only on the loop.
+func (s *Server) find(t *loop.Task, name string) (*virtuallog.Log, error) {
+	if log := s.Engine.Logs.Get(name); log != nil {
+		return log, nil
+	}
+	if err := controller.CheckName("log", name); err != nil {
+		return nil, err
+	}
+	return s.Engine.Logs.Find(t, name)
+}
+
+// findPinned is find for a request that may say which log of the name it means.
+func (s *Server) findPinned(t *loop.Task, ref engine.Ref) (*virtuallog.Log, error) {
+	log, err := s.find(t, ref.Name)
+	if err == nil && ref.Check(log) != nil {
+		log, err = s.Engine.Logs.Latest(t, ref.Name) // It may be this node that is behind.
+	}
+	if err == nil {
+		err = ref.Check(log)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return log, nil
+}
+
+// A pinned request may say which log of a name it means.
+type pinned interface {
+	GetLog() string
+	GetLogId() uint64
+}
+
+func ref(req pinned) engine.Ref { return engine.Ref{Name: req.GetLog(), ID: req.GetLogId()} }

@@ -1,0 +1,352 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
+)
+
+// A waker is what sends a stream's responses. After Wake it calls [appendStream.take] until that has nothing.
+type waker interface{ Wake() }
+
+// An appendStream is one call of AppendStream, whichever transport carries it: see [parkedStream]
+// and [blockingStream]. One goroutine at a time lets requests in, the loop answers, and the sender sends.
+type appendStream struct {
+	*Server
+	sender waker
+	log    *virtuallog.Log
+	logKey logKey
+	writer *writer
+	// mayRaiseFence is set if the caller has the grant for that.
+	mayRaiseFence bool
+	// pipeline is the caller's last pipeline_start, if the writer is the node's own.
+	pipeline uint64
+
+	sequencer, standby string // the nodes that the client was last told of; used on the loop
+
+	mu       sync.Mutex
+	response *api.AppendStreamResponse // what is answered and not yet sent
+	// heldBytes and heldBatches are what has been received and not yet answered to the client.
+	heldBytes, heldBatches    int
+	answeredBytes             int           // the part of heldBytes that is in response
+	room                      chan struct{} // closed when those fall; nil if nobody waits
+	receiving, sending, ended bool
+	heartbeat                 *time.Timer
+	interval                  time.Duration // to the first heartbeat
+	beats                     int           // since the last response that had answers
+	logName                   string
+	routing                   *api.Routing // what the client was last told
+	beating, beatDue          bool
+	// closing ends the stream once all before it is answered, and failure at once.
+	closing, failure error
+	// stopped is the last writer whose pipeline was seen to fail.
+	stopped *writer
+	// unproven is the log, until an answer shows that it was not deleted before the stream began.
+	unproven *virtuallog.Log
+}
+
+// AppendStream implements [api.LogServer].
+func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
+	first := new(appendRequest)
+	if err := stream.RecvMsg(first); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return public(err)
+	}
+	if parked := direct.Park(stream.Context()); parked != nil {
+		s.serveParked(stream.Context(), parked, first)
+		return nil
+	}
+	return s.serveBlocking(stream, first)
+}
+
+func (a *appendStream) init(s *Server, sender waker) {
+	a.Server, a.sender = s, sender
+	a.heartbeat = time.AfterFunc(time.Hour, func() { a.update(func() { a.beatDue = true }) })
+	a.heartbeat.Stop()
+}
+
+// end stops the heartbeat, and has nothing more sent.
+func (a *appendStream) end() {
+	a.update(func() {
+		a.ended = true
+		a.pace(false)
+	})
+}
+
+// status is what the caller is told of why the stream ended.
+func (a *appendStream) status(ctx context.Context, why error) error {
+	a.mu.Lock()
+	unproven := a.unproven
+	a.mu.Unlock()
+	switch {
+	case errors.Is(why, io.EOF):
+		return nil
+	case unproven != nil:
+		return a.unlessReplaced(ctx, unproven, why)
+	default:
+		return public(why)
+	}
+}
+
+// update makes a change, and has whatever follows from it sent.
+func (a *appendStream) update(f func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if f(); !a.sending && !a.ended {
+		a.sending = true
+		a.sender.Wake()
+	}
+}
+
+// receive lets a request in, and waits for whatever that takes. No request may follow one that fails.
+func (a *appendStream) receive(ctx context.Context, req *appendRequest) (err error) {
+	a.setReceiving(req)
+	defer a.setReceiving(nil)
+	if a.log == nil {
+		err = a.open(ctx, req)
+	}
+	if err == nil {
+		err = a.submit(ctx, req)
+	}
+	return err
+}
+
+// setReceiving keeps up the heartbeat while a request waits to be let in. It is nil after that.
+func (a *appendStream) setReceiving(req *appendRequest) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.receiving = req != nil; a.receiving {
+		a.logName = cmp.Or(a.logName, req.Log)
+		a.adoptInterval(req)
+	}
+	a.pace(false)
+}
+
+// adoptInterval gives the heartbeat the interval that a request asks for. The lock is held.
+func (a *appendStream) adoptInterval(req *appendRequest) {
+	interval := api.FirstHeartbeat
+	if req.Patient {
+		interval = api.FirstPatientHeartbeat
+	}
+	a.beating, a.interval = a.beating && interval >= a.interval, interval
+}
+
+// pace starts, restarts or stops the heartbeat. The lock is held.
+func (a *appendStream) pace(sent bool) {
+	owing := !a.ended && (a.heldBatches > 0 || a.receiving)
+	if owing && (sent || !a.beating) {
+		a.heartbeat.Reset(api.NextHeartbeat(a.interval, a.beats))
+	} else if !owing && a.beating {
+		a.heartbeat.Stop()
+	}
+	a.beating = owing
+}
+
+func (a *appendStream) open(ctx context.Context, req *appendRequest) (err error) {
+	a.log, err = a.findFor(ctx, req.Log, req.Writer)
+	a.logKey = keyOf(req.Log)
+	a.mayRaiseFence = auth.From(ctx).May(auth.Fence, req.Log)
+	if req.Writer.GetLogId() == 0 {
+		a.mu.Lock()
+		a.unproven = a.log
+		a.mu.Unlock()
+	}
+	if err == nil && req.Writer != nil {
+		a.writer, err = callersWriter(ctx, req.Writer)
+	}
+	return neverSent(err)
+}
+
+// neverSent adds to a NO_SUCH_LOG that the stream's unanswered batches did not reach the log
+// before it was deleted. No reader has seen them, so they may go to a later log of the name.
+func neverSent(err error) error {
+	if e := api.AsError(err); e.GetCode() == api.Error_NO_SUCH_LOG {
+		return api.Errorf(e.Code, "%s", e.Message).With(1)
+	}
+	return err
+}
+
+func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err error) {
+	// The batches before a bad one still count, and the stream ends after their answers.
+	records := req.records
+	if len(records) == 0 {
+		return req.invalid
+	}
+	held, err := a.awaitRoom(ctx, len(records))
+	if err == nil && a.needsOwnWriter(req, held) {
+		a.pipeline = req.PipelineStart
+		a.writer, err = a.newOwnWriter(ctx, a.log)
+	}
+	if err != nil {
+		return err
+	}
+	if err := a.budget.await(ctx, a.logKey, "", &waiter{bytes: req.cost(), stream: true}); err != nil {
+		return err
+	}
+	a.Loop.Post(a.accept(req, held))
+	return req.invalid
+}
+
+// trySubmit is [appendStream.receive] for the usual request, which has nothing to wait for.
+// It returns the work for the loop, or nil if it has done nothing. It ends the request's turn, if it has one.
+func (a *appendStream) trySubmit(req *appendRequest, t *turn) (work func()) {
+	held, full := a.holding(len(req.records))
+	if full != nil || len(req.records) == 0 || req.invalid != nil || a.needsOwnWriter(req, held) {
+		t.use(0)
+		return nil
+	}
+	if !t.use(req.cost()) && !a.budget.tryAcquire(a.logKey, req.cost()) {
+		return nil
+	}
+	return a.accept(req, held)
+}
+
+// cost is what the request counts against the budget.
+func (req *appendRequest) cost() (bytes int) {
+	for i := range req.records {
+		bytes += len(req.records[i].Entries) + requestOverhead
+	}
+	return bytes
+}
+
+// accept takes a request that has its share of the budget, behind so many unanswered batches. It returns the work for the loop.
+func (a *appendStream) accept(req *appendRequest, held int) (work func()) {
+	records, cost := req.records, req.cost()
+	waited := time.Duration(min(req.WaitedMicros, math.MaxInt32)) * time.Microsecond
+	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
+	if w.own {
+		terms.settled, terms.pipelineStart = w.next-min(uint64(held), w.next), 0
+	}
+	for i := range records {
+		w.stamp(&records[i], terms)
+	}
+	a.mu.Lock()
+	a.heldBytes, a.heldBatches = a.heldBytes+cost, a.heldBatches+len(records)
+	a.adoptInterval(req)
+	a.pace(false)
+	a.mu.Unlock()
+	return func() {
+		deleted := a.log.Deleted
+		a.Engine.Gateway.AppendAfter(waited, a.log, records, func(answers []dedup.Answer, err error) {
+			a.budget.release(a.logKey, cost)
+			if deleted {
+				err = neverSent(err)
+			}
+			a.answer(w, cost, answers, err)
+		})
+	}
+}
+
+// needsOwnWriter reports whether a caller that sends no tokens is due a new writer.
+// Each of its pipelines has its own. One that has stopped keeps its writer, however
+// long it is idle, since a new writer would let it go on.
+func (a *appendStream) needsOwnWriter(req *appendRequest, held int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	w := a.writer
+	return w == nil || w.own && (req.PipelineStart != a.pipeline || held == 0 && w.stale() && (req.Independent || a.stopped != w))
+}
+
+// awaitRoom stops reading while the stream has its share in hand, which pushes back on the client.
+func (a *appendStream) awaitRoom(ctx context.Context, batches int) (held int, err error) {
+	for {
+		held, full := a.holding(batches)
+		if full == nil {
+			return held, nil
+		}
+		select {
+		case <-full:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// holding returns how many batches are unanswered and, if there is no room for more, a channel that says when to look again.
+func (a *appendStream) holding(more int) (held int, full <-chan struct{}) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.heldBytes < streamBudget && a.heldBatches+more <= api.MaxUnanswered {
+		return a.heldBatches, nil
+	}
+	if a.room == nil {
+		a.room = make(chan struct{})
+	}
+	return a.heldBatches, a.room
+}
+
+// answer runs on the loop.
+func (a *appendStream) answer(w *writer, cost int, answers []dedup.Answer, err error) {
+	a.update(func() {
+		if a.failure != nil {
+			return
+		}
+		if a.failure = err; err == nil {
+			a.unproven = nil
+		}
+		if a.response == nil {
+			a.response = new(api.AppendStreamResponse)
+		}
+		a.answeredBytes += cost
+		outcomes := make([]api.Outcome, len(answers))
+		for i, answer := range answers {
+			failure := w.explain(answer.Err())
+			if failure.Retryable() {
+				a.failure = failure
+				break
+			}
+			if failure.FailedCondition() {
+				a.stopped = w
+			}
+			if outcomes[i].Error = failure; failure == nil {
+				outcomes[i].Position = answer.Value
+			}
+			a.response.Outcomes = append(a.response.Outcomes, &outcomes[i])
+		}
+		if open := a.log.Chain.Open(); open.Sequencer != a.sequencer || open.Standby != a.standby {
+			a.sequencer, a.standby = open.Sequencer, open.Standby
+			sequencer, _ := a.Engine.Store.Node(a.sequencer)
+			standby, _ := a.Engine.Store.Node(a.standby)
+			a.response.SequencerEndpoint, a.response.StandbyEndpoint = sequencer.Address, standby.Address
+		}
+	})
+}
+
+// take returns what to send next, and why the stream ends after that if it does.
+func (a *appendStream) take() (response *api.AppendStreamResponse, end error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	response, end = a.response, a.failure
+	a.heldBytes, a.heldBatches = a.heldBytes-a.answeredBytes, a.heldBatches-len(response.GetOutcomes())
+	if a.room != nil && response != nil {
+		close(a.room)
+		a.room = nil
+	}
+	if end == nil && a.heldBatches == 0 {
+		end = a.closing
+	}
+	if response == nil && a.beatDue {
+		response = &api.AppendStreamResponse{Queued: a.budget.isMoving(keyOf(a.logName))}
+	}
+	if response != nil {
+		if a.beats++; len(response.Outcomes) > 0 {
+			a.beats = 0
+		}
+		response.Routing = a.route(a.logName, a.beats > 0, &a.routing)
+	}
+	a.response, a.answeredBytes, a.beatDue = nil, 0, false
+	a.sending = response != nil || end != nil
+	a.pace(response != nil)
+	return response, end
+}

@@ -1,0 +1,167 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
+)
+
+// A blockingStream is an append stream over gRPC. One goroutine receives, and another is started whenever there is something to send.
+type blockingStream struct {
+	appendStream
+	stream  api.Log_AppendStreamServer
+	stop    context.CancelCauseFunc
+	senders sync.WaitGroup
+}
+
+func (s *Server) serveBlocking(stream api.Log_AppendStreamServer, req *appendRequest) error {
+	ctx, stop := context.WithCancelCause(stream.Context())
+	defer stop(nil)
+	b := &blockingStream{stream: stream, stop: stop}
+	b.init(s, b)
+	go func() { // Only the handler's return frees a goroutine that waits for gRPC.
+		var err error
+		for err == nil {
+			if err = b.receive(ctx, req); err == nil {
+				req = new(appendRequest)
+				err = stream.RecvMsg(req)
+			}
+		}
+		b.update(func() { b.closing = err })
+	}()
+	<-ctx.Done()
+	b.end()
+	b.senders.Wait()
+	return b.status(stream.Context(), context.Cause(ctx))
+}
+
+func (b *blockingStream) Wake() { b.senders.Go(b.send) }
+
+// send returns when there is nothing to send, or has ended the stream.
+func (b *blockingStream) send() {
+	for {
+		response, end := b.take()
+		if response != nil {
+			end = cmp.Or(b.stream.Send(response), end)
+		}
+		if end != nil {
+			b.stop(end)
+		}
+		if response == nil || end != nil {
+			return
+		}
+	}
+}
+
+// A parkedStream is an append stream on a parked line. It has a goroutine only while a request waits to be let in.
+//
+// The call's interceptors have returned by then, so the stream itself heeds the lapse of its caller's token.
+type parkedStream struct {
+	appendStream
+	caller       *auth.Caller
+	stopWatching func() bool // for the lapse
+	// refusing is set once a request has failed. It belongs to whoever lets requests in.
+	refusing bool
+	turn     *turn // of the request that is being read, likewise
+}
+
+func (s *Server) serveParked(call context.Context, parked *direct.Parked, first *appendRequest) {
+	p := &parkedStream{caller: auth.From(call)}
+	p.init(s, parked)
+	p.sending = true // Nothing may wake the line before it has its session.
+	p.stopWatching = p.caller.OnLapse(func() {
+		p.update(func() { p.failure = cmp.Or(p.failure, context.Canceled) })
+		parked.HangUpSoon()
+	})
+	parked.Serve(call, p, p.await(first))
+	parked.Wake()
+}
+
+// Expect implements [line.Session].
+func (p *parkedStream) Expect(size int) (wait func(context.Context)) {
+	if p.refusing || !p.budget.hasQueue(p.logKey) {
+		return nil
+	}
+	return func(ctx context.Context) {
+		p.mu.Lock()
+		p.receiving = true // The heartbeat has the interval of the last request.
+		p.pace(false)
+		p.mu.Unlock()
+		defer p.setReceiving(nil)
+		var err error
+		if p.turn, err = p.budget.awaitTurn(ctx, p.logKey, size); err != nil {
+			p.ReceiveEnd(err)
+		}
+	}
+}
+
+// Receive implements [line.Session].
+func (p *parkedStream) Receive(message []byte) (work func(), wait func(context.Context)) {
+	turn := p.turn // If it is not used, it expires.
+	if p.turn = nil; p.refusing || p.hasEnded() {
+		return nil, nil
+	}
+	req := new(appendRequest)
+	if err := req.decode(message); err != nil {
+		p.ReceiveEnd(api.Errorf(api.Error_INVALID, "the message is malformed: %v", err))
+	} else if err := p.caller.Require(auth.Known, ""); err != nil {
+		p.ReceiveEnd(err)
+	} else if work = p.trySubmit(req, turn); work == nil {
+		wait = p.await(req)
+	}
+	return work, wait
+}
+
+func (p *parkedStream) hasEnded() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ended
+}
+
+func (p *parkedStream) await(req *appendRequest) func(context.Context) {
+	return func(ctx context.Context) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if err := p.receive(p.caller.Bind(ctx), req); err != nil {
+			p.ReceiveEnd(err)
+		}
+	}
+}
+
+// ReceiveEnd implements [line.Session].
+func (p *parkedStream) ReceiveEnd(why error) {
+	p.refusing = true
+	p.update(func() { p.closing = cmp.Or(p.closing, why) })
+}
+
+// Next implements [line.Session].
+func (p *parkedStream) Next(buffer []byte) (message []byte, end func(context.Context) error) {
+	response, why := p.take() // It gives the same reason again after the last response.
+	if response != nil {
+		message, err := proto.MarshalOptions{}.MarshalAppend(buffer, response)
+		if err == nil {
+			return message, nil
+		}
+		why = err
+	}
+	if why == nil {
+		return nil, nil
+	}
+	p.end()
+	return nil, func(ctx context.Context) error {
+		ctx = p.caller.Bind(ctx)
+		return auth.Explain(ctx, p.status(ctx, why))
+	}
+}
+
+// Closed implements [line.Session].
+func (p *parkedStream) Closed() {
+	p.end()
+	p.stopWatching()
+}

@@ -1,0 +1,127 @@
+package grpcapi
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	maxWriterName = 256
+	maxIdleOwn    = 4096
+)
+
+// A writer gives batches their tokens: the caller's, or for a caller that sends
+// none the node's own, which cover only its own resends.
+type writer struct {
+	id          batch.WriterID
+	birth       uint64
+	born, named bool
+
+	own  bool
+	next uint64
+	// One of the node's own is not used again once it has been idle for half of
+	// the log's window, so the log never forgets it with an append in doubt.
+	used   time.Time
+	window time.Duration
+}
+
+func callersWriter(ctx context.Context, w *api.Writer) (*writer, error) {
+	if w.Name == "" || len(w.Name) > maxWriterName {
+		return nil, api.Errorf(api.Error_INVALID, "a writer's name has 1 to %d bytes", maxWriterName)
+	}
+	id := batch.NameWriter(auth.From(ctx).Principal(), w.Name)
+	return &writer{id: id, birth: w.GetBirth(), born: w.Birth != nil, named: w.Replays || w.Birth == nil}, nil
+}
+
+func (s *Server) newOwnWriter(ctx context.Context, log *virtuallog.Log) (*writer, error) {
+	id, began := batch.NameWriter(auth.From(ctx).Principal(), rand.Text()), time.Now()
+	return call(ctx, s, func(t *loop.Task) (*writer, error) {
+		tail, err := s.Engine.Gateway.Tail(t, log)
+		if err != nil {
+			s.Engine.Gateway.CountUnsent(log, err)
+			return nil, err
+		}
+		return &writer{id: id, birth: tail.Birth, born: true, own: true, used: began, window: tail.Window}, nil
+	})
+}
+
+func (w *writer) stale() bool { return w.own && time.Since(w.used) > w.window/2 }
+
+// terms are what a request says of all its batches.
+type terms struct {
+	settled, pipelineStart uint64
+	independent            bool
+	mayRaiseFence          bool
+}
+
+// stamp gives a record its token, and its request's terms.
+func (w *writer) stamp(r *batch.Record, t terms) {
+	if w.own {
+		r.Sequence, w.next, w.used = w.next, w.next+1, time.Now()
+	}
+	r.Writer, r.Birth, r.Born, r.Named = w.id, w.birth, w.born, w.named
+	r.Settled, r.PipelineStart, r.MayNotRaise = t.settled, t.pipelineStart, !t.mayRaiseFence
+	if t.independent {
+		r.PipelineStart = r.Sequence
+	}
+}
+
+// explain turns an answer about one of the node's own tokens, which the caller
+// knows nothing of, into one that it can act on.
+func (w *writer) explain(err *api.Error) *api.Error {
+	if w.own && err != nil && !err.FailedCondition() && err.Code != api.Error_STOPPED && err.Code != api.Error_REFUSED {
+		return api.Errorf(api.Error_UNKNOWN, "the log has lost track of this append, which had no token of yours")
+	}
+	return err
+}
+
+// findFor returns the log that an append is for: the one in which its writer was
+// born, if the writer says which that was.
+func (s *Server) findFor(ctx context.Context, name string, w *api.Writer) (*virtuallog.Log, error) {
+	return call(ctx, s, func(t *loop.Task) (*virtuallog.Log, error) {
+		return s.findPinned(t, engine.Ref{Name: name, ID: w.GetLogId()})
+	})
+}
+
+// A writerPool keeps the node's own writers between single appends, so that the
+// log's table grows with how many are made at once rather than in all.
+type writerPool struct {
+	mu   sync.Mutex
+	idle []idleWriter // oldest first
+}
+
+type idleWriter struct {
+	log *virtuallog.Log
+	*writer
+}
+
+func (p *writerPool) take(log *virtuallog.Log) *writer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, w := range slices.Backward(p.idle) {
+		if w.log == log && !w.stale() {
+			p.idle = slices.Delete(p.idle, i, i+1)
+			return w.writer
+		}
+	}
+	return nil
+}
+
+func (p *writerPool) put(log *virtuallog.Log, w *writer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = append(p.idle, idleWriter{log, w})
+	for len(p.idle) > maxIdleOwn || p.idle[0].stale() && len(p.idle) > 1 {
+		p.idle = p.idle[1:]
+	}
+}

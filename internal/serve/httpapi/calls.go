@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+func status(c *call) (any, error) { return c.Status(c.ctx, &api.StatusRequest{}) }
+
+func activity(c *call) (any, error) { return c.monitor.Activity(c.ctx, c.log()) }
+
+func listLogs(c *call) (any, error) { return c.ListLogs(c.ctx, &api.ListLogsRequest{}) }
+
+func createLog(c *call) (any, error) {
+	req := &api.CreateLogRequest{Log: c.log(), Confirmed: c.confirmed(), Layout: new(api.Layout)}
+	if err := c.decode(req.Layout); err != nil {
+		return nil, err
+	}
+	return c.CreateLog(c.ctx, req)
+}
+
+func deleteLog(c *call) (any, error) {
+	return c.DeleteLog(c.ctx, &api.DeleteLogRequest{Log: c.log(), Confirmed: c.confirmed()})
+}
+
+func chain(c *call) (any, error) { return c.GetChain(c.ctx, &api.GetChainRequest{Log: c.log()}) }
+
+func swap(c *call) (any, error) {
+	req := &api.SwapRequest{Log: c.log(), Confirmed: c.confirmed(), Layout: new(api.Layout)}
+	if err := c.decode(req.Layout); err != nil {
+		return nil, err
+	}
+	return c.Swap(c.ctx, req)
+}
+
+func tail(c *call) (any, error) { return c.Tail(c.ctx, &api.TailRequest{Log: c.log()}) }
+
+func trim(c *call) (any, error) {
+	req := new(api.TrimRequest)
+	if err := c.decode(req); err != nil {
+		return nil, err
+	}
+	req.Log = c.log()
+	return c.Trim(c.ctx, req)
+}
+
+func resetFence(c *call) (any, error) {
+	req := new(api.ResetFenceRequest)
+	if err := c.decode(req); err != nil {
+		return nil, err
+	}
+	req.Log = c.log()
+	return c.ResetFence(c.ctx, req)
+}
+
+func setCursor(c *call) (any, error) {
+	req := new(api.SetCursorRequest)
+	if err := c.decode(req); err != nil {
+		return nil, err
+	}
+	req.Log, req.Name = c.log(), c.PathValue("cursor")
+	return c.SetCursor(c.ctx, req)
+}
+
+func deleteCursor(c *call) (any, error) {
+	return c.DeleteCursor(c.ctx, &api.DeleteCursorRequest{Log: c.log(), Name: c.PathValue("cursor")})
+}
+
+func retire(c *call) (any, error) {
+	if len(c.body) > 0 { // It might ask for the opposite.
+		return nil, api.Errorf(api.Error_INVALID, "this call takes no body")
+	}
+	return c.RetireNode(c.ctx, &api.RetireNodeRequest{Node: c.PathValue("node"), Cancel: c.Method == http.MethodDelete})
+}
+
+func retirement(c *call) (any, error) {
+	return c.GetProgress(c.ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Node{Node: c.PathValue("node")}})
+}

@@ -1,0 +1,189 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/quota"
+	"github.com/switchyard-log/switchyard/internal/serve/apijson"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+)
+
+// maxBodyBytes bounds the bodies of all requests in hand together. One log's have at most half.
+const maxBodyBytes = 96 << 20
+
+// A call is one request to the API, with its whole body.
+type call struct {
+	*node
+	*http.Request
+	ctx  context.Context
+	body []byte
+}
+
+func (c *call) log() string { return c.PathValue("log") }
+
+func (c *call) confirmed() bool { return c.URL.Query().Get("confirmed") == "true" }
+
+// decode takes an empty body for an empty message.
+func (c *call) decode(message proto.Message) error {
+	if len(c.body) == 0 {
+		return nil
+	}
+	return malformed(protojson.Unmarshal(c.body, message))
+}
+
+func malformed(err error) error {
+	if _, typed := errors.AsType[*api.Error](err); err == nil || typed {
+		return err
+	}
+	return api.Errorf(api.Error_INVALID, "the body is not what this call takes: %.300v", err)
+}
+
+// call serves what handle returns as JSON.
+func (s *Site) call(handle func(*call) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		n := s.node.Load()
+		if n == nil {
+			fail(w, errStarting)
+			return
+		}
+		charged := &chargedReader{Reader: http.MaxBytesReader(w, r.Body, api.MaxMessageBytes), all: &s.bodies, log: maphash.String(logSeed, r.PathValue("log"))}
+		defer charged.refund()
+		body, err := readBody(charged)
+		if err == nil {
+			err = auth.From(r.Context()).Require(auth.Known, "") // The token may have lapsed meanwhile.
+		}
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), callPatience)
+		defer cancel()
+		result, err := handle(&call{n, r, ctx, body})
+		if err != nil {
+			fail(w, auth.Explain(ctx, err))
+			return
+		}
+		if message, ok := result.(proto.Message); ok {
+			result = apijson.Message(message)
+		}
+		reply(w, http.StatusOK, result)
+	}
+}
+
+func readBody(r io.Reader) ([]byte, error) {
+	body, err := io.ReadAll(r)
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, api.Errorf(api.Error_TOO_LARGE, "a request has at most %d bytes", api.MaxMessageBytes)
+	}
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, api.Errorf(api.Error_REFUSED, "the request took more than %v to arrive", readPatience)
+	case err == nil && !utf8.Valid(body): // The decoder would quietly change such bytes.
+		return nil, api.Errorf(api.Error_INVALID, "the body is not UTF-8: send binary entries as base64")
+	}
+	return body, malformed(err)
+}
+
+// A chargedReader counts bytes as they arrive rather than as they are announced,
+// so that a client cannot take up the node's room without sending anything.
+type chargedReader struct {
+	io.Reader
+	all *bodies
+	log uint64
+	own int
+}
+
+// bodies counts the bytes of the requests in hand, by log.
+type bodies struct {
+	sync.Mutex
+	quota.Quota
+}
+
+var logSeed = maphash.MakeSeed()
+
+func (r *chargedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.all.Lock()
+	defer r.all.Unlock()
+	if n > 0 && !r.all.Take(r.log, n) {
+		return n, api.Errorf(api.Error_REFUSED, "this node is overloaded; try again")
+	}
+	r.own += n
+	return n, err
+}
+
+func (r *chargedReader) refund() {
+	r.all.Lock()
+	defer r.all.Unlock()
+	r.all.Add(r.log, -r.own)
+}
+
+func reply(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = apijson.NewEncoder(w).Encode(value) // It fails only if the client has gone.
+}
+
+type failure struct {
+	Error struct {
+		Code      string `json:"code"`
+		Message   string `json:"message"`
+		Value     uint64 `json:"value"`
+		Retryable bool   `json:"retryable"`
+	} `json:"error"`
+}
+
+func newFailure(e *api.Error) (f failure) {
+	f.Error.Code, f.Error.Message, f.Error.Value, f.Error.Retryable = e.Code.String(), e.Message, e.Value, e.Retryable()
+	return f
+}
+
+func fail(w http.ResponseWriter, err error) {
+	e := api.AsError(err)
+	if e.Code == api.Error_UNCONFIRMED {
+		e = api.Errorf(e.Code, "%s; nothing was changed: add ?confirmed=true to go ahead", e.Message)
+	}
+	if e.Retryable() {
+		w.Header().Set("Retry-After", "1")
+	}
+	reply(w, httpStatus(e.Code), newFailure(e))
+}
+
+func httpStatus(code api.Error_Code) int {
+	switch code {
+	case api.Error_INVALID, api.Error_NO_SUCH_PROTOCOL:
+		return http.StatusBadRequest
+	case api.Error_UNAUTHENTICATED:
+		return http.StatusUnauthorized
+	case api.Error_FORBIDDEN:
+		return http.StatusForbidden
+	case api.Error_NO_SUCH_LOG, api.Error_NO_SUCH_NODE:
+		return http.StatusNotFound
+	case api.Error_TRIMMED, api.Error_LOST:
+		return http.StatusGone
+	case api.Error_TOO_LARGE:
+		return http.StatusRequestEntityTooLarge
+	case api.Error_PAST_TAIL:
+		return http.StatusRequestedRangeNotSatisfiable
+	case api.Error_REFUSED:
+		return http.StatusTooManyRequests
+	case api.Error_UNKNOWN:
+		return http.StatusServiceUnavailable
+	}
+	return http.StatusConflict // The request is sound, but the log's state is against it.
+}
+
+func noSuchCall(w http.ResponseWriter, r *http.Request) {
+	reply(w, http.StatusNotFound, newFailure(api.Errorf(api.Error_INVALID, "the API has no call %.20s %.200s", r.Method, r.URL.Path)))
+}

@@ -1,0 +1,120 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/serve/apijson"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
+
+// keepAlive is how often an idle follower gets an empty line, so that proxies keep its connection.
+const keepAlive = 5 * time.Second
+
+// readEntries answers with one line of JSON for each entry. An error after the
+// first is the last line, and the connection is then cut, so that a client which
+// ignores the line still cannot take part of a range for all of it.
+func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
+	n := s.node.Load()
+	req, err := readRequest(r.PathValue("log"), r.URL.Query())
+	if n == nil {
+		err = errStarting
+	}
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	var wrote time.Time
+	controller, encoder := http.NewResponseController(w), apijson.NewEncoder(w)
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	err = n.ReadChunks(r.Context(), req, func(chunk *gateway.Chunk) error {
+		if err := cmp.Or(r.Context().Err(), controller.SetWriteDeadline(time.Now().Add(writePatience))); err != nil {
+			return err
+		}
+		if chunk.Count == 0 && !wrote.IsZero() {
+			if time.Since(wrote) < keepAlive {
+				return nil
+			}
+			_, _ = w.Write([]byte{'\n'}) // Flush fails if this does.
+		}
+		if err := encodeChunk(encoder, chunk); err != nil {
+			return err
+		}
+		wrote = time.Now()
+		return controller.Flush()
+	})
+	switch err := auth.Explain(r.Context(), err); {
+	case err == nil:
+	case wrote.IsZero():
+		fail(w, err)
+	default:
+		_, _ = encoder.Encode(newFailure(api.AsError(err))), controller.Flush()
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func encodeChunk(encoder *json.Encoder, chunk *gateway.Chunk) error {
+	var (
+		span      batch.Span // with the count that is left of it
+		described apijson.Entry
+	)
+	position, spans := chunk.Position, chunk.Spans
+	for _, piece := range chunk.Pieces {
+		for data := range piece.All() {
+			if span.Count == 0 {
+				span, spans = spans[0], spans[1:]
+				described = apijson.Entry{Time: apijson.NewTime(span.Time.UTC()), Fence: span.Fence, Generation: span.Generation}
+			}
+			start, end := span.Batch(position)
+			described.Position, described.BatchStart, described.BatchEnd = uint64(position), uint64(start), uint64(end)
+			if err := encoder.Encode(described.With(data)); err != nil {
+				return err
+			}
+			position, span.Count = position+1, span.Count-1
+		}
+	}
+	return nil
+}
+
+func readRequest(log string, query url.Values) (*api.ReadRequest, error) {
+	req := &api.ReadRequest{Log: log}
+	for name := range query {
+		value := query.Get(name)
+		number, err := strconv.ParseUint(value, 10, 64)
+		switch name {
+		case "from":
+			req.From = &number
+		case "to":
+			req.To = &number
+		case "last":
+			req.Last = &number
+		case "limit":
+			req.Limit = &number
+		case "since":
+			// The plus of a time zone becomes a space unless it is escaped, and no time has a space of its own.
+			var since time.Time
+			if since, err = time.Parse(time.RFC3339, strings.ReplaceAll(value, " ", "+")); err != nil {
+				return nil, api.Errorf(api.Error_INVALID, "since takes a time like 2026-03-01T09:30:00Z, not %.50q", value)
+			}
+			req.Since = timestamppb.New(since)
+		case "follow":
+			req.Follow, err = strconv.ParseBool(value)
+		default:
+			return nil, api.Errorf(api.Error_INVALID, "a read takes from, since, last, to, limit and follow, not %.50q", name)
+		}
+		if err != nil {
+			return nil, api.Errorf(api.Error_INVALID, "%s cannot be %.50q", name, value)
+		}
+	}
+	return req, nil
+}

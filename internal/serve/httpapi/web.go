@@ -1,0 +1,155 @@
+// Package httpapi is the HTTP face of a node: probes, metrics, profiles, the
+// dashboard, and the API as JSON.
+//
+// The API's handlers only translate. They call the same [server.Server] as gRPC
+// does, so its checks and its budget hold for both.
+package httpapi
+
+import (
+	"embed"
+	"io/fs"
+	"log/slog"
+	"math"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
+	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
+	"github.com/switchyard-log/switchyard/internal/serve/metrics"
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
+)
+
+const (
+	// A client has this long to send its request, and then to take each part of the answer.
+	readPatience  = 10 * time.Second
+	writePatience = time.Minute
+	// callPatience is how long a call waits through handovers before it fails as unknown.
+	callPatience = 30 * time.Second
+)
+
+// CardPath is where a node says which cluster it belongs to.
+const CardPath = "/cluster"
+
+//go:embed dashboard
+var dashboard embed.FS
+
+// Config is what a site is made from.
+type Config struct {
+	// Hosts are the names by which the node may be asked, besides localhost, any IP address and those in its certificate.
+	Hosts []string
+	// Identity and Keyring are set if the node has TLS and access control.
+	Identity *certs.Identity
+	Keyring  *auth.Keyring
+	// Card, if set, answers the nodes that are looking for the cluster, at [CardPath]. It guards itself.
+	Card   http.HandlerFunc
+	Logger *slog.Logger
+}
+
+// A Site serves one node's HTTP port, from before the node has found its cluster.
+type Site struct {
+	config   Config
+	registry *prometheus.Registry
+	node     atomic.Pointer[node]
+	draining atomic.Bool
+	bodies   bodies
+}
+
+// A node is what a site has once its node serves.
+type node struct {
+	*grpcapi.Server
+	monitor *metrics.Monitor
+}
+
+// New returns the site of a node that is starting.
+func New(config Config) *Site {
+	s := &Site{config: config, registry: prometheus.NewRegistry()}
+	s.bodies.Size = maxBodyBytes
+	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "switchyard_serving", Help: "0 while the node is starting or stopping."},
+		func() float64 {
+			if s.serving() != nil {
+				return 0
+			}
+			return 1
+		}))
+	s.registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "switchyard_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires, if it has one."},
+		func() float64 {
+			if config.Identity == nil {
+				return math.Inf(1)
+			}
+			return float64(config.Identity.Expires().Unix())
+		}))
+	return s
+}
+
+// Attach says that the node now serves.
+func (s *Site) Attach(server *grpcapi.Server, monitor *metrics.Monitor) {
+	s.registry.MustRegister(monitor)
+	s.node.Store(&node{server, monitor})
+}
+
+// Drain says that the node has been told to stop.
+func (s *Site) Drain() { s.draining.Store(true) }
+
+// Server returns an HTTP server for the site.
+func (s *Site) Server() *http.Server {
+	mux := http.NewServeMux()
+	for _, r := range s.routes() {
+		mux.Handle(r.pattern, s.guard(r.need, r.handle))
+	}
+	return &http.Server{
+		Handler:     mux,
+		ReadTimeout: readPatience, WriteTimeout: writePatience, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// routes lists every door, and what it takes to pass.
+func (s *Site) routes() []route {
+	files, _ := fs.Sub(dashboard, "dashboard")
+	routes := []route{
+		{"GET /livez", public, s.probe(s.live)},
+		{"GET /readyz", public, s.probe(s.ready)},
+		{"GET /healthz", public, s.probe(s.healthy)},
+		{"GET /metrics", auth.Metrics, promhttp.HandlerFor(prometheus.Gatherers{s.registry, prometheus.GathererFunc(gatherEtcd)}, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP},
+
+		{"GET /debug/pprof/", auth.Cluster, pprof.Index},
+		{"GET /debug/pprof/profile", auth.Cluster, pprof.Profile},
+		{"GET /debug/pprof/trace", auth.Cluster, pprof.Trace},
+
+		{"GET /{$}", public, http.FileServerFS(files).ServeHTTP},
+		{"GET /dashboard/{file}", public, http.FileServerFS(dashboard).ServeHTTP},
+
+		{"GET /v1/openapi.json", public, serveOpenAPI},
+		{"GET /v1/status", auth.Known, s.call(status)},
+		{"GET /v1/logs", auth.Known, s.call(listLogs)},
+		{"PUT /v1/logs/{log}", auth.Admin, s.call(createLog)},
+		{"DELETE /v1/logs/{log}", auth.Admin, s.call(deleteLog)},
+		{"GET /v1/logs/{log}/activity", auth.Read, s.call(activity)},
+		{"GET /v1/logs/{log}/chain", auth.Read, s.call(chain)},
+		{"POST /v1/logs/{log}/swap", auth.Admin, s.call(swap)},
+		{"POST /v1/logs/{log}/entries", auth.Append, s.ifRoom(s.call(appendEntries))},
+		{"GET /v1/logs/{log}/entries", auth.Read, s.readEntries},
+		{"GET /v1/logs/{log}/tail", auth.Look, s.call(tail)},
+		{"POST /v1/logs/{log}/reset-fence", auth.Admin, s.call(resetFence)},
+		{"POST /v1/logs/{log}/trim", auth.Admin, s.call(trim)},
+		{"PUT /v1/logs/{log}/cursors/{cursor}", auth.Read, s.call(setCursor)},
+		{"DELETE /v1/logs/{log}/cursors/{cursor}", auth.Read, s.call(deleteCursor)},
+		{"POST /v1/nodes/{node}/retire", auth.Cluster, s.call(retire)},
+		{"DELETE /v1/nodes/{node}/retire", auth.Cluster, s.call(retire)},
+		{"GET /v1/nodes/{node}/retire", auth.Cluster, s.call(retirement)},
+		{"/v1/", public, noSuchCall},
+	}
+	if s.config.Card != nil {
+		routes = append(routes, route{"GET " + CardPath, public, s.config.Card})
+	}
+	return routes
+}

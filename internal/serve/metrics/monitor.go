@@ -1,0 +1,120 @@
+// Package metrics watches a node for people and for Prometheus: whether it makes
+// progress, what it has served, and the same from the other nodes.
+//
+// It only looks. Nothing that a node decides depends on it.
+package metrics
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
+	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+const (
+	// A loop that takes nothing new for this long is hung.
+	hungAfter   = 3 * time.Second
+	surveyEvery = 100 * time.Millisecond
+)
+
+// ErrHung means that the node's loop does not turn, which only a restart mends.
+var ErrHung = fmt.Errorf("the node's loop has not turned for %v", hungAfter)
+
+// Metadata is what a node knows of the metadata store.
+type Metadata struct {
+	// Requests counts those that the node has made. It may be called from any goroutine.
+	Requests func() uint64
+	// Usage is called on the loop.
+	Usage func() members.Usage
+}
+
+// A Monitor watches one node. Its methods may be called from any goroutine.
+type Monitor struct {
+	server         *grpcapi.Server
+	metadata       Metadata
+	pauses, fsyncs *prometheus.HistogramVec
+	probes         singleflight.Group
+
+	// surveyed is when the last survey began. Used on the loop.
+	surveyed time.Time
+}
+
+// Start starts to watch the node behind a server.
+func Start(ctx context.Context, s *grpcapi.Server, metadata Metadata) (*Monitor, error) {
+	m := &Monitor{server: s, metadata: metadata, pauses: newPauses(), fsyncs: newFsyncs()}
+	return m, s.Loop.Do(ctx, func(*loop.Task) error {
+		s.Engine.Controller.OnHandover = func(kind chain.Kind, pause time.Duration) {
+			m.pauses.WithLabelValues(string(kind)).Observe(pause.Seconds())
+		}
+		activityMethod.Handle(s.Engine.Endpoint, m.serveActivity)
+		count, segment := m.fsyncs.WithLabelValues("count"), m.fsyncs.WithLabelValues("segment")
+		s.Engine.OnFsync = func(took time.Duration) { count.Observe(took.Seconds()) }
+		s.Engine.DiskMeter().OnSync = func(took time.Duration) { segment.Observe(took.Seconds()) }
+		return nil
+	})
+}
+
+// look runs f on the loop, and gives up on a loop that is hung. Those who ask
+// under one key share a look, so that a hung loop gathers no queue of them.
+func look[T any](m *Monitor, key string, f func(*loop.Task) T) (T, error) {
+	return lookFor(m, key, hungAfter, f)
+}
+
+func lookFor[T any](m *Monitor, key string, patience time.Duration, f func(*loop.Task) T) (value T, err error) {
+	result := m.probes.DoChan(key, func() (any, error) {
+		return loop.Run(context.Background(), m.server.Loop, func(t *loop.Task) (T, error) { return f(t), nil })
+	})
+	select {
+	case r := <-result:
+		return r.Val.(T), r.Err
+	case <-time.After(patience):
+		return value, ErrHung
+	}
+}
+
+// Live fails only for what a restart of this node would mend.
+func (m *Monitor) Live() error {
+	_, err := look(m, "live", func(*loop.Task) bool { return true })
+	return err
+}
+
+// Ready fails if clients would be better off at another node.
+func (m *Monitor) Ready() error {
+	alone, err := look(m, "ready", func(*loop.Task) bool { return m.server.Engine.Peers.Alone() })
+	if alone {
+		return errors.New("this node reaches no other")
+	}
+	return err
+}
+
+// Healthy fails if `status` would name a problem, whoever is at fault.
+func (m *Monitor) Healthy() error {
+	survey, err := m.survey()
+	if err != nil || survey.Healthy() {
+		return err
+	}
+	return errors.New(strings.Join(survey.Problems, "\n"))
+}
+
+// survey returns one that may be shared with other callers. Anyone may ask for /healthz, and
+// a survey asks every node, so one is begun no more often than surveyEvery.
+func (m *Monitor) survey() (*engine.Survey, error) {
+	if err := m.Live(); err != nil {
+		return nil, err
+	}
+	return lookFor(m, "survey", surveyEvery+2*hungAfter, func(t *loop.Task) *engine.Survey {
+		t.Sleep(max(0, surveyEvery-t.Since(m.surveyed)))
+		m.surveyed = t.Now()
+		return m.server.Engine.Survey(t)
+	})
+}

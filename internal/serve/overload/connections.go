@@ -1,0 +1,226 @@
+// Package overload is the last bound on the memory that clients can make a node hold.
+//
+// Appends and reads have budgets, but a client can take memory before any budget sees
+// it: with idle connections, with streams that send nothing, with half of a huge request,
+// or by never reading its responses. Much of that lies inside gRPC, where it can be neither
+// counted nor freed. A fixed limit on each would have to allow for 15,000 honest clients,
+// and their product is far beyond any machine. So the node watches the memory that it
+// really uses, and when that nears the limit it closes the connections that have cost most.
+// That is always safe, since clients retry with their tokens and resume their reads.
+package overload
+
+import (
+	"context"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
+)
+
+// Connections are those of a node's clients.
+//
+// It finds out which are closed by asking them. A wrapper would hide the socket from
+// gRPC, and a stats handler would allocate for every message.
+type Connections struct {
+	closed atomic.Uint64
+	intake intake
+
+	mu       sync.Mutex
+	open     map[ends]*Conn
+	accepted uint64
+	sweepAt  int
+}
+
+// New returns a node's connections, none so far.
+func New() *Connections {
+	c := &Connections{open: map[ends]*Conn{}}
+	c.intake.nudge = make(chan struct{}, 1)
+	return c
+}
+
+type ends struct{ local, remote netip.AddrPort }
+
+func endsOf(local, remote net.Addr) ends {
+	l, _ := local.(*net.TCPAddr)
+	r, _ := remote.(*net.TCPAddr)
+	return ends{l.AddrPort(), r.AddrPort()}
+}
+
+// A Conn is one client's connection. A nil one does nothing.
+type Conn struct {
+	all    *Connections
+	ends   ends
+	number uint64 // in order of arrival
+	// metered is set if the connection's calls report their messages. See [Stream].
+	metered bool
+	calls   atomic.Int64
+	// reserved is the buffer that a line has made for a message that is arriving.
+	reserved atomic.Int64
+
+	mu sync.Mutex
+	// A connection has either its socket or, once its line is parked, the way to hang that up.
+	conn   *net.TCPConn
+	socket syscall.RawConn
+	hangUp func()
+	unsent int64 // by a parked line
+	// consumed is about how many of the bytes that were read from the socket are done with, and
+	// queued how many it has been given to send.
+	consumed, queued int64
+	unchecked        int64 // bytes of those since they were compared with the socket's counts
+}
+
+// Listen returns a listener whose connections are among these. They are metered if they
+// carry gRPC's calls or lines, and their server then needs the interceptors.
+func (c *Connections) Listen(l net.Listener, metered bool) net.Listener {
+	return listener{l, c, metered}
+}
+
+type listener struct {
+	net.Listener
+	all     *Connections
+	metered bool
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if conn, ok := conn.(*net.TCPConn); ok {
+		if socket, err := conn.SyscallConn(); err == nil {
+			l.all.add(&Conn{all: l.all, ends: endsOf(conn.LocalAddr(), conn.RemoteAddr()), conn: conn, socket: socket, metered: l.metered})
+		}
+	}
+	return conn, err
+}
+
+func (c *Connections) add(conn *Conn) {
+	c.intake.take(ordinaryBytes)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.accepted++
+	conn.number = c.accepted
+	if c.open[conn.ends] = conn; len(c.open) > c.sweepAt {
+		c.sweep()
+	}
+}
+
+func (c *Connections) sweep() {
+	for key, conn := range c.open {
+		if conn.isClosed() {
+			delete(c.open, key)
+		}
+	}
+	c.sweepAt = 2 * len(c.open)
+}
+
+// isClosed is never true of a parked line, which says so itself.
+func (c *Conn) isClosed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.socket != nil && c.socket.Control(func(uintptr) {}) != nil
+}
+
+// list returns the connections that are open.
+func (c *Connections) list() []*Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sweep()
+	return slices.Collect(maps.Values(c.open))
+}
+
+// Count is how many connections are open for gRPC's calls or for lines.
+func (c *Connections) Count() int {
+	return len(slices.DeleteFunc(c.list(), func(conn *Conn) bool { return !conn.metered }))
+}
+
+// Evictions is how many connections the node has closed for the memory that they held.
+func (c *Connections) Evictions() uint64 { return c.closed.Load() }
+
+// Attach returns a context that names the connection between two addresses. See [From].
+func (c *Connections) Attach(ctx context.Context, local, remote net.Addr) context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return context.WithValue(ctx, connKey{}, c.open[endsOf(local, remote)])
+}
+
+type connKey struct{}
+
+// From returns the connection that a call came by, or nil.
+func From(ctx context.Context) *Conn {
+	conn, _ := ctx.Value(connKey{}).(*Conn)
+	return conn
+}
+
+// Evict closes the connection, which ends all its calls. Nothing less makes gRPC let go of
+// what it has queued for a client that does not read.
+func (c *Conn) Evict() {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	conn, hangUp := c.conn, c.hangUp
+	c.hangUp = nil
+	c.mu.Unlock()
+	if hangUp != nil {
+		c.all.closed.Add(1)
+		hangUp()
+	} else if conn != nil {
+		_ = conn.SetLinger(0) // Otherwise the kernel would keep what is unsent.
+		if conn.Close() == nil {
+			c.all.closed.Add(1)
+		}
+	}
+}
+
+const (
+	// An ordinary connection has a few calls, and costs about ordinaryBytes in stacks and buffers.
+	// Each further call costs about callBytes.
+	ordinaryCalls = 4
+	ordinaryBytes = 32 << 10
+	callBytes     = 12 << 10
+	// The counts of a connection are corrected after this much traffic.
+	checkEvery = 1 << 20
+)
+
+// note counts the bytes of messages that have been consumed and queued.
+func (c *Conn) note(consumed, queued int) {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.consumed, c.queued = c.consumed+int64(consumed), c.queued+int64(queued)
+	if c.unchecked += int64(consumed + queued); c.unchecked > checkEvery {
+		c.backlog()
+	}
+}
+
+// backlog is how many bytes have been read and not consumed, or queued and not written.
+// The lock is held.
+//
+// The counts err in the client's favour, for they cannot see framing and encryption. So that
+// no client can save up that favour, a backlog is never left below zero.
+func (c *Conn) backlog() int64 {
+	if c.socket == nil {
+		return c.unsent
+	}
+	read, written, known := tcp.Traffic(c.socket)
+	if c.unchecked = 0; !known {
+		return 0
+	}
+	c.consumed, c.queued = min(c.consumed, read), max(c.queued, written)
+	return read - c.consumed + c.queued - written
+}
+
+// hoard estimates the memory that the connection holds beyond that of an ordinary one.
+func (c *Conn) hoard() int64 {
+	if !c.metered {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(0, c.calls.Load()-ordinaryCalls)*callBytes + max(c.backlog(), c.reserved.Load())
+}

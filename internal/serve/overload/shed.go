@@ -1,0 +1,118 @@
+package overload
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/process/heap"
+)
+
+// Two rules close connections, and neither applies until the memory in use, garbage
+// included, is above safePercent of the runtime's limit.
+//
+// One client can send gigabytes in a second, which is sooner than a collection can say that
+// they are not garbage. So what connections hold beyond the ordinary is estimated, and
+// kept below hoardPercent of the limit.
+//
+// No estimate can tell whether 15,000 ordinary connections fit beside whatever else the
+// node holds. So when a collection finds more than highPercent live, enough are closed to
+// come down to lowPercent.
+const (
+	hoardPercent = 30
+	safePercent  = 40
+	lowPercent   = 72
+	highPercent  = 80
+	// Clients that cost this little together are not why memory is short, and are left alone.
+	blamelessBytes = 32 << 20
+
+	// The guard looks this often by itself, for memory that grows without passing the intake.
+	lookEvery = 250 * time.Millisecond
+)
+
+// Guard closes connections whenever memory is short, until ctx ends. It goes by the runtime's
+// memory limit, and so does nothing in a program that has not set one.
+func (c *Connections) Guard(ctx context.Context, logger *slog.Logger) {
+	if heap.Use().Limit == math.MaxInt64 {
+		return
+	}
+	var g guard
+	defer c.intake.begin(nil)
+	for tick := time.Tick(lookEvery); ; {
+		c.intake.begin(newRound())
+		nudged := false
+		select {
+		case <-tick:
+		case <-c.intake.nudge:
+			nudged = true
+		case <-ctx.Done():
+			return
+		}
+		use := heap.Use()
+		if use.Now < percent(use, safePercent) || !nudged && use.Live <= percent(use, highPercent) {
+			continue // To ask thousands of sockets takes time.
+		}
+		var suspects []suspect
+		for _, conn := range c.list() {
+			suspects = append(suspects, suspect{conn, conn.hoard(), conn.metered && conn.calls.Load() == 0})
+		}
+		victims := g.choose(suspects, use)
+		for _, s := range victims {
+			s.Evict()
+		}
+		if len(victims) > 0 {
+			logger.Warn("memory is short, so the clients' connections that held most were closed", "connections", len(victims), "used", use.Now, "limit", use.Limit)
+		}
+	}
+}
+
+func percent(use heap.Usage, n uint64) uint64 { return use.Limit / 100 * n }
+
+type suspect struct {
+	*Conn
+	hoard int64
+	idle  bool
+}
+
+// blame ignores a hoard that is small beside what any connection costs.
+func (s suspect) blame() int64 {
+	if s.idle {
+		return s.hoard/ordinaryBytes + 1
+	}
+	return s.hoard / ordinaryBytes
+}
+
+type guard struct {
+	// trustFrom is the first collection that began after connections were last closed. An earlier one counts their memory again.
+	trustFrom uint64
+}
+
+// choose returns the connections to close: those that hold most, then those that have no call, and then the newest.
+func (g *guard) choose(suspects []suspect, use heap.Usage) []suspect {
+	var hoarded, excess int64
+	for _, s := range suspects {
+		hoarded += s.hoard
+	}
+	if allowed := int64(percent(use, hoardPercent)); hoarded > allowed {
+		excess = hoarded - allowed/2
+	}
+	if use.Live > percent(use, highPercent) && use.Collections >= g.trustFrom {
+		excess = max(excess, int64(use.Live-percent(use, lowPercent)))
+	}
+	if excess == 0 {
+		return nil
+	}
+	slices.SortFunc(suspects, func(a, b suspect) int {
+		return cmp.Or(cmp.Compare(b.blame(), a.blame()), cmp.Compare(b.number, a.number))
+	})
+	n := 0
+	for total := hoarded + int64(len(suspects))*ordinaryBytes; excess > 0 && total > blamelessBytes; n++ {
+		cost := ordinaryBytes + suspects[n].hoard
+		excess, total = excess-cost, total-cost
+	}
+	g.trustFrom = use.Collections + 2
+	return suspects[:n]
+}

@@ -1,0 +1,127 @@
+package certs
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
+)
+
+// handshakePatience bounds how long a stranger can hold a connection without finishing a handshake.
+const handshakePatience = 5 * time.Second
+
+var errClear = errors.New("it does not use TLS")
+
+// ForNodes returns a listener whose connections carry nothing unless the other end is a node.
+func (id *Identity) ForNodes(l net.Listener) net.Listener {
+	return id.listen(l, func(c *tls.Config) {
+		admitOnlyNodes(c)
+		c.NextProtos = []string{"http/1.1", "h2"} // Only gRPC offers h2 alone.
+	})
+}
+
+func admitOnlyNodes(c *tls.Config) {
+	c.ClientAuth, c.VerifyConnection = tls.RequireAndVerifyClientCert, requireNode
+}
+
+// ForHTTP returns a listener for anyone. It asks for a certificate only if the caller
+// says that it is a node, since a browser would pass the question on to its user.
+func (id *Identity) ForHTTP(l net.Listener) net.Listener {
+	return id.listen(l, func(c *tls.Config) {
+		c.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if slices.Contains(hello.SupportedProtos, nodeUnit) {
+				admitOnlyNodes(c)
+			}
+			return c, nil
+		}
+	})
+}
+
+// ForGRPC returns a server's credentials. A caller may show a certificate: see [NodeOf].
+func (id *Identity) ForGRPC() credentials.TransportCredentials {
+	return grpcServer{credentials.NewTLS(nil), id}
+}
+
+type grpcServer struct {
+	credentials.TransportCredentials
+	id *Identity
+}
+
+func (s grpcServer) Clone() credentials.TransportCredentials { return s }
+
+func (s grpcServer) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	c, err := s.id.accept(raw, func(c *tls.Config) { c.ClientAuth, c.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2"} })
+	if err != nil {
+		return nil, nil, err
+	}
+	return c, credentials.TLSInfo{State: c.ConnectionState(), CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity}}, nil
+}
+
+func (id *Identity) listen(l net.Listener, adjust func(*tls.Config)) net.Listener {
+	if id == nil {
+		return l
+	}
+	return listener{l, id, adjust}
+}
+
+type listener struct {
+	net.Listener
+	id     *Identity
+	adjust func(*tls.Config)
+}
+
+// Accept leaves the handshake to the connection's first use, so that a slow one holds up no other.
+func (l listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, l.adjust) })}, nil
+}
+
+// accept makes the server's half of a handshake, and logs why if it fails.
+func (id *Identity) accept(raw net.Conn, adjust func(*tls.Config)) (_ *tls.Conn, err error) {
+	timer := time.AfterFunc(handshakePatience, func() { raw.Close() })
+	first, whole, err := tcp.Peek(raw)
+	if err != nil {
+		timer.Stop()
+		return nil, err // Probes of the port say nothing, and are not worth a line.
+	}
+	defer func() {
+		if !timer.Stop() && !errors.Is(err, errClear) {
+			err = os.ErrDeadlineExceeded
+		}
+		if err != nil && !errors.Is(err, net.ErrClosed) {
+			host, _, _ := net.SplitHostPort(raw.RemoteAddr().String())
+			id.complaints.add("refused a connection to "+raw.LocalAddr().String(), host, err)
+			linger(raw)
+		}
+	}()
+
+	const handshakeRecord = 22
+	if first != handshakeRecord {
+		demandTLS(whole)
+		return nil, errClear
+	}
+	config := id.Config()
+	adjust(config)
+	c := tls.Server(whole, config)
+	return c, c.Handshake()
+}
+
+// linger closes a connection once the other end has had time to read why. To
+// close it with input unread would reset it, and the reason could be lost.
+func linger(raw net.Conn) {
+	defer raw.Close()
+	if socket, ok := raw.(interface{ CloseWrite() error }); ok && socket.CloseWrite() == nil && raw.SetReadDeadline(time.Now().Add(time.Second)) == nil {
+		_, _ = io.CopyN(io.Discard, raw, 256<<10)
+	}
+}

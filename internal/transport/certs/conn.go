@@ -1,0 +1,101 @@
+package certs
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
+)
+
+// DialNode connects to a port that only nodes may use, and makes sure that a node answers.
+func (id *Identity) DialNode(ctx context.Context, address string) (net.Conn, error) {
+	return id.dial(ctx, address, func(c *tls.Config) {
+		c.VerifyConnection, c.NextProtos = requireNode, append(c.NextProtos, nodeUnit)
+	})
+}
+
+// Dial connects to a server that is not Switchyard's, such as an operator's etcd.
+func (id *Identity) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return id.dial(ctx, address, func(c *tls.Config) { c.MinVersion = tls.VersionTLS12 })
+}
+
+func (id *Identity) dial(ctx context.Context, address string, adjust func(*tls.Config)) (net.Conn, error) {
+	raw, err := tcp.Dial(ctx, address)
+	if err != nil || id == nil {
+		return raw, err
+	}
+	config := id.Config()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	config.NextProtos = []string{"h2"}
+	adjust(config)
+	c := tls.Client(raw, config)
+	if err := c.HandshakeContext(ctx); err != nil {
+		if ctx.Err() == nil {
+			id.complaints.add("a TLS handshake failed", address, err)
+		}
+		raw.Close()
+		return nil, err
+	}
+	return &conn{Conn: raw, id: id, secured: func() (*tls.Conn, error) { return c, nil }}, nil
+}
+
+// A conn reads and writes through TLS. All else goes to the socket, even Close:
+// TLS would wait to say goodbye to a peer that is frozen.
+type conn struct {
+	net.Conn
+	id      *Identity
+	secured func() (*tls.Conn, error)
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	secured, err := c.secured()
+	if err != nil {
+		return 0, err
+	}
+	n, err := secured.Read(p)
+	// In TLS 1.3 the caller has finished its handshake before it hears that it was refused.
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		c.id.complaints.add("the other end refused this certificate", c.RemoteAddr().String(), alert.Err)
+	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	secured, err := c.secured()
+	if err != nil {
+		return 0, err
+	}
+	return secured.Write(p)
+}
+
+// CloseWrite lets an HTTP server end its answer to a request that it will not read.
+func (c *conn) CloseWrite() error {
+	secured, err := c.secured()
+	if err != nil {
+		return err
+	}
+	return secured.CloseWrite()
+}
+
+// Confirm fails unless a connection leads to the named node, or to any node if the
+// name is empty. One that was made without an identity proves nothing, and passes.
+func Confirm(connection net.Conn, node string) error {
+	c, ok := connection.(*conn)
+	if !ok {
+		return nil
+	}
+	secured, err := c.secured()
+	if err != nil {
+		return err
+	}
+	holder, err := NodeOf(secured.ConnectionState())
+	if err == nil && node != "" && holder != node {
+		err = fmt.Errorf("it has the certificate of %q, not of %q", holder, node)
+		host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
+		c.id.complaints.add("a peer is not the node that it should be", host, err)
+	}
+	return err
+}

@@ -1,0 +1,201 @@
+package direct
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/process/heap"
+)
+
+// To wake a thread costs more than to serve a small message. So a poller that is busy with thousands of
+// lines starts its rounds a little apart, and serves several messages in each, as a network card
+// coalesces its interrupts. With few lines, or after a quiet spell, it never makes a message wait.
+const (
+	gapPerLine     = 150 * time.Nanosecond
+	minGap, maxGap = 75 * time.Microsecond, 400 * time.Microsecond
+)
+
+// Every collection visits every line's few objects, so each line lets the heap grow by this much more before the next.
+const garbagePerLine = 32 << 10
+
+// What a socket is watched for.
+type interest uint8
+
+const (
+	nothing interest = iota
+	readable
+	writable
+)
+
+// A poller serves parked lines with two goroutines. One reads whichever sockets are ready,
+// and the other writes for whichever sessions have woken their lines.
+type poller struct {
+	server  *Server
+	sockets *socketSet
+	woke    chan struct{}
+
+	mu      sync.Mutex
+	lines   map[int]*Parked // by descriptor
+	woken   []*Parked
+	stopped bool
+}
+
+// choosePoller deals the lines out in turn, and starts each poller with its first. It returns nil if it cannot.
+func (s *Server) choosePoller() *poller {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return nil
+	}
+	if len(s.pollers) < max(runtime.GOMAXPROCS(0)/2, 1) {
+		sockets, err := newSocketSet()
+		if err != nil {
+			return nil
+		}
+		p := &poller{server: s, sockets: sockets, woke: make(chan struct{}, 1), lines: map[int]*Parked{}}
+		s.serving.Go(p.read)
+		s.serving.Go(p.write)
+		s.pollers = append(s.pollers, p)
+		return p
+	}
+	s.parked++
+	return s.pollers[s.parked%len(s.pollers)]
+}
+
+func (p *poller) add(l *Parked) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.stopped || l.fd < 0 {
+		return false
+	}
+	p.lines[l.fd] = l
+	heap.Allow(garbagePerLine)
+	return true
+}
+
+func (p *poller) remove(fd int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.lines[fd] != nil {
+		delete(p.lines, fd)
+		heap.Allow(-garbagePerLine)
+	}
+}
+
+// A round is one pass over the lines that have something to read.
+type round struct {
+	buffer []byte
+	work   []func()
+	waits  []waiting
+}
+
+type waiting struct {
+	line *Parked
+	wait func(context.Context)
+}
+
+// add takes the results of [Session.Receive].
+func (r *round) add(work func(), wait func(context.Context)) func(context.Context) {
+	if work != nil {
+		r.work = append(r.work, work)
+	}
+	return wait
+}
+
+// post hands over the round's work all at once. Only after that may a line's next message wait
+// for its turn in another goroutine, or it could overtake the messages before it.
+func (r *round) post(s *Server) {
+	if work := slices.Clone(r.work); len(work) > 0 {
+		s.Post(func() {
+			for _, f := range work {
+				f()
+			}
+		})
+	}
+	for _, w := range r.waits {
+		w.line.await(w.wait)
+	}
+	clear(r.work)
+	clear(r.waits)
+	r.work, r.waits = r.work[:0], r.waits[:0]
+}
+
+func (p *poller) read() {
+	defer p.stop()
+	defer context.AfterFunc(p.server.ctx, p.sockets.interrupt)()
+	var (
+		r     = round{buffer: make([]byte, turnBuffer)}
+		ready []*Parked
+		began time.Time
+	)
+	for {
+		fds, err := p.sockets.wait()
+		if err != nil {
+			return
+		}
+		last := began
+		began = time.Now()
+		p.mu.Lock()
+		for _, fd := range fds {
+			if l := p.lines[fd]; l != nil { // A descriptor that has been reused meanwhile is only read in vain.
+				ready = append(ready, l)
+			}
+		}
+		gap := min(time.Duration(len(p.lines))*gapPerLine, maxGap)
+		p.mu.Unlock()
+		for _, l := range ready {
+			l.ready(&r)
+		}
+		r.post(p.server)
+		if busy := len(fds) > 1 || began.Sub(last) < gap; busy && gap-time.Since(began) >= minGap {
+			p.sockets.sleep(gap - time.Since(began))
+		}
+		clear(ready)
+		ready = ready[:0]
+	}
+}
+
+func (p *poller) stop() {
+	p.mu.Lock()
+	lines := slices.Collect(maps.Values(p.lines))
+	p.stopped = true
+	p.mu.Unlock()
+	for _, l := range lines {
+		l.hangUp()
+	}
+	p.sockets.close()
+}
+
+func (p *poller) wake(l *Parked) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.woken = append(p.woken, l); len(p.woken) == 1 {
+		select {
+		case p.woke <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (p *poller) write() {
+	var due []*Parked
+	for buffer := make([]byte, turnBuffer); ; clear(due) {
+		select {
+		case <-p.woke:
+		case <-p.server.ctx.Done():
+			return
+		}
+		p.mu.Lock()
+		due, p.woken = p.woken, due[:0]
+		p.mu.Unlock()
+		for _, l := range due {
+			buffer = l.send(buffer)
+		}
+	}
+}

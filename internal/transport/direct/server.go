@@ -1,0 +1,296 @@
+package direct
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/transport/tcp"
+)
+
+const (
+	// A line may go this long without a call: at first, and after one.
+	firstCallLimit = 10 * time.Second
+	idleLimit      = time.Minute
+	// deafLimit is how long a caller may take nothing that is sent to it, because it has
+	// vanished or does not read. A line has no pings, so it is TCP that finds out.
+	deafLimit = time.Minute
+	// lastWords is how long a line that is to close has for its status to be read.
+	lastWords = time.Second
+)
+
+// Guards are what a gRPC server would be given as options. Any may be nil.
+type Guards struct {
+	Admit  tap.ServerInHandle
+	Unary  grpc.UnaryServerInterceptor
+	Stream grpc.StreamServerInterceptor
+	// Ready may turn away a call that has been admitted.
+	Ready func(ctx context.Context, method string) error
+	// Reserve is told of each large buffer before it is made for a call's message, and is given zero when the message is whole.
+	Reserve func(ctx context.Context, bytes int)
+	// Park is told that a call's connection lives on as a parked line, and is given the way to hang that up.
+	Park func(ctx context.Context, hangUp func()) Meter
+}
+
+// A Server answers the lines that arrive at a gRPC server's port. See [Server.Beside].
+//
+// Nobody reads a line while its handler does not, so a handler learns that its
+// caller has gone only when it next sends or receives.
+type Server struct {
+	// Post runs the work of parked lines' sessions, in order. It must be set before any line is parked.
+	Post func(work func())
+
+	codec     encoding.CodecV2
+	guards    Guards
+	methods   map[string]method
+	deafLimit time.Duration
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	mu      sync.Mutex // orders the start of a line with Stop
+	serving sync.WaitGroup
+	pollers []*poller
+	parked  int // lines, ever
+}
+
+// A serverLine is the server's end of a line.
+type serverLine struct {
+	line
+	server     *Server
+	raw        net.Conn
+	beneathTLS *switchable // nil in the clear
+	parked     *Parked     // set once a handler has parked it
+}
+
+type method struct {
+	streaming bool // the client is
+	handle    func(*serverStream) error
+}
+
+// NewServer returns a server without methods. Messages that the codec decodes are its own to keep.
+func NewServer(codec encoding.CodecV2, guards Guards) *Server {
+	s := &Server{codec: codec, guards: guards, methods: map[string]method{}, deafLimit: deafLimit}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// RegisterService serves those of a service's methods that a line [Carries].
+func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
+	add := func(name string, m method) {
+		if Carries(name) {
+			s.methods[name] = m
+		}
+	}
+	for _, m := range desc.Methods {
+		add("/"+desc.ServiceName+"/"+m.MethodName, method{handle: func(stream *serverStream) error {
+			response, err := m.Handler(service, stream.ctx, stream.RecvMsg, s.guards.Unary)
+			if err == nil {
+				stream.unsent, err = stream.encode(nil, response)
+			}
+			return err
+		}})
+	}
+	for _, m := range desc.Streams {
+		info := &grpc.StreamServerInfo{
+			FullMethod: "/" + desc.ServiceName + "/" + m.StreamName, IsClientStream: m.ClientStreams, IsServerStream: m.ServerStreams,
+		}
+		add(info.FullMethod, method{m.ClientStreams, func(stream *serverStream) error {
+			if s.guards.Stream == nil {
+				return m.Handler(service, stream)
+			}
+			return s.guards.Stream(service, stream, info, m.Handler)
+		}})
+	}
+}
+
+// Stop hangs up every line, and waits for their handlers.
+func (s *Server) Stop() {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.serving.Wait()
+}
+
+// adopt takes over a connection that has made its handshake.
+func (s *Server) adopt(l *serverLine, conn net.Conn, auth credentials.AuthInfo) {
+	raw := l.raw
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		raw.Close()
+		return
+	}
+	tcp.GiveUpAfter(raw, s.deafLimit)
+	s.serving.Go(func() {
+		defer raw.Close()
+		defer context.AfterFunc(s.ctx, func() { raw.Close() })()
+		l.line, l.server = newLine(conn, s.codec), s
+		// A deadline would not do: gRPC clears it as it lets go of the connection.
+		hangUp := time.AfterFunc(firstCallLimit, func() { raw.Close() })
+		defer hangUp.Stop()
+		if ok, _ := l.readPreface(); !ok {
+			return
+		}
+		if _, err := io.WriteString(conn, preface); err != nil {
+			return
+		}
+		ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: auth})
+		for {
+			kind, call, err := l.read(maxCallBytes, nil)
+			if err != nil || kind != kindCall || !hangUp.Stop() || !s.serveCall(ctx, l, string(call.ReadOnlyData()), hangUp) {
+				return
+			}
+		}
+	})
+}
+
+// serveCall reports whether the line can take another. It sets the timer that hangs up as soon as the handler returns.
+func (s *Server) serveCall(ctx context.Context, l *serverLine, call string, hangUp *time.Timer) bool {
+	fields := strings.Split(call, "\x00")
+	if len(fields)%2 != 1 {
+		return false
+	}
+	stream := &serverStream{line: &l.line}
+	stream.ctx, stream.cancel = context.WithCancel(context.WithValue(ctx, lineKey{}, l))
+	m, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
+	if err == nil {
+		if s.guards.Reserve != nil {
+			l.reserve = func(bytes int) { s.guards.Reserve(stream.ctx, bytes) }
+		}
+		// What ends the call also frees a handler that waits for its caller.
+		running := context.AfterFunc(stream.ctx, func() { l.conn.SetDeadline(time.Now().Add(lastWords)) })
+		if err = m.handle(stream); !running() && err == nil {
+			err = stream.ctx.Err()
+		}
+	}
+	if stream.cancel(); l.parked != nil {
+		return false
+	}
+	if err == nil && !m.streaming {
+		hangUp.Reset(idleLimit)
+		return stream.sendStatus(nil) == nil
+	}
+
+	// To close with input unread would reset the connection, and the status could be lost.
+	hangUp.Reset(lastWords)
+	l.conn.SetDeadline(time.Time{})
+	if stream.sendStatus(err) == nil {
+		stream.receiving.Lock()
+		defer stream.receiving.Unlock()
+		_, _ = io.Copy(io.Discard, l.in)
+	}
+	return false
+}
+
+func (s *Server) admit(stream *serverStream, name string, headers metadata.MD) (method, error) {
+	stream.ctx = metadata.NewIncomingContext(stream.ctx, headers)
+	if s.guards.Admit != nil {
+		ctx, err := s.guards.Admit(stream.ctx, &tap.Info{FullMethodName: name, Header: headers})
+		if err != nil {
+			return method{}, err
+		}
+		stream.ctx = ctx
+	}
+	m, ok := s.methods[name]
+	if !ok {
+		return m, status.Errorf(codes.Unimplemented, "a line does not carry %s", name)
+	}
+	if s.guards.Ready != nil {
+		return m, s.guards.Ready(stream.ctx, name)
+	}
+	return m, nil
+}
+
+type lineKey struct{}
+
+type serverStream struct {
+	*line
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	receiving sync.Mutex // A goroutine of the handler's may still be, after the handler has returned.
+	unsent    frames     // a unary call's response, which goes with the status
+	broken    error      // a frame may have been written in part
+}
+
+func (s *serverStream) Context() context.Context   { return s.ctx }
+func (*serverStream) SetHeader(metadata.MD) error  { return nil }
+func (*serverStream) SendHeader(metadata.MD) error { return nil }
+func (*serverStream) SetTrailer(metadata.MD)       {}
+
+func (s *serverStream) SendMsg(message any) error {
+	if err := s.ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	f, err := s.encode(nil, message)
+	if err != nil {
+		return err
+	}
+	return s.send(f)
+}
+
+func (s *serverStream) sendStatus(err error) error {
+	return s.send(s.unsent.add(kindStatus, mem.SliceBuffer(encodeStatus(err))))
+}
+
+func encodeStatus(err error) []byte {
+	verdict, ok := status.FromError(err)
+	if !ok {
+		verdict = status.FromContextError(err)
+	}
+	encoded, err := proto.Marshal(verdict.Proto())
+	if err != nil { // The message is not UTF-8.
+		return encodeStatus(status.Error(verdict.Code(), strings.ToValidUTF8(verdict.Message(), "?")))
+	}
+	return encoded
+}
+
+func (s *serverStream) send(f frames) error {
+	if s.broken == nil {
+		s.broken = s.write(f)
+	}
+	if s.broken != nil {
+		s.cancel()
+	}
+	return s.broken
+}
+
+func (s *serverStream) RecvMsg(message any) error {
+	s.receiving.Lock()
+	defer s.receiving.Unlock()
+	if err := s.ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	switch kind, payload, err := s.read(api.MaxMessageBytes, nil); {
+	case errors.Is(err, errTooLarge):
+		return tooLarge(api.MaxMessageBytes)
+	case err != nil:
+		s.cancel()
+		return status.Errorf(codes.Canceled, "the caller has gone: %v", err)
+	case kind == kindEnd:
+		return io.EOF
+	case kind != kindMessage:
+		return notAMessage(kind)
+	default:
+		if err := s.decode(payload, message); err != nil {
+			return api.Errorf(api.Error_INVALID, "the message is malformed: %v", err)
+		}
+		return nil
+	}
+}

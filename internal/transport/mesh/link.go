@@ -1,0 +1,198 @@
+package mesh
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+)
+
+const (
+	// maxQueued bounds what waits for one lane. A peer that lets it fill is cut off.
+	maxQueued   = 96 << 20
+	dialTimeout = time.Second
+	redialPause = 5 * time.Millisecond
+)
+
+// A link is one lane to one peer: a queue, and the goroutine that writes it.
+type link struct {
+	mesh  *Mesh
+	peer  *peer
+	wake  chan struct{}
+	limit int // of what may be queued
+	// backlog is the bytes that are queued or being written.
+	backlog atomic.Int64
+
+	mu     sync.Mutex
+	queue  []rpc.Frame
+	queued int
+	hangUp context.CancelFunc // ends the current connection
+	// idle is the connection while all that was sent has been written to it, if it
+	// can be written to without blocking. unwritten is what such a write left over.
+	idle      syscall.RawConn
+	unwritten []byte
+	direct    encoder
+}
+
+func (l *link) send(f rpc.Frame) {
+	size := frameSize(f)
+	l.mu.Lock()
+	if l.idle == nil || size >= minGathered || !l.mesh.mayWriteDirectly() {
+		l.queue = append(l.queue, f)
+		l.queued += size
+		l.backlog.Add(int64(size))
+	} else if l.writeDirectly(f) {
+		l.mu.Unlock()
+		return
+	}
+	l.idle = nil
+	full := l.queued > l.limit
+	l.mu.Unlock()
+	if full {
+		l.reset()
+	}
+	l.rouse()
+}
+
+// rouse has the link's goroutine write what is queued, and first connect if need be.
+func (l *link) rouse() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// writeDirectly saves a small frame the waking of the link's goroutine, which
+// takes longer than the write. It reports whether all of the frame went.
+func (l *link) writeDirectly(f rpc.Frame) bool {
+	l.direct.scratch = l.direct.scratch[:0]
+	l.direct.add(f)
+	l.unwritten = l.direct.scratch
+	_ = l.idle.Write(func(fd uintptr) bool { // The goroutine meets any error again.
+		if n, err := syscall.Write(int(fd), l.unwritten); err == nil {
+			l.unwritten = l.unwritten[n:]
+		}
+		return true
+	})
+	return len(l.unwritten) == 0
+}
+
+func (l *link) reset() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hangUp != nil {
+		l.hangUp()
+	}
+}
+
+// take moves all that waits into e. If nothing does, conn becomes idle.
+func (l *link) take(e *encoder, conn syscall.RawConn) bool {
+	l.mu.Lock()
+	frames, some := l.queue, len(l.queue)+len(l.unwritten) > 0
+	l.backlog.Store(int64(l.queued))
+	e.scratch = append(e.scratch, l.unwritten...)
+	l.queue, l.queued, l.unwritten = nil, 0, nil
+	if !some {
+		l.idle = conn
+	}
+	l.mu.Unlock()
+	for _, f := range frames {
+		e.add(f)
+	}
+	return some
+}
+
+func (l *link) run() {
+	for l.await(l.mesh.ctx) {
+		connected := l.connect()
+		l.mu.Lock()
+		lost := connected || len(l.queue) > 0
+		l.queue, l.queued, l.unwritten, l.idle = nil, 0, nil, nil
+		l.backlog.Store(0)
+		l.mu.Unlock()
+		if connected && l.leads() {
+			l.peer.forAppendLinks((*link).reset)
+		}
+		if lost {
+			l.mesh.config.Broken(l.peer.name)
+		}
+		time.Sleep(redialPause)
+	}
+}
+
+func (l *link) await(ctx context.Context) bool {
+	select {
+	case <-l.wake:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// connect dials, and writes the queue until the connection fails. It reports whether there was one.
+func (l *link) connect() bool {
+	config := &l.mesh.config
+	ctx, hangUp := context.WithCancel(l.mesh.ctx)
+	defer hangUp()
+	l.mu.Lock()
+	l.hangUp = hangUp
+	l.mu.Unlock()
+
+	address := l.peer.address.Load()
+	if address == nil {
+		return false
+	}
+	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+	conn, err := config.Dial(dialing, *address)
+	cancel()
+	if err != nil {
+		config.Logger.Debug("cannot reach a peer", "peer", l.peer.name, "error", err)
+		return false
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	l.mesh.workers.Go(func() {
+		// Nothing comes this way, so a read returns only when the peer has gone.
+		_, _ = conn.Read(make([]byte, 1))
+		hangUp()
+	})
+	greeting := hello{config.Cluster, config.Name, l.peer.name, config.Address, epoch{l.mesh.process, l.peer.silences.Load()}}
+	if certs.Confirm(conn, l.peer.name) != nil || writeHello(conn, greeting) != nil {
+		return true
+	}
+	if l.leads() {
+		l.peer.forAppendLinks((*link).rouse)
+	}
+	var (
+		e   encoder
+		raw syscall.RawConn
+	)
+	if plain, ok := conn.(*net.TCPConn); ok {
+		raw, _ = plain.SyscallConn()
+	}
+	for ok := true; ok; ok = l.await(ctx) {
+		for l.take(&e, raw) {
+			if e.flush(conn) != nil {
+				return true
+			}
+		}
+	}
+	return true
+}
+
+// The first batch after a failover often goes to a peer that has had none from this node. If its connection
+// were made only then, the handshake would add a round trip to the pause, or a second if a packet of it were
+// lost. So with Preconnect the links that carry appends connect when the Control link does, and end when it ends.
+func (l *link) leads() bool { return l.mesh.config.Preconnect && l == l.peer.links[rpc.Control] }
+
+func (p *peer) forAppendLinks(do func(*link)) {
+	do(p.links[rpc.Stream])
+	do(p.links[rpc.Spread])
+	for _, l := range p.links[rpc.Lanes:] {
+		do(l)
+	}
+}

@@ -1,0 +1,247 @@
+// Package mesh carries rpc frames between nodes over TCP.
+//
+// It never resends. When a connection fails it drops what was queued and says
+// so, and the caller decides what that means.
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+)
+
+const helloTimeout = 5 * time.Second
+
+// Config says who this node is, and where its frames go.
+type Config struct {
+	Cluster, Name string
+	// Address is where other nodes reach Listener.
+	Address  string
+	Listener net.Listener
+	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	Logger   *slog.Logger
+	// Preconnect makes the connections that carry appends before they are first used.
+	Preconnect bool
+
+	// Receive and Broken are called from the mesh's goroutines. Broken means that
+	// frames to or from the node may have been lost.
+	Receive func(from string, f rpc.Frame)
+	Broken  func(node string)
+	// Greeted, if set, is called likewise with the address that a node gives as it connects.
+	Greeted func(node, address string)
+}
+
+// A Mesh is an [rpc.Transport]. It is safe for concurrent use.
+type Mesh struct {
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	// process tells this one from every other that has had its name.
+	process uint64
+
+	mu    sync.Mutex
+	peers map[string]*peer
+
+	// directUntil moves on by directCost with each direct write, in Unix nanoseconds.
+	directUntil atomic.Int64
+}
+
+type peer struct {
+	name    string
+	address atomic.Pointer[string]
+	// unanswered is when the first frame went out since one last came in, in Unix nanoseconds.
+	unanswered atomic.Int64
+	// silences counts the times that it was given up for saying nothing.
+	silences atomic.Uint64
+	latest   latestEpoch
+	// links has one for each lane, and then those for the large frames of [rpc.Spread].
+	links [rpc.Lanes + spreadLinks]*link
+	turn  atomic.Uint32
+}
+
+// New returns a mesh that sends at once, and receives after [Mesh.Serve].
+func New(config Config) *Mesh {
+	m := &Mesh{config: config, process: rand.Uint64(), peers: map[string]*peer{}}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m
+}
+
+// Serve starts to accept connections.
+func (m *Mesh) Serve() {
+	m.workers.Go(m.watch)
+	m.workers.Go(func() {
+		for m.ctx.Err() == nil {
+			if conn, err := m.config.Listener.Accept(); err == nil {
+				m.workers.Go(func() { m.receive(conn) })
+			} else if !errors.Is(err, net.ErrClosed) {
+				m.config.Logger.Warn("cannot accept a peer", "error", err)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+	})
+}
+
+// Close ends every connection.
+func (m *Mesh) Close() {
+	m.mu.Lock()
+	m.cancel()
+	m.mu.Unlock()
+	m.config.Listener.Close()
+	m.workers.Wait()
+}
+
+// SetAddress says where a node listens.
+func (m *Mesh) SetAddress(node, address string) { m.peer(node).address.Store(&address) }
+
+// Send queues a frame.
+func (m *Mesh) Send(to string, f rpc.Frame) {
+	p := m.peer(to)
+	if p.unanswered.Load() == 0 {
+		p.unanswered.Store(time.Now().UnixNano())
+	}
+	p.linkFor(f).send(f)
+}
+
+// One TCP connection has one congestion window, one send buffer (4 MiB on Linux, whatever the round trip),
+// and in a cloud or a tunnel often one core or a rate limit of its own. So a lane that does not need
+// order deals its large frames over several. A light load uses only one.
+const (
+	spreadLinks = 4
+	minSpread   = 16 << 10
+)
+
+// linkFor takes the links for large frames in turn, but passes over one that has more left to write.
+func (p *peer) linkFor(f rpc.Frame) *link {
+	if f.Lane != rpc.Spread || frameSize(f) < minSpread {
+		return p.links[f.Lane]
+	}
+	var best *link
+	for i, turn := uint32(0), p.turn.Add(1); i < spreadLinks; i++ {
+		if l := p.links[rpc.Lanes+(turn+i)%spreadLinks]; best == nil || l.backlog.Load() < best.backlog.Load() {
+			best = l
+		}
+	}
+	return best
+}
+
+// A direct write takes the sender's time. Beyond a short burst, one is allowed in
+// every directCost; a busier node does better to let frames gather.
+const (
+	directCost  = 150 * time.Microsecond
+	directBurst = 6 * directCost
+)
+
+func (m *Mesh) mayWriteDirectly() bool {
+	now := time.Now().UnixNano()
+	until := max(m.directUntil.Load(), now) + int64(directCost)
+	if until-now > int64(directBurst) {
+		return false
+	}
+	m.directUntil.Store(until)
+	return true
+}
+
+func (m *Mesh) peer(name string) *peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.peers[name]
+	if p == nil {
+		p = &peer{name: name}
+		for lane := range p.links {
+			p.links[lane] = &link{mesh: m, peer: p, wake: make(chan struct{}, 1), limit: maxQueued}
+			if lane >= rpc.Lanes {
+				p.links[lane].limit /= spreadLinks
+			}
+			if m.ctx.Err() == nil {
+				m.workers.Go(p.links[lane].run)
+			}
+		}
+		m.peers[name] = p
+	}
+	return p
+}
+
+func (m *Mesh) receive(conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
+	r := bufio.NewReaderSize(conn, 16<<10)
+	conn.SetDeadline(time.Now().Add(helloTimeout))
+	h, err := readHello(r)
+	if err == nil && (h.Cluster != m.config.Cluster || h.To != m.config.Name) {
+		err = fmt.Errorf("it wants node %q of cluster %q", h.To, h.Cluster)
+	}
+	if err == nil && h.From == "" {
+		err = errors.New("it has no name")
+	}
+	if err != nil {
+		// A failed handshake has been logged already.
+		if !errors.Is(err, io.EOF) && m.ctx.Err() == nil && certs.Confirm(conn, "") == nil {
+			m.config.Logger.Warn("refused a peer", "from", conn.RemoteAddr(), "reason", err)
+		}
+		return
+	}
+	if certs.Confirm(conn, h.From) != nil {
+		return
+	}
+	conn.SetDeadline(time.Time{})
+	p := m.peer(h.From)
+	current, ok := p.latest.enter(m.ctx, h.Epoch)
+	if !ok {
+		return
+	}
+	defer context.AfterFunc(current, func() { conn.Close() })()
+	p.address.CompareAndSwap(nil, &h.Address)
+	if m.config.Greeted != nil {
+		m.config.Greeted(h.From, h.Address)
+	}
+	for {
+		silences := p.silences.Load()
+		f, err := readFrame(r, maxFrameBytes)
+		if err != nil {
+			// A connection from a machine that lost power lingers until a keepalive
+			// fails. That loss was reported as a silence, and is not its next run's.
+			if p.silences.Load() == silences {
+				m.config.Broken(h.From)
+			}
+			return
+		}
+		p.unanswered.Store(0)
+		m.config.Receive(h.From, f)
+	}
+}
+
+func (m *Mesh) watch() {
+	ticker := time.NewTicker(timeouts.Reconnect / 3)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		m.mu.Lock()
+		for _, p := range m.peers {
+			if since := p.unanswered.Load(); since != 0 && time.Since(time.Unix(0, since)) > timeouts.Reconnect {
+				p.unanswered.Store(0)
+				p.silences.Add(1)
+				for _, l := range p.links {
+					l.reset()
+				}
+			}
+		}
+		m.mu.Unlock()
+	}
+}

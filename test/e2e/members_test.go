@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+)
+
+var hasty = localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "2s"}}
+
+// awaitMembers waits until just those nodes are members of the metadata store, and all vote.
+func (c *cluster) awaitMembers(t *testing.T, want ...string) {
+	t.Helper()
+	client := at(t, c.Node(want[0]))
+	seated := func() bool {
+		status, err := client.Status(bounded(t))
+		require.NoError(t, err)
+		var members []string
+		for _, n := range status.Nodes {
+			if n.MetadataMember && n.State == "up" {
+				members = append(members, n.Name)
+			} else if n.MetadataMember {
+				return false
+			}
+		}
+		return slices.Equal(members, want) && !strings.Contains(strings.Join(status.Problems, "\n"), "metadata")
+	}
+	// A status gathers its problems before it lists the nodes, so the second has no older ones than the first's list.
+	await(t, "the metadata members are "+strings.Join(want, ", "), func() bool {
+		listed := seated()
+		return listed && seated()
+	})
+}
+
+func (c *cluster) join(t *testing.T, through *localcluster.Process) *localcluster.Process {
+	t.Helper()
+	p := c.Join(through)
+	require.NoError(t, p.Start())
+	require.NoError(t, p.WaitReady(bounded(t)))
+	return p
+}
+
+func TestEveryFounderIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := start(t, hasty)
+	founders := c.Nodes()
+	sleeper := c.join(t, founders[0])
+	sleeper.Kill() // It will find none of the members that it remembers.
+	for range founders {
+		c.Join(founders[2])
+	}
+	heirs := c.Nodes()[4:]
+	c.client = dial(t, c.Endpoints())
+	c.createLog(t, "orders", nil)
+	load := startLoad(t, c.Endpoints(), "orders")
+
+	members := []string{"n1", "n2", "n3"}
+	for i, founder := range founders {
+		c.restart(t, heirs[i])
+		founder.Kill()
+		require.NoError(t, founder.Wipe())
+		members = append(members[1:], heirs[i].Name)
+		c.awaitMembers(t, members...)
+		load.advance()
+	}
+	want := load.finish()
+
+	// The founders' addresses now lead nowhere, for a newcomer or after a restart.
+	c.join(t, heirs[0])
+	c.Kill()
+	sleeper.Command = append(sleeper.Command, "--join", heirs[1].Endpoint)
+	c.restart(t, append(heirs, sleeper)...)
+	requireAppend(t, at(t, sleeper).Log("orders"), "last", len(want))
+}
+
+func TestAMemberThatWasReplacedReturnsAsAnOrdinaryNode(t *testing.T) {
+	t.Parallel()
+	config := hasty
+	config.Nodes = 4
+	c := start(t, config)
+	n1 := c.Node("n1")
+	require.NoError(t, n1.Signal(syscall.SIGSTOP))
+	c.awaitMembers(t, "n2", "n3", "n4")
+	require.NoError(t, n1.Signal(syscall.SIGCONT))
+	require.NoError(t, at(t, n1).CreateLog(bounded(t), "orders", nil))
+
+	c.Node("n2").Kill()
+	c.awaitMembers(t, "n1", "n3", "n4")
+	c.restart(t, c.Node("n2"))
+	requireAppend(t, at(t, c.Node("n2")).Log("orders"), "first", 0)
+}
+
+func TestASecondProcessCannotTakeALiveName(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	twin := c.Join(c.Node("n1"))
+	require.Contains(t, c.command(t).dies(append(twin.Command[1:], "--name", "n2")...), "node n2 is already running")
+	c.awaitMembers(t, "n1", "n2", "n3")
+}
+
+func TestARollingRestartUnderLoad(t *testing.T) {
+	t.Parallel()
+	// However slow the machine, no node is away for long enough to lose its seat.
+	c := start(t, localcluster.Config{Nodes: 4, NodeArgs: []string{"--repair-after", "1h"}})
+	log := c.createLog(t, "orders", nil)
+	load := startLoad(t, c.Endpoints(), "orders")
+	for _, p := range c.Nodes() {
+		require.NoError(t, p.Signal(syscall.SIGTERM))
+		require.Zero(t, p.Wait().ExitCode())
+		open := openSegment(t, log)
+		require.NotEqual(t, p.Name, open.Sequencer)
+		load.advance()
+		c.restart(t, p)
+		c.awaitMembers(t, "n1", "n2", "n3")
+	}
+	c.requireAgreement(t, "orders", load.finish())
+	require.True(t, slices.ContainsFunc(chain(t, log), func(s *api.Segment) bool { return strings.HasSuffix(s.Reason, "was stopping") }))
+}
+
+func TestTheOpenSegmentServesWhileTheMetadataStoreIsDown(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 6})
+	c.awaitAllHealthy(t)
+	members, others := c.Nodes()[:3], c.Endpoints()[3:]
+	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n6"}})
+	load := startLoad(t, others, "orders")
+	for _, p := range members {
+		p.Kill()
+	}
+	awaitProblem(t, dial(t, others), "the metadata store does not answer")
+	load.advance()
+	c.requireAgreement(t, "orders", load.finish())
+}
+
+func TestAMemberRetiresAndItsNameIsRefused(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 4})
+	log := c.createLog(t, "orders", nil, "first")
+	leader := c.Node(c.status(t).MetadataLeader)
+	require.Zero(t, c.command(t).start("node", "retire", leader.Name, "--wait").wait())
+	c.awaitMembers(t, slices.DeleteFunc([]string{"n1", "n2", "n3", "n4"}, func(name string) bool { return name == leader.Name })...)
+	leader.Kill()
+	requireAppend(t, log, "second", 1)
+
+	require.Contains(t, c.command(t).dies(leader.Command[1:]...), "has been retired")
+	require.NoError(t, leader.Wipe())
+	require.Contains(t, c.command(t).dies(leader.Command[1:]...), "has been retired")
+}

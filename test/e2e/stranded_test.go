@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
+)
+
+// Two nodes of five lose the others, and keep each other and their clients. A writer and a follower that wait
+// at one are told to leave, and the other says that it is no better. The Go client's part is tested in virtual time.
+func TestNodesThatAreCutOffTellTheirClientsToLeave(t *testing.T) {
+	t.Parallel()
+	c := startCuttable(t, 5)
+	ctx, stranded, healthy := bounded(t), c.Nodes()[3:], c.Nodes()[0]
+	require.NoError(t, at(t, healthy).CreateLog(ctx, "log", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))
+	awaitHealth := func(p *localcluster.Process, want health.HealthCheckResponse_ServingStatus) {
+		for node := health.NewHealthClient(dialBare(t, p)); ; sleep.For(ctx, 10*time.Millisecond) {
+			answer, err := node.Check(ctx, &health.HealthCheckRequest{Service: api.Log_ServiceDesc.ServiceName})
+			require.NoError(t, err)
+			if answer.Status == want {
+				return
+			}
+		}
+	}
+
+	log := api.NewLogClient(dialBare(t, stranded[0]))
+	reader, err := log.Read(ctx, &api.ReadRequest{Log: "log", Follow: true})
+	require.NoError(t, err)
+	first, err := reader.Recv()
+	require.NoError(t, err)
+	require.NotEmpty(t, first.Routing.GetEndpoints(), "a follower is not told which nodes are up")
+
+	heal := c.cutOff(stranded...)
+	// A node gives up on a request after some seconds, which a busy machine may take to notice the cut.
+	for told := false; !told; {
+		writer, err := log.AppendStream(ctx)
+		require.NoError(t, err)
+		require.NoError(t, writer.Send(&api.AppendStreamRequest{Log: "log", Writer: &api.Writer{Name: "w"}, Batches: []*api.Batch{{}}}))
+		for err == nil && !told {
+			var response *api.AppendStreamResponse
+			response, err = writer.Recv()
+			told = response.GetRouting().GetLeave()
+		}
+	}
+	for told := false; !told; {
+		response, err := reader.Recv()
+		if err != nil {
+			require.NoError(t, ctx.Err())
+			break // That sends a client elsewhere too.
+		}
+		told = response.Routing.GetLeave()
+	}
+	awaitHealth(stranded[1], health.HealthCheckResponse_NOT_SERVING)
+	awaitHealth(healthy, health.HealthCheckResponse_SERVING)
+	_, err = at(t, stranded[0], stranded[1], healthy).Log("log").Append(ctx, []byte("entry"))
+	require.NoError(t, err)
+
+	heal()
+	awaitHealth(stranded[0], health.HealthCheckResponse_SERVING)
+}

@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"flag"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+)
+
+var upgradeFrom = flag.String("upgrade-from", "", "the path of an earlier build, for TestARollingUpgradeUnderLoad")
+
+// The nodes go over to this build one at a time. At each mix of old and new, the log swaps
+// through every protocol, loses its sequencer in each, and has its history migrated.
+func TestARollingUpgradeUnderLoad(t *testing.T) {
+	if *upgradeFrom == "" {
+		t.Skip("this needs an earlier build: give its path with -upgrade-from")
+	}
+	c := start(t, localcluster.Config{Binary: *upgradeFrom, Nodes: 5})
+	log := c.createLog(t, "orders", &api.Layout{SegmentBytes: 64 << 10})
+	load := startLoad(t, c.Endpoints(), "orders")
+	for i, p := range c.Nodes() {
+		p.Stop()
+		p.Command[0] = localtest.Binary(t)
+		c.restart(t, p)
+		c.awaitAllHealthy(t)
+		for _, protocol := range []string{"etcd", "striped", "quorum"} {
+			swap(t, log, protocol)
+			load.advance()
+			sequencer := c.Node(openSegment(t, log).Sequencer)
+			sequencer.Kill()
+			load.advance()
+			c.restart(t, sequencer)
+			c.awaitAllHealthy(t)
+		}
+		require.NoError(t, log.Migrate(bounded(t), []string{"striped", "quorum"}[i%2]))
+	}
+	c.requireAgreement(t, "orders", load.finish())
+}

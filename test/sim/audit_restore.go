@@ -1,0 +1,267 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// The auditor outlives the metadata store, so it can hold a rebuilt chain against the one that was lost.
+
+// loseStore takes note of which logs exist, just before the store is lost.
+func (a *auditor) loseStore() {
+	a.w.store.observe = func([]metastore.Pair) {}
+	maps.DeleteFunc(a.lost, func(name string, _ *chain.Chain) bool { return a.truth.Deleted(name) })
+	for _, c := range a.truth.Chains() {
+		if c.Hold == nil {
+			a.lost[c.Name] = c
+		}
+	}
+}
+
+// findOlderDisks holds each disk against what the others have on theirs, while all the machines are down.
+// The witnesses that count are those that will answer the restore from the disks that they have now.
+func (a *auditor) findOlderDisks() {
+	ledger := func(m *machine, other string) *vouch.Ledger {
+		record, err := vouch.Parse(m.counter)
+		must(err)
+		l := vouch.NewLedger(m.name, m.disk, 1, record)
+		l.SetNodes([]string{other})
+		return l
+	}
+	for _, m := range a.w.machines[:a.w.plan.minority()] {
+		if slices.ContainsFunc(a.w.machines[a.w.plan.minority():], func(witness *machine) bool {
+			own := ledger(m, witness.name)
+			own.Hear(witness.name, ledger(witness, m.name).Answer(m.name, own.Ask(witness.name)))
+			return !witness.leaving && own.Verdict(vouch.Group{}).Refuted
+		}) {
+			a.w.reach(OlderDiskRestored)
+			a.older = append(a.older, m)
+		}
+	}
+}
+
+// chains are the store's or, until a restore has found a log, the lost store's.
+func (a *auditor) chains() []*chain.Chain {
+	if chains := a.truth.Chains(); len(chains) > 0 {
+		return chains
+	}
+	return []*chain.Chain{a.lost["log1"]}
+}
+
+// mayBeDeleted reports whether a restore has reason to disable a log. Only the churn deletes any.
+func (a *auditor) mayBeDeleted(c *chain.Chain) bool { return c.Name == "scratch" }
+
+// restoring checks a change to a log that is being restored, and reports whether it is one.
+func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
+	if log != nil && log.chain.TrimPaused && c.Rebuild == log.chain.Rebuild && c.Open().Restored == nil && c.Trim > log.chain.Trim {
+		a.w.violate("restored log %s is trimmed before an operator has confirmed its cursors", c.Name)
+	}
+	if log == nil || log.chain.Open().Restored == nil && c.Open().Restored == nil {
+		return log != nil && log.forfeited && a.follow(log, c)
+	}
+	old := log.chain
+	log.chain = c
+	switch {
+	case c.Open().Restored == nil:
+		a.resumed(log, c.Segment(old.Open().Number), old.Open().Forfeit != nil)
+	case c.Hold != nil && !c.Hold.Surveyed || log.forfeited:
+	case c.Rebuild != old.Rebuild:
+		a.rebuilt(c)
+	case old.Hold != nil && c.Hold != nil && old.Hold.Surveyed && (c.First != old.First || c.Trim != old.Trim):
+		a.w.violate("log %s is trimmed while it is held", c.Name)
+	case c.Hold != nil:
+		for s := range c.Segments.All() {
+			if was := old.Segment(s.Number); was != nil && !s.Empty() && s.Placement.ID != was.Placement.ID {
+				a.w.violate("segment %d of log %s is moved while the log is held", s.Number, c.Name)
+			}
+		}
+	}
+	return true
+}
+
+// follow keeps up with a log that has a gap, and checks nothing of it.
+func (a *auditor) follow(log *auditedLog, c *chain.Chain) bool {
+	opened := c.Open().ID != log.chain.Open().ID
+	if log.chain = c; opened {
+		a.opened(log)
+	}
+	return true
+}
+
+// rebuilt checks a chain that a rebuild has stored.
+func (a *auditor) rebuilt(c *chain.Chain) {
+	w, open := a.w, c.Open()
+	w.tracef(Story, c.Name, "is rebuilt: segments %d to %d, positions %d to %d: %v", c.First, open.Number, c.Trim, open.Restored.Position, c.Refusal())
+	lost := a.lost[c.Name]
+	if (lost == nil || lost.ID != c.ID) && c.Readable() == nil && (c.Hold == nil || !c.Hold.Confirmed && len(c.Hold.Unanswered) == 0 && !slices.ContainsFunc(w.machines, w.excusesHold)) {
+		w.violate("log %s had been deleted, and a restore has enabled it", c.Name)
+	}
+	decided := c.Hold == nil || c.Hold.Doubt == ""
+	if i := slices.IndexFunc(a.older, func(m *machine) bool { return !m.leaving }); i >= 0 && decided {
+		w.violate("log %s goes on by the word of %s, whose disk is an older copy", c.Name, a.older[i].name)
+	}
+	for s := range c.Segments.All() {
+		if d := a.bySegment[s.ID]; d != nil && (decided || d.filled > 0) {
+			a.tookOver(d)
+		}
+	}
+	for s := range c.Segments.All() {
+		d := a.bySegment[s.ID]
+		if s.Empty() || s.Unplaced() {
+			continue
+		}
+		if d == nil || d.segment.Number != s.Number || d.segment.Start != s.Start {
+			w.violate("a rebuild gave log %s a segment %d that it never had", c.Name, s.Number)
+			return
+		}
+		a.noteSpoiled(s, d.placement)
+		if lost != nil && lost.Segment(s.Number) != nil && lost.Segment(s.Number).ID == s.ID {
+			a.noteSpoiled(s, lost.Segment(s.Number).Placement)
+		}
+		end, truth := s.End, d.committed
+		if d.segment.End != nil {
+			truth = d.segment.End.Offset
+		}
+		if s.End == nil {
+			end = s.Restored
+		}
+		switch {
+		case s.End == nil && decided:
+			a.checkLast(c, d, truth)
+		case s.End != nil && !decided && end.Position <= c.Trim:
+			// A begin that may not have committed is believed here, since what it adds has no entries, and cannot be read.
+		case end.Offset > max(truth, d.decided, d.filled):
+			w.violate("a rebuild shows %d batches of segment %d of log %s, and only %d were in the log", end.Offset, s.Number, c.Name, truth)
+		case s.End != nil && end.Offset < truth && c.Hold == nil:
+			w.violate("a rebuild ends segment %d of log %s at offset %d, and it had ended at %d", s.Number, c.Name, end.Offset, truth)
+		case s.End != nil && c.Hold == nil:
+			a.checkReadable(s)
+			w.reachIf(RebuiltMoved, s.Placement.ID != d.placement.ID)
+		}
+	}
+	if c.Hold == nil && c.Segments.At(0).Start > c.Trim || lost != nil && lost.ID == c.ID && c.Trim > lost.Trim {
+		w.violate("a rebuild has trimmed log %s to %d, and it starts at %d", c.Name, c.Trim, c.Segments.At(0).Start)
+	}
+}
+
+// A stripeOf names one stripe of a segment. One that is not striped has only stripe zero.
+type stripeOf struct {
+	segment uint64
+	index   int
+}
+
+// noteSpoiled compares a rebuilt sealed segment with an earlier placement of it. A batch was on a good disk and a
+// lossy one, and the lossy copy has become unreadable. The rebuild rightly names an empty copy in its place, for
+// repair to fill. The batch is no less safe than it was, so the lossy disk keeps the benefit of the doubt.
+func (a *auditor) noteSpoiled(s *chain.Segment, earlier loglet.Placement) {
+	now, was := stripes(s.Placement), stripes(earlier)
+	if s.End == nil || len(now) != len(was) {
+		return
+	}
+	for i, p := range was {
+		for _, name := range p.Nodes() {
+			stripe := stripeOf{s.ID, i}
+			if a.w.machine(name).lossy && !slices.Contains(now[i].Nodes(), name) && !slices.Contains(a.spoiled[stripe], name) {
+				a.spoiled[stripe] = append(a.spoiled[stripe], name)
+			}
+		}
+	}
+}
+
+// leftOut counts the lossy machines that [auditor.noteSpoiled] has noted for a stripe, and that are not among its members.
+func (a *auditor) leftOut(stripe stripeOf, p loglet.Placement) int {
+	return len(slices.DeleteFunc(slices.Clone(a.spoiled[stripe]), func(name string) bool { return slices.Contains(p.Nodes(), name) }))
+}
+
+// tookOver takes note of a handover that the store may never have. Its boundary counts once the begin
+// has committed, or a rebuild has settled on it. Until then the successor may yet be dropped.
+func (a *auditor) tookOver(d *dossier) {
+	if link := d.previous; link != nil {
+		a.bySegment[link.ID].filled = max(a.bySegment[link.ID].filled, link.End.Offset)
+	}
+}
+
+// checkLast checks the end that a rebuild has decided for the last segment that it found, of which so many batches were in the log.
+func (a *auditor) checkLast(c *chain.Chain, d *dossier, truth loglet.Offset) {
+	w, open := a.w, c.Open()
+	for _, other := range a.proposals {
+		if other.logID == c.ID && other.segment.Number > open.Number && other.segment.Start >= open.Start && other.acknowledged() {
+			w.violate("log %s goes on from segment %d, and segment %d had committed", c.Name, open.Number, other.segment.Number)
+		}
+	}
+	if open.Restored.Offset < max(truth, d.decided) && (d.acknowledged() || d.segment.End != nil) {
+		w.violate("log %s goes on from offset %d of segment %d, which had reached %d", c.Name, open.Restored.Offset, open.Number, truth)
+	}
+	if d.segment.End != nil && open.Restored.Offset > truth { // The next segment's begin was on a majority by then.
+		w.violate("log %s goes on from offset %d of segment %d, which had been ended at %d", c.Name, open.Restored.Offset, open.Number, truth)
+	}
+	d.decided = open.Restored.Offset
+	a.checkDurable(open, open.Restored.Offset)
+}
+
+// acknowledged reports whether the segment's begin has committed.
+func (d *dossier) acknowledged() bool {
+	return d.committed > 0
+}
+
+// checkReadable checks that a rebuilt placement has every batch on a majority, unless a disk has lost some.
+func (a *auditor) checkReadable(s *chain.Segment) {
+	if !slices.ContainsFunc(a.w.machines, func(m *machine) bool { return m.lossy }) && a.w.chance(10*a.w.plan.Scrutiny) {
+		a.checkDurable(s, s.End.Offset)
+	}
+}
+
+// resumed follows the handover that ends a restored log's last segment.
+func (a *auditor) resumed(log *auditedLog, s *chain.Segment, forfeited bool) {
+	if log.forfeited = log.forfeited || forfeited; !log.forfeited {
+		d := a.bySegment[s.ID]
+		if s.End.Offset != d.decided || !a.replay(log, d, *s.End) {
+			a.w.violate("restored log %s ends segment %d at offset %d, and the rebuild had decided on %d", log.chain.Name, s.Number, s.End.Offset, d.decided)
+			return
+		}
+		d.segment = s
+	}
+	a.opened(log)
+}
+
+// replay takes a log's table to an end of a segment, by way of any handovers that the lost store never
+// had. It fails if the table is further already.
+func (a *auditor) replay(log *auditedLog, d *dossier, end batch.Edge) bool {
+	if link := d.previous; link != nil && !a.replay(log, a.bySegment[link.ID], link.End) {
+		return false
+	}
+	var applied loglet.Offset
+	if d.previous = nil; d.segment.End != nil {
+		applied = d.segment.End.Offset
+	}
+	if end.Offset < applied {
+		return false
+	}
+	for _, b := range d.batches[applied:end.Offset] {
+		log.table.Apply(b.Heads())
+	}
+	d.segment = new(*d.segment)
+	d.segment.End = &end
+	return true
+}
+
+// highestPosition is beyond every entry that a sequencer has sent to the log with a name.
+func (a *auditor) highestPosition(name string) (highest batch.Position) {
+	for _, d := range a.proposals {
+		if d.log != name {
+			continue
+		}
+		if highest = max(highest, d.segment.Start); d.segment.End != nil {
+			highest = max(highest, d.segment.End.Position)
+		} else if d.committed > 0 {
+			highest = max(highest, d.batches[d.committed-1].End().Position)
+		}
+	}
+	return highest
+}

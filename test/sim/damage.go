@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
+)
+
+// terabyte is the size of a disk that is not full.
+const terabyte = 1 << 40
+
+// failDisk makes operations of one kind fail, until the node stops or mend is called.
+func (m *machine) failDisk(failing memfs.Op) (mend func()) {
+	fs, n := m.fs, m.node
+	fs.Intercept(func(op memfs.Op, _ string) error {
+		if op != failing {
+			return nil
+		}
+		n.diskFailed = true
+		m.w.reach(DiskFailed)
+		return syscall.EIO
+	})
+	return func() { fs.Intercept(nil) }
+}
+
+// killDisk makes every operation fail, the count's too, until the node stops or mend is called.
+func (m *machine) killDisk() (mend func()) {
+	fs, n := m.fs, m.node
+	n.diskDead, n.diskFailed = true, true
+	m.w.reach(DiskFailed)
+	fs.Intercept(func(memfs.Op, string) error { return syscall.EIO })
+	return func() {
+		n.diskDead = false
+		fs.Intercept(nil)
+	}
+}
+
+// slowDisk delays every operation, until the node stops or mend is called.
+func (m *machine) slowDisk(delay time.Duration) (mend func()) {
+	n := m.node
+	n.diskDelay += delay
+	return func() { n.diskDelay -= delay }
+}
+
+// wipe gives a machine that is down an empty disk.
+func (m *machine) wipe() {
+	m.w.tracef(Story, m.name, "gets an empty disk")
+	m.folder, m.lossy = m.w.newFolder(), true
+}
+
+// backUp returns the folder as a power cut would leave it now.
+func (m *machine) backUp() folder {
+	return folder{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd, m.notes}
+}
+
+// restore gives a machine that is down its disk as it once was.
+func (m *machine) restore(earlier folder) {
+	m.w.tracef(Story, m.name, "gets an older disk")
+	m.folder, m.lossy = earlier, true
+	m.fs = earlier.fs.Clone()
+	m.fs.SetCapacity(terabyte) // Whatever filled it then is not part of the copy, and nobody would free it.
+}
+
+// corrupt flips a bit near the start of a share of the blocks of the disk's copies.
+func (m *machine) corrupt(share float64) {
+	const block = 4096
+	m.w.tracef(Story, m.name, "has bits flipped")
+	m.lossy = true
+	files, _ := m.fs.List()
+	for _, f := range files {
+		for at := int64(0); at < f.Size && strings.HasSuffix(f.Name, ".copy"); at += block {
+			if m.w.chance(share) {
+				m.fs.FlipBit(f.Name, 8*at+m.w.Int64N(8*128))
+			}
+		}
+	}
+}
+
+// restoreAndRestart is restore, followed by many runs that each die before they meet a witness.
+func (m *machine) restoreAndRestart(earlier folder) {
+	const runs = 100
+	m.restore(earlier)
+	for range runs {
+		if len(m.counter) == 0 {
+			return
+		}
+		found, err := vouch.Parse(m.counter)
+		must(err)
+		record := vouch.NewLedger(m.name, m.disk, m.w.Uint64(), found).Record()
+		record.Parts = found.Parts
+		m.counter = record.Encode()
+	}
+}
+
+// restorePart gives a machine that is down an older copy of one part of its folder.
+func (m *machine) restorePart(earlier folder) {
+	if earlier.disk != m.disk {
+		return // Package node tells a part of another identity by its label.
+	}
+	m.w.reach(OlderPart)
+	pick(m.w.dice, (*machine).restoreSegments, (*machine).restoreCopy, (*machine).restoreCounter)(m, earlier)
+}
+
+func (m *machine) restoreSegments(earlier folder) {
+	m.restore(folder{earlier.fs, m.disk, m.counter, m.etcd, m.notes})
+}
+
+func (m *machine) restoreCounter(earlier folder) {
+	m.restore(folder{m.fs, m.disk, earlier.counter, m.etcd, m.notes})
+}
+
+// restoreCopy puts back all the files of one copy, or removes them if it had none then.
+func (m *machine) restoreCopy(earlier folder) {
+	fs := m.fs.Clone()
+	files, _ := fs.List()
+	if len(files) == 0 {
+		return
+	}
+	id, _, _ := strings.Cut(pick(m.w.dice, files...).Name, "-")
+	for _, f := range files {
+		if strings.HasPrefix(f.Name, id) {
+			must(fs.Remove(f.Name))
+		}
+	}
+	must(fs.SyncDir())
+	files, _ = earlier.fs.List()
+	for _, f := range files {
+		if strings.HasPrefix(f.Name, id) {
+			fs.CopyFrom(earlier.fs, f.Name)
+		}
+	}
+	m.restore(folder{fs, m.disk, m.counter, m.etcd, m.notes})
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,281 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
+	"github.com/switchyard-log/switchyard/internal/loglets/striped"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A machine is a name and a disk, on which one node after another runs.
+type machine struct {
+	w    *world
+	name string
+	zone string
+	folder
+	// A machine that is powered refuses connections while no node runs. Any other is silent.
+	powered bool
+	node    *node
+	// link, if set, limits what it sends to other nodes and to readers.
+	link *link
+	// lossy is set once its disk has lost something that it had synced.
+	lossy bool
+	// clockError is how wrong the wall clock of its next node will be.
+	clockError time.Duration
+	// leaving is set once an operator means to retire it.
+	leaving bool
+	// absent is set while nobody starts it, after the metadata store was lost.
+	absent bool
+	// backup is its folder at a time since which every witness has heard from it.
+	backup folder
+}
+
+// A folder is all that a machine keeps.
+type folder struct {
+	fs   *memfs.FS
+	disk uint64
+	// counter is its witness's record.
+	counter []byte
+	etcd    etcdFolder
+	// notes are what it remembers of the metadata store.
+	notes []byte
+}
+
+func (w *world) newFolder() folder { return folder{fs: memfs.New(), disk: w.Uint64() | 1} }
+
+// A node is one run of the engine.
+type node struct {
+	*process
+	engine  *engine.Engine
+	witness *vouch.Witness
+	// ready is set once it serves clients.
+	ready bool
+	// diskFailed is set if a write or a sync has, after which the node needs a restart.
+	diskFailed bool
+	// diskDead is set while everything that it asks of its disk fails.
+	diskDead bool
+	// owed counts the appends and tail checks that its gateway has not answered.
+	owed int
+}
+
+func (w *world) addMachine() *machine {
+	m := &machine{w: w, name: fmt.Sprint("n", len(w.machines)+1), folder: w.newFolder()}
+	if w.plan.Lopsided && len(w.machines) >= w.plan.Zones {
+		m.zone = "z1"
+	} else if w.plan.Zones > 0 {
+		m.zone = fmt.Sprint("z", len(w.machines)%w.plan.Zones+1)
+	}
+	w.machines = append(w.machines, m)
+	return m
+}
+
+// machine returns the one with a name, or nil.
+func (w *world) machine(name string) *machine {
+	for _, m := range w.machines {
+		if m.name == name {
+			return m
+		}
+	}
+	return nil
+}
+
+// staying lists the machines that are not to be retired.
+func (w *world) staying() []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.leaving })
+}
+
+func (m *machine) ready() bool { return m.node != nil && m.node.ready }
+
+// start wires a node together as package node does, unless one is running.
+func (m *machine) start() {
+	if m.node != nil || m.absent {
+		return
+	}
+	w := m.w
+	w.tracef(Story, m.name, "starts")
+	n := &node{process: w.newProcess(m.name)}
+	n.skew += m.clockError
+	m.node, m.powered = n, true
+	options := memfs.SmallOptions()
+	options.OpenFiles += w.plan.ExtraOpenFiles
+	store, err := disk.Open(n.loop, m.fs, options)
+	if err != nil {
+		panic(err)
+	}
+	recorded, err := vouch.Parse(m.counter)
+	if err != nil {
+		panic(err)
+	}
+	store.Expect(recorded.Parts[vouch.SegmentsPart])
+	n.engine = engine.New(engine.Config{
+		Self:     metastore.Node{Name: m.name, Address: m.name, Zone: m.zone, Disk: m.disk},
+		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
+		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
+		Notes: m.notesFile(), Compared: n.compared,
+		Protocols: func(e *engine.Engine) virtuallog.Protocols {
+			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
+			replica.Serve(e.Endpoint)
+			fast := quorum.New(e.Endpoint, e.Peers)
+			if w.plan.Relaying {
+				fast.RelayAbove = 0
+			}
+			return virtuallog.Protocols{
+				"quorum":    spy{fast, n.process},
+				"striped":   spy{striped.New(n.loop, "quorum", fast), n.process},
+				centralName: listedSpy{spy{centralLoglet{w.central, n.process}, n.process}, centralLister{centralLoglet{w.central, n.process}, centralName}},
+				archiveName: archive{centralLoglet{w.central, n.process}, centralLister{centralLoglet{w.central, n.process}, archiveName}},
+			}
+		},
+	})
+	if w.plan.ReaderBytes > 0 {
+		n.engine.Logs.LimitReaders(w.plan.ReaderBytes)
+		n.engine.Logs.LimitCache(4 << 10)
+	}
+	if w.plan.Trees {
+		n.engine.Feeds.BusyRate = 0
+	}
+	w.audit.watchMirror(n)
+	n.loop.Go(func(t *loop.Task) {
+		if w.plan.Vouching {
+			m.startWitness(t, n, store)
+		}
+		err := n.engine.Join(t)
+		if n.ready = err == nil; err != nil && !m.leaving {
+			w.violate("%s cannot join: %v", m.name, err)
+		} else if err != nil && m.node == n {
+			m.kill()
+		}
+	})
+}
+
+func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
+	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
+		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Timer: n.engine.TimeFsync,
+		Writes:    func() uint64 { return store.Writes() + uint64(m.etcd.applied) },
+		Witnesses: n.engine.Witnesses,
+		Stranded: func() {
+			m.w.tracef(Story, m.name, "has lost its witnesses")
+			n.After(m.w.around(m.w.plan.DiskLatency), func() {
+				m.kill()
+				m.start()
+			})
+		},
+		Save: func(counter []byte) error {
+			if n.diskDead {
+				return syscall.EIO
+			}
+			m.counter = counter
+			return nil
+		},
+		Refuted: func(why string) {
+			m.w.reach(Refuted)
+			m.w.tracef(Story, m.name, "is refuted: %s", why)
+			if !m.lossy {
+				m.w.violate("the disk of %s is intact, and %s", m.name, why)
+			}
+			n.After(m.w.around(m.w.plan.DiskLatency), func() {
+				m.kill()
+				m.disk = m.w.Uint64() | 1
+				m.start()
+			})
+		},
+	})
+	if errors.Is(err, syscall.EIO) {
+		m.kill() // A node cannot start on a dead disk.
+		if !n.diskDead {
+			m.start() // The disk came back between the write and the news of its failure.
+		}
+		t.Sleep(forever)
+	} else if err != nil {
+		panic(err)
+	}
+	n.witness = witness
+	witness.Track(vouch.SegmentsPart, store.Extents)
+	meet := func() {
+		var names []string
+		for _, other := range m.w.machines {
+			if record, _ := n.engine.Store.Node(other.name); record.State != metastore.Retired {
+				names = append(names, other.name)
+			}
+		}
+		witness.SetNodes(names)
+	}
+	meet()
+	n.engine.Store.OnNodes(meet)
+}
+
+func (n *node) vouched(run uint64, nodes []string, majority int) bool {
+	return n.witness != nil && n.witness.Vouched(run, nodes, majority)
+}
+
+func (n *node) compared(nodes []string) bool {
+	return !n.w.plan.Vouching || n.witness != nil && n.witness.Compared(nodes)
+}
+
+func (n *node) writing() {
+	if n.witness != nil {
+		n.witness.Rouse()
+	}
+}
+
+func (n *node) appending() func(func()) {
+	if n.witness == nil {
+		return func(acknowledge func()) { acknowledge() }
+	}
+	return n.witness.Appending()
+}
+
+// kill ends the node as SIGKILL does: what it wrote and did not sync stays visible, for now.
+func (m *machine) kill() {
+	if m.node == nil {
+		return
+	}
+	m.w.tracef(Story, m.name, "is killed")
+	m.stop((*memfs.FS).Clone)
+	for _, other := range m.w.machines {
+		m.w.net.reset(m.name, other.name)
+	}
+}
+
+// cutPower ends the node silently, and loses or tears what it had not synced.
+func (m *machine) cutPower() {
+	m.w.tracef(Story, m.name, "loses power")
+	m.powered = false
+	m.stop(func(fs *memfs.FS) *memfs.FS { return fs.Crash(m.w.Rand) })
+}
+
+// stop ends the node, if possible in the middle of a job of its disk, and keeps what remains of that disk.
+func (m *machine) stop(remains func(*memfs.FS) *memfs.FS) {
+	var left *memfs.FS
+	if n := m.node; n != nil {
+		m.node = nil
+		n.kill()
+		if len(n.jobs) > 0 && n.stalled.shut == 0 {
+			m.fs.Intercept(func(op memfs.Op, _ string) error {
+				if left == nil && (op == memfs.Sync || op == memfs.SyncDir || m.w.chance(0.2)) {
+					left = remains(m.fs)
+					m.w.reach(DiedWriting)
+				}
+				return nil
+			})
+			pick(m.w.dice, n.jobs...).work(context.Background())
+		}
+	}
+	if left == nil {
+		left = remains(m.fs)
+	}
+	m.fs = left
+}

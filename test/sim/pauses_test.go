@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// These tests count what a handover adds to the worst latency of a steady stream of appends. They make
+// either the fsyncs or the round trips so slow that nothing else counts, and measure in those units.
+const slowFsync = 40 * time.Millisecond
+
+func (s *story) slowFsyncs() {
+	for _, m := range s.machines {
+		m.node.diskDelay = slowFsync
+	}
+	s.wait(time.Second)
+}
+
+// added is how much worse the worst append through a gateway is around an event than before it, in some unit.
+func (s *story) added(gateway *machine, unit time.Duration, event func(*loop.Task) error) float64 {
+	var worst, calm time.Duration
+	load := s.task.Go(func(t *loop.Task) {
+		for ; ; t.Sleep(unit / 10) {
+			s.task.Go(func(t *loop.Task) {
+				began, a := s.now, s.start(gateway)
+				for !a.answered() {
+					t.Sleep(unit / 40)
+				}
+				worst = max(worst, s.now-began)
+			})
+		}
+	})
+	s.wait(10 * unit)
+	worst = 0
+	s.wait(10 * unit)
+	calm = worst
+	open := s.chain().Open().Number
+	s.succeed(event(s.task))
+	s.awaitSegment(open + 1)
+	load.Cancel()
+	s.wait(20 * unit)
+	return float64(worst-calm) / float64(unit)
+}
+
+func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
+	swapTo := func(nodes ...string) func(*story, *loop.Task) error {
+		return func(s *story, t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: nodes}, forever) }
+	}
+	for _, test := range []struct {
+		name               string
+		event              func(*story, *loop.Task) error
+		fsyncs, roundTrips float64
+	}{
+		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1},
+		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6},
+		// This log is not busy, so detection takes 100 ms and a tick, which is up to three units.
+		{"a failover", func(s *story, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			tell(t, setting{nodes: 6, timed: true}, func(s *story) {
+				s.slowFsyncs()
+				added := s.added(s.machine("n6"), slowFsync, func(t *loop.Task) error { return test.event(s, t) })
+				t.Logf("it adds %.2f fsyncs", added)
+				s.expect(added <= test.fsyncs, "it adds %.2f fsyncs", added)
+			})
+			tell(t, setting{nodes: 6, timed: true}, func(s *story) {
+				s.stretchLinks()
+				added := s.added(s.machine("n6"), longRoundTrip, func(t *loop.Task) error { return test.event(s, t) })
+				t.Logf("it adds %.2f round trips", added)
+				s.expect(added <= test.roundTrips, "it adds %.2f round trips", added)
+			})
+		})
+	}
+}
+
+func TestTheChainShowsThePauseThatAClientFelt(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.n5.node.skew = s.n2.node.skew
+		release := s.hold(messages("sequencer.submit", "n5", ""))
+		a := s.send(s.n5)
+		s.swapTo("", "n2")
+		s.wait(time.Second)
+		s.expect(s.chain().Open().Origin.Pause < 50*time.Millisecond, "the log stood still for %v", s.chain().Open().Origin.Pause)
+		release()
+		s.awaitAnswer(a)
+		s.soon(time.Second, "the chain shows what the append waited", func() bool { return s.chain().Open().Origin.Pause > time.Second/2 })
+	})
+}
+
+// keepBusy appends 30,000 entries a second through a machine, until the story ends.
+func (s *story) keepBusy(m *machine) {
+	load := s.task.Go(func(t *loop.Task) {
+		for ; ; t.Sleep(2 * time.Millisecond) {
+			w := s.newWriter(true)
+			w.add(checker.Batch{Entries: 60}, 0)
+			s.task.Go(func(t *loop.Task) {
+				for !w.flush(t, m, forever) {
+				}
+			})
+		}
+	})
+	s.mending(load.Cancel)
+	s.wait(700 * time.Millisecond)
+}
+
+// failsOverPromptly freezes the sequencer. Detection ends when the standby starts to seal.
+func (s *story) failsOverPromptly() {
+	var sealed time.Duration
+	s.at(messages("quorum.seal", "", ""), func() bool { sealed = s.now; return false })
+	lost := s.now
+	s.pause(s.n1)
+	s.awaitSegment(1)
+	const roundTrip = time.Millisecond // at the most
+	s.expect(sealed-lost < 10*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
+}
+
+func TestTheSequencerOfABusyLogIsMissedWithinTenMillisecondsFromItsFirstSecondOn(t *testing.T) {
+	tell(t, setting{nodes: 5, timed: true}, func(s *story) {
+		s.keepBusy(s.n2)
+		s.failsOverPromptly()
+	})
+}
+
+func TestASequencerThatOnlyItsStandbyMissesForAMomentKeepsTheLog(t *testing.T) {
+	tell(t, setting{nodes: 5, timed: true}, func(s *story) {
+		s.keepBusy(s.n2)
+		release := s.hold(messages("", "n1", s.standby().name))
+		s.wait(60 * time.Millisecond)
+		release()
+		s.wait(20 * time.Millisecond)
+		s.expect(s.chain().Open().Number == 0, "the log has failed over")
+	})
+}
+
+func TestAppendsThatAFrozenGatewayKeptDoNotCountTowardsThePause(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.n4.node.skew = s.n2.node.skew
+		release := s.hold(messages("sequencer.submit", "n4", ""))
+		a := s.send(s.n4)
+		resume := s.pause(s.n4)
+		s.swapTo("", "n2")
+		s.wait(time.Second)
+		resume()
+		release()
+		s.awaitAnswer(a)
+		s.wait(time.Second)
+		s.expect(s.chain().Segment(1).Origin.Pause < time.Second/2, "the chain shows a pause of %v", s.chain().Segment(1).Origin.Pause)
+	})
+}

@@ -1,0 +1,600 @@
+package main
+
+const (
+	replica   = "internal/loglets/quorum/replica.go"
+	seal      = "internal/loglets/quorum/seal.go"
+	tally     = "internal/loglets/quorum/tally.go"
+	handover  = "internal/control/controller/handover.go"
+	sequencer = "internal/log/sequencer/sequencer.go"
+	mark      = "internal/log/sequencer/mark.go"
+)
+
+var bugs = []bug{
+	// The disk and the replica.
+	{"no-sync", "BUG_ACK_BEFORE_SYNC", []edit{
+		{"internal/storage/disk/write.go", "return writeAndSync(file, buf[:size], g.start)", "_, err := file.WriteAt(buf[:size], g.start); return err"},
+	}},
+	{"ack-before-sync", "BUG_ACK_BEFORE_SYNC", []edit{
+		{replica, "c.next += loglet.Offset(len(req.Blobs))", "c.next += loglet.Offset(len(req.Blobs)); reply(&openReply{}, nil)"},
+	}},
+	{"ack-after-failed-write", "BUG_ACK_AFTER_FAILED_WRITE", []edit{
+		{replica, "cmp.Or(c.failed, err)", "cmp.Or(err)"},
+	}},
+	{"seal-checked-on-receipt", "BUG_SEAL_CHECKED_ON_RECEIPT", []edit{
+		{replica, "if c.sealed || c.failed != nil {", "if c.failed != nil {"},
+	}},
+	{"restart-forgets-seal", "BUG_STRANGER_IS_OPEN", []edit{
+		{replica, "sealed: m.Run != r.Run", "sealed: m.Run == 0"},
+	}},
+	{"repair-acknowledges", "BUG_REPAIR_ACKED", []edit{
+		{replica, "	case c.sealed:\n", "	case c.sealed && req.From < c.next:\nreply(&openReply{}, nil)\ncase c.sealed:\n"},
+		{replica, "		reply(nil, errDeleted)\n	default:", "reply(nil, errDeleted)\ndefault:\nc.next = req.From + loglet.Offset(len(req.Blobs))"},
+	}},
+	{"minority-commits", "", []edit{
+		{"internal/loglets/quorum/append.go", "need := majority(a.placement); synced >= need", "need := majority(a.placement); synced >= need || synced > 0 && synced+possible < need"},
+	}},
+
+	// What a reader is told of an entry.
+	{"entries-go-by-own-clock", "", []edit{
+		{sequencer, "s.host.peers.Time(), description, s.records", "s.host.Now(), description, s.records"},
+	}},
+	{"time-by-the-fastest-clock", "", []edit{
+		{"internal/cluster/peers/time.go", "lows[len(lows)-majority]", "lows[len(lows)-1]"},
+	}},
+	{"time-falls-within-a-segment", "", []edit{
+		{"internal/storage/batch/batch.go", "max(TimeOf(now), at.Time)", "TimeOf(now)"},
+	}},
+	{"time-starts-afresh-in-a-segment", "", []edit{
+		{"internal/meta/chain/successor.go", "end.Position, end.Time, nil", "end.Position, 0, nil"},
+	}},
+	{"since-skips-its-own-time", "", []edit{
+		{"internal/log/virtuallog/time.go", "2*uint64(since)-1", "2*uint64(since)+1"},
+	}},
+	{"last-entries-by-a-stale-tail", "", []edit{
+		{"internal/log/gateway/read.go", "r.lastBefore(log, min(to, tail))", "r.lastBefore(log, min(to, tail, log.Chain.Open().Start))"},
+	}},
+	{"spans-ignore-the-fence", "", []edit{
+		{"internal/storage/batch/span.go", " && last.Fence == a.Fence", ""},
+	}},
+	{"read-inside-a-batch-moves-its-start", "", []edit{
+		{"internal/storage/batch/span.go", "first - (first-a.BatchStart)%Position(a.BatchSize)", "first"},
+	}},
+
+	// Appends that are sent to a successor before its begin.
+	{"refusal-from-the-old-stream", "", []edit{
+		{"internal/log/gateway/outbox.go", "case err == nil && !slices.ContainsFunc(answers, dedup.Answer.Failed):", "case err == nil:"},
+	}},
+	{"refusal-of-what-a-successor-holds", "", []edit{
+		{"internal/log/gateway/outbox.go", "from.Attempt < r.latest", "false"},
+	}},
+	{"failed-takeover-keeps-its-appends", "", []edit{
+		{"internal/log/sequencer/standby.go", "r.takeovers--; r.idleSuccessor()", "r.takeovers--; false"},
+	}},
+	{"idle-successor-takes-appends", "", []edit{
+		{"internal/log/sequencer/host.go", "s == r.successor && r.idleSuccessor()", "s == r.successor && false"},
+	}},
+
+	// Relays.
+	{"relay-answers-for-the-chain", "", []edit{
+		{"internal/loglets/quorum/append.go", "timeouts.Write, a.onAnswer(chain[0], b))", "timeouts.Write, func(r *openReply, err error) { for _, s := range chain { a.onAnswer(s, b)(r, err) } })"},
+	}},
+	{"early-batch-is-written", "", []edit{
+		{replica, "	case req.From > c.next:\n", "case false:\n"},
+		{replica, "case req.From == c.next: //", "case req.From >= c.next:\nc.next = req.From //"},
+	}},
+	{"repeat-is-acknowledged", "", []edit{
+		{replica, "	case req.From > c.next:\n", "case req.From < c.next:\nreply(&openReply{}, nil)\ncase req.From > c.next:\n"},
+	}},
+	{"early-batch-passes-the-seal", "", []edit{
+		{replica, "r.take(c, next.request, next.reply)", "r.take(c, next.request, func(_ *openReply, err error) { next.reply(&openReply{}, err) })"},
+	}},
+
+	// Older disks.
+	{"part-put-back-unnoticed", "", []edit{
+		{"internal/storage/disk/extents.go", "c.index.end = int64(end)", "_ = end"},
+	}},
+	{"removed-copy-unnoticed", "", []edit{
+		{"internal/storage/disk/extents.go", "s.vanished[id] = true", ""},
+	}},
+	{"older-sealed-copy-unnoticed", "", []edit{
+		{"internal/control/repair/scrub.go", "k.suspect(h.copy) // Its files", "if !unnamed[h.copy] { k.suspect(h.copy) } // Its files"},
+	}},
+	{"restarts-hide-a-rollback", "", []edit{
+		{"internal/cluster/vouch/mark.go", "&& h[0].Boot < compared", ""},
+	}},
+
+	// A death during a restart.
+	{"only-the-group-vouches", "", []edit{
+		{"internal/cluster/vouch/witness.go", " || w.ledger.Proven(run)", ""},
+	}},
+	{"dead-replica-stays-in-the-segment", "", []edit{
+		{"internal/control/controller/assess.go", "len(absent) > 0 &&", "false &&"},
+	}},
+	{"clean-stop-ignores-a-dead-replica", "", []edit{
+		{"internal/engine/engine.go", "e.sharesWith(absent)", "e.sharesWith(nil)"},
+	}},
+
+	// The quorum of witnesses.
+	{"one-witness-is-enough", "BUG_ONE_HOLDER", []edit{
+		{"internal/cluster/vouch/quorum.go", "keeping >= holders", "keeping >= 1"},
+	}},
+	{"two-witnesses-may-be-absent", "BUG_ALL_BUT_TWO", []edit{
+		{"internal/cluster/vouch/quorum.go", "absent < holders", "absent <= holders"},
+	}},
+	{"wiped-witness-counts", "BUG_WIPED_WITNESS_COUNTS", []edit{
+		{"internal/cluster/vouch/quorum.go", "l.peers[name].disk != disk", "disk == 0"},
+	}},
+
+	// The seal.
+	{"no-repair", "BUG_NO_REPAIR", []edit{
+		{seal, "if need <= 0 || floor == tail {", "if true {"},
+	}},
+	{"repair-commits-tail", "BUG_REPAIR_COMMITS_TAIL", []edit{
+		{seal, "Commit: floor}", "Commit: tail}"},
+	}},
+	{"lowest-tail", "BUG_LOWEST_TAIL", []edit{
+		{tally, "max(tail, r.Tail)", "max(floor, r.Commit, min(r.Tail, map[bool]loglet.Offset{true: r.Tail, false: tail}[answered == 1]))"},
+	}},
+	{"minority-decides", "BUG_MINORITY_DECIDES", []edit{
+		{tally, "sure >= need ||", "sure >= need-1 ||"},
+	}},
+	{"old-disk-counts", "BUG_UNSURE_COUNTS", []edit{
+		{tally, "if r.Standing == Sure {", "if r.Standing != Damaged {"},
+	}},
+	{"empty-disk-counts", "BUG_DAMAGED_DECIDE", []edit{
+		{tally, "if r.Standing == Sure {", "if r.Standing != Unsure {"},
+	}},
+	{"stripes-end-at-last-batch", "", []edit{
+		{"internal/loglets/striped/striped.go", "slices.Min(gaps)", "max(slices.Min(gaps), slices.Max(gaps)+1-min(slices.Max(gaps)+1, loglet.Offset(len(gaps))))"},
+	}},
+	{"close-does-not-stop", "BUG_RESUME_AFTER_CLOSE", []edit{
+		{"internal/log/sequencer/handover.go", "s.close(req.Heir, func() { reply(s.feedAfter(req.After), nil) })", "reply(s.feedAfter(req.After), nil)"},
+	}},
+
+	// The successor. Each is a variant that the model refutes.
+	{"successor-replaced-unsealed", "BUG=REPLACE_UNSEALED", []edit{
+		{handover, "	before, s := log.Chain, log.Chain.Successor\n	if s == nil {", "before, s := log.Chain, log.Chain.Successor\nif s == nil || s.Sequencer != c.Name {"},
+	}},
+	{"lost-successor-is-empty", "BUG=LOST_IS_EMPTY", []edit{
+		{handover, " && replaced.Forfeit != nil\n		if err == nil || forfeited {", " && replaced.Forfeit != nil\nif err == nil || errors.Is(err, errUnended) {"},
+	}},
+	{"begin-is-dropped", "BUG=TESTS_FINAL_BEGIN", []edit{
+		{handover, "} else if end.Offset == 0 {", "} else if end.Offset >= 0 {"},
+	}},
+	{"write-ignores-the-successor", "BUG=WRITE_IGNORES_SUCCESSORS", []edit{
+		{"internal/meta/chain/successor.go", " || c.SuccessorID() != replaced.Identity()", ""},
+	}},
+	{"record-ignores-the-successor", "BUG=RECORD_UNNAMED", []edit{
+		{"internal/meta/chain/successor.go", "if c.SuccessorID() != h.Next.ID {", "if false {"},
+	}},
+	{"handover-shown-before-begin", "BUG=RESEND_BEFORE_BEGIN", []edit{
+		{"internal/log/virtuallog/handover.go", "case committed:", "case committed || true:"},
+	}},
+	{"tail-before-begin", "BUG=TAIL_BEFORE_BEGIN", []edit{
+		{mark, " || s.Started.IsZero() {", " || s.protocol == nil {"},
+		{"internal/log/sequencer/calls.go", "tailMethod.Call(t, e, log.Chain.Open().Sequencer, to,", "tailMethod.Call(t, e, log.Target().Sequencer, &address{log.Name(), log.Target().ID},"},
+	}},
+	{"begin-during-seal", "BUG=BEGIN_DURING_SEAL", []edit{
+		{seal, "	if err := q.repair(t, p, reports, floor, tail); err != nil {", "q.endpoint.Go(func(t *loop.Task) { _ = q.repair(t, p, reports, floor, tail) })\nif err != nil {"},
+	}},
+	{"table-past-the-end", "BUG=TABLE_PAST_END", []edit{
+		{"internal/log/sequencer/handover.go", "if s.stop(ErrClosed); undecided {", "if s.stop(ErrClosed); false {"},
+		{"internal/log/sequencer/ledger.go", " && l.at.Compare(end) <= 0", ""},
+	}},
+	{"part-of-a-checkpoint-is-empty", "BUG=PART_IS_EMPTY", []edit{
+		{"internal/log/virtuallog/log.go", "	return last[0].End(), nil", "if last[0].End().Partial { return s.Beginning(), nil }\nreturn last[0].End(), nil"},
+	}},
+	{"part-of-a-checkpoint-is-whole", "", []edit{
+		{"internal/storage/batch/batch.go", "return e.Offset > 0 && !e.Partial", "return e.Offset > 0"},
+	}},
+	{"loss-keeps-what-is-contested", "BUG=LOSS_KEEPS_SEALED_TAIL", []edit{
+		{"internal/control/repair/loss.go", "} else if contested {", "} else if false {"},
+	}},
+	{"loss-hides-the-next-handover", "", []edit{
+		{"internal/meta/chain/loss.go", " && c.SuccessorID() != h.Next.ID", ""},
+	}},
+	{"table-crosses-a-gap", "", []edit{
+		{"internal/log/sequencer/host.go", "r.ledger.table.Tail < c.LostTo", "false"},
+	}},
+	{"sweep-deletes-a-successor", "", []edit{
+		{"internal/control/repair/scrub.go", "w.Chain.All()", "w.Chain.Segments.All()"},
+	}},
+	{"edition-outlives-a-rebuild", "", []edit{
+		{"internal/meta/metastore/rebuilt.go", "segment.End != nil && len(segment.Placements()) > 0", "false"},
+	}},
+	{"chain-asks-no-successor", "", []edit{
+		{"internal/engine/logs.go", "return log, err == nil, nil", "return log, true, nil"},
+		{"internal/log/sequencer/handover.go", "if err == nil && progress.Decided != nil {", "if false {"},
+	}},
+	{"follower-feeds-a-replay", "", []edit{
+		{"internal/log/sequencer/host.go", "case !wanted || r.beginning:", "case !wanted || r.beginning && r.successor != nil && r.successor.Err == nil:"},
+	}},
+
+	// Tail checks and reads.
+	{"tail-from-memory", "BUG_TAIL_FROM_MEMORY", []edit{
+		{mark, "err := s.protocol.CheckOpen(t, s.Segment.Placement)", "var err error"},
+	}},
+	{"tail-from-earlier-round", "BUG_EARLIER_ROUND", []edit{
+		{mark, "s.answer(round, ", "round, s.checks = append(round, s.checks...), nil; s.answer(round, "},
+	}},
+	{"tail-after-close", "BUG_TAIL_AFTER_CLOSE", []edit{
+		{mark, "errors.Join(err, s.deposed)", "err"},
+		{mark, "	if s.deposed != nil {\n		s.answer(s.checks", "if s.deposed != nil && s.deposed != ErrClosed {\ns.answer(s.checks"},
+	}},
+	{"gateway-shares-earlier-tail", "", []edit{
+		{"internal/log/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(c.arrived(), tail, nil)"},
+	}},
+	{"read-uncommitted", "BUG_READ_UNCOMMITTED", []edit{
+		{sequencer, "	s.appender.Append(b, ", "s.log.Publish(s.Segment.ID, b.End()); s.appender.Append(b, "},
+	}},
+	{"read-past-the-end", "BUG_READ_PAST_END", []edit{
+		{
+			"internal/log/virtuallog/read.go", "store.Read(t, s.Placement, r)",
+			"func() ([][]byte, error) { if s.End != nil && r.To == s.End.Offset { r.To++ }; return store.Read(t, s.Placement, r) }()",
+		},
+	}},
+	{"trim-stops-a-reader-at-its-point", "", []edit{
+		{"internal/log/gateway/read.go", "else if from < log.Chain.Trim {", "else if from <= log.Chain.Trim {"},
+	}},
+
+	// The readers' tree.
+	{"feed-ignores-the-segment", "", []edit{
+		{"internal/log/virtuallog/log.go", "l.Publish(segment, batches[len(batches)-1].End())", "l.Publish(l.Chain.Open().ID, batches[len(batches)-1].End())"},
+	}},
+	{"feed-leaves-a-gap", "", []edit{
+		{"internal/log/fanout/outlet.go", "Offset: o.From}", "Offset: o.From + 1}"},
+	}},
+	{"frozen-parent-is-kept", "", []edit{
+		{"internal/log/fanout/intake.go", "if !answered && !t.Now().Before(silentAt)", "if !answered && !t.Now().Before(silentAt) && false"},
+	}},
+	{"mute-parent-is-kept", "", []edit{
+		{"internal/log/fanout/intake.go", "if !t.Now().Before(stuckAt)", "if !t.Now().Before(stuckAt) && false"},
+	}},
+	{"sequencer-feeds-readers", "", []edit{
+		{"internal/log/fanout/tree.go", "p.name == s.Sequencer || p.name == f.log.Chain.Open().Sequencer || ", ""},
+	}},
+	{"weak-node-keeps-its-readers", "", []edit{
+		{"internal/log/fanout/tree.go", "peer.Lagging && !p.closed", "peer.Lagging && p.closed"},
+	}},
+	{"replicas-displace-readers", "", []edit{
+		{"internal/control/controller/place.go", "followerWeight = 50", "followerWeight = 0"},
+	}},
+	{"lagging-readers-fetch-alone", "", []edit{
+		{"internal/log/virtuallog/read.go", "recent || want.follows", "recent"},
+	}},
+	{"lagging-tree-falls-apart", "", []edit{
+		{"internal/log/fanout/steer.go", "r.feed.log.BytesAfter(r.feed.head())+", ""},
+	}},
+	{"one-tail-round-at-a-time", "", []edit{
+		{"internal/flow/rounds/pipeline.go", "p.out < MaxOut", "false"},
+	}},
+
+	// Greedy clients.
+	{"lookup-reads-whole-batches", "", []edit{
+		{"internal/log/virtuallog/seek.go", ".(loglet.Finder); ok {", ".(loglet.Finder); ok && false {"},
+	}},
+	{"readers-have-no-budget", "", []edit{
+		{"internal/log/virtuallog/virtuallog.go", "quota.Size = l, size", "quota.Size = l, size<<20"},
+		{"internal/serve/overload/shed.go", "if heap.Use().Limit == math.MaxInt64 {", "if heap.Use().Limit <= math.MaxInt64 {"},
+	}},
+	{"stalled-readers-stay", "", []edit{
+		{"internal/log/virtuallog/memory.go", "			h.evict()", "_ = h"},
+	}},
+	{"reader-leaks-its-memory", "", []edit{
+		{"internal/log/virtuallog/memory.go", "defer func() { unclaimed.release() }()", "defer func() { if unclaimed != nil && unclaimed.waiting != nil { unclaimed.leaveLine(); p.quota.Add(log, 1) } }()"},
+	}},
+	{"readers-wait-in-one-line", "", []edit{
+		{"internal/log/virtuallog/memory.go", "l.holds.Join(r.Client, h)", `l.holds.Join("", h)`},
+	}},
+	{"newcomer-refused-with-the-storm", "", []edit{
+		{"internal/log/virtuallog/memory.go", " && !l.holds.Welcomes(client)", ""},
+	}},
+	{"one-budget-for-all-logs", "", []edit{
+		{"internal/serve/grpcapi/budget.go", "maphash.String(logKeySeed, log)", "maphash.String(logKeySeed, log[:0])"},
+	}},
+
+	// Tokens.
+	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
+		{
+			"internal/log/sequencer/ledger.go", "	l.at = end",
+			"state := l.table.State; l.table = dedup.NewTable(limits); l.table.State = state; l.at = end",
+		},
+	}},
+	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
+		{
+			sequencer, "	s.send(batch.EncodeFirst(",
+			"if len(s.records) == 0 { for _, sub := range s.queue[:whole] { sub.reply(sub.answers, nil) }; s.queue = slices.Delete(s.queue, 0, whole); return }\ns.send(batch.EncodeFirst(",
+		},
+	}},
+	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
+		{"internal/log/dedup/draft.go", "case r.Sequence > next:", "case false:"},
+		{sequencer, "case step != next:", "case step.Stream < next.Stream:"},
+	}},
+	{"forgotten-writer-is-new", "", []edit{
+		{"internal/log/dedup/table.go", "w.pastBirth = max(w.pastBirth, r.Birth+1)", "w.pastBirth = max(w.pastBirth, r.Birth)"},
+	}},
+	{"busy-writers-evict-answers", "", []edit{
+		{"internal/log/dedup/table.go", "w.keep(min(keep, t.limits.Answers))", "if t.Len() > 2 { keep = 1 }; w.keep(min(keep, t.limits.Answers))"},
+	}},
+	{"full-table-evicts-writers", "", []edit{
+		{"internal/log/dedup/table.go", "for idle(t.unnamed.oldest) {", "for idle(t.unnamed.oldest) || t.unnamed.bytes > t.limits.Bytes/4 {"},
+	}},
+	{"pipeline-goes-on", "", []edit{
+		{"internal/log/dedup/draft.go", "case r.PipelineStart < stoppedBelow:", "case false:"},
+	}},
+	{"stop-is-not-in-the-table", "", []edit{
+		{"internal/log/dedup/table.go", "w.stoppedBelow = r.Sequence + 1", ""},
+	}},
+
+	// The Go client, which only verify runs.
+	{"birth-outlives-its-log", "", []edit{
+		{"client/identity.go", "LogId: bounds.LogId, Replays", "Replays"},
+	}},
+	{"idle-writer-keeps-its-birth", "", []edit{
+		{"client/identity.go", "if w.window == 0 ||", "if true ||"},
+	}},
+	{"doubt-goes-to-the-next-log", "", []edit{
+		{"client/writer.go", "w.failInDoubt(e)", ""},
+	}},
+	{"a-stranded-node-says-nothing", "", []edit{
+		{"internal/serve/grpcapi/routing.go", "if leave != nil {", "if false {"},
+	}},
+
+	// The chain.
+	{"swap-ignores-the-version", "", []edit{
+		{"internal/meta/metastore/chains.go", "append(txn.If, Pair{Key: headKey(name), Revision: version})", "txn.If"},
+	}},
+	{"hint-skips-a-version", "", []edit{
+		{"internal/meta/metastore/chains.go", "if s.versions[h.Log] >= h.Since {", "if true {"},
+	}},
+	{"restart-resumes-segment", "BUG_RESTART_RESUMES", []edit{
+		{"internal/log/sequencer/host.go", " && s.Run == h.run", ""},
+	}},
+	{"trim-drops-the-last-checkpoint", "", []edit{
+		{"internal/control/repair/trim.go", "own != nil && own.Mark().Checkpointed() {", "own != nil {"},
+	}},
+	{"late-sealer-panics", "", []edit{
+		{"internal/control/controller/handover.go", "case end.Position < c.Trim &&", "case false &&"},
+	}},
+	{"deletion-does-not-seal", "", []edit{
+		{"internal/control/controller/logs.go", "		if err != nil && open.Restored == nil {", "if false {"},
+	}},
+
+	// Cursors.
+	{"cursor-set-below-the-floor", "", []edit{
+		{"internal/meta/cursors/plan.go", "op.Position < d.floor(op.Log) {", "false {"},
+	}},
+	{"trim-goes-by-the-mirror", "", []edit{
+		{
+			"internal/control/repair/cursors.go", "results, err := k.ChangeCursors(t, releaseOf(log.Chain).Append(nil))",
+			"results, err := []cursors.Result{{Floor: k.logs.Store.Cursors.Reach(releaseOf(log.Chain))}}, error(nil)",
+		},
+	}},
+	{"cursors-written-blindly", "", []edit{
+		{"internal/meta/metastore/cursors.go", "[]Pair{{Key: feed.versionKey(), Revision: Revision(plan.Revision)}},", "nil,"},
+	}},
+	{"late-cursor-change-lands", "", []edit{
+		{"internal/meta/cursors/plan.go", "known && old.written >= since {", "known && old.written >= since && false {"},
+	}},
+	{"cursors-write-the-chain", "", []edit{
+		{"internal/engine/cursors.go", "	results, err := e.Keeper.ChangeCursors(t, ops)", `for _, i := range sent {
+			if log := e.Logs.Get(changes[i].Log.Name); log != nil {
+				_ = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return &chain.Change{Head: c.Head}, nil })
+			}
+		}
+		results, err := e.Keeper.ChangeCursors(t, ops)`},
+	}},
+	{"raised-limit-still-trims", "", []edit{
+		{"internal/meta/chain/policy.go", "if p.Retain != c.Policy.Retain || p.Cursors != c.Policy.Cursors {", "if false {"},
+	}},
+	{"cancelled-trim-goes-on", "", []edit{
+		{"internal/meta/chain/change.go", "change.Head.Overrule = c.Trim, 0, 0", "change.Head.Overrule = c.TrimWish, 0, 0"},
+	}},
+
+	// Clocks.
+	{"retention-by-own-clock", "", []edit{
+		{"internal/control/repair/trim.go", "Retain(k.peers.Reached(),", "Retain(t.Now(),"},
+	}},
+	{"age-from-the-sealers-clock", "", []edit{
+		{"internal/meta/chain/policy.go", "if s.Date.IsZero() {", "if true {\nreturn now.Sub(s.Sealed)\n} else if false {"},
+	}},
+	{"archiving-by-own-clock", "", []edit{
+		{"internal/control/repair/plan.go", "s.Age(k.peers.Reached())", "s.Age(k.Now())"},
+	}},
+
+	// When a handover begins.
+	{"a-read-proves-the-store", "", []edit{
+		{"internal/control/controller/handover.go", "s.logs.Store.CheckWritable(t)", "s.logs.Store.Sync(t)"},
+	}},
+	{"a-swap-is-not-tried-first", "", []edit{
+		{"internal/control/controller/trial.go", "c.Wish.ID != s.trial.passed", "false"},
+	}},
+
+	// The etcd protocol's members.
+	{"etcd-member-founds-on-an-empty-disk", "", []edit{
+		{"internal/meta/metastore/etcdcluster.go", "f.Name == node && f.Disk == disk", "f.Name == node"},
+	}},
+	{"etcd-member-keeps-its-seat-on-an-older-disk", "", []edit{
+		{"node/folder.go", "{&m.Members, &m.Etcd.Members}", "{&m.Members}"},
+	}},
+
+	// Moves.
+	{"switch-before-the-copy", "", []edit{
+		{"internal/control/repair/move.go", "if k.fillable(m) || !s.Placement.Has(m) {", "if k.fillable(m) {"},
+		{"internal/control/repair/move.go", "k.fill(t, w, s, reachable); err != nil {", "k.fill(t, w, s, reachable); err != nil && step == fill {"},
+	}},
+	{"repair-waits-for-ever", "", []edit{
+		{"internal/control/repair/setback.go", "if b == nil || b.err == nil {", "if b.filledForNow() { return time.Hour } else if b == nil {"},
+	}},
+	{"late-copy-leaks", "", []edit{
+		{"internal/control/repair/copy.go", "	if wrote {", "if wrote && false {"},
+	}},
+	{"move-ignores-the-edition", "", []edit{
+		{"internal/meta/chain/move.go", "old.Edition+1 != next.Edition", "old.Edition == next.Edition"},
+	}},
+	{"kept-copies-are-condemned", "", []edit{
+		{"internal/meta/chain/move.go", "return !kept.Has(m) })", "return !kept.Has(m) || len(p.Members) != len(kept.Members) || !slices.Equal(p.Members, kept.Members) })"},
+	}},
+
+	// Losing the metadata store. The first two are how a restore once worked.
+	{"restore-looks-only-where-the-backup-says", "", []edit{
+		{"internal/recovery/walk.go", "	s.Moving = nil\n", "if s.Moving = nil; w.inKnown(s.Number, s.ID) != nil && length != endless { return assembly{stored: &stored{Extent: loglet.Extent{Tail: length}}} }\n"},
+	}},
+	{"restore-forgets-what-followed-the-backup", "", []edit{
+		{"internal/recovery/walk.go", "last == nil || later(&s.description.Segment, last)", "w.known == nil && (last == nil || later(&s.description.Segment, last))"},
+	}},
+	{"rebuilds-take-turns-for-ever", "", []edit{
+		{"internal/recovery/converge.go", "return ok && weighed == view", "return false && ok && weighed == view"},
+	}},
+	{"lost-batch-without-entries-is-not-given-up", "", []edit{
+		{"internal/control/repair/loss.go", " || l.Batches > 0", ""},
+	}},
+	{"rebuild-does-without-a-silent-node", "", []edit{
+		{"internal/recovery/tail.go", "names := slices.Clone(w.e.silent)", "var names []string"},
+	}},
+	{"held-log-shows-what-is-not-committed", "", []edit{
+		{"internal/recovery/tail.go", "commit := min(a.commit(), a.tail(1))", "commit := a.tail(1)"},
+	}},
+	{"held-log-believes-a-dropped-successor", "", []edit{
+		{"internal/recovery/walk.go", "	w.setAsideUnproven()\n", ""},
+	}},
+	{"rebuilt-segment-ends-where-its-bytes-stop", "", []edit{
+		{
+			"internal/recovery/walk.go", "	found := w.locate(s, link.End.Offset)\n",
+			"found := w.locate(s, link.End.Offset)\nif end, err := w.edgeAt(&chain.Segment{ID: s.ID, Placement: s.Placement}, found.tail(1)); err == nil && end.Offset > 0 { s.End = &end }\n",
+		},
+	}},
+	{"rebuilt-tail-stays-on-one-copy", "", []edit{
+		{"internal/recovery/tail.go", "err = w.replicate(last, a, tail.Offset)", "_ = w.replicate"},
+	}},
+	{"rebuild-revives-a-deleted-log", "", []edit{
+		{"internal/recovery/evidence.go", "	if l.deletedAt == nil {", "if true {"},
+	}},
+	{"rebuild-goes-by-number-after-a-gap", "", []edit{
+		{"internal/recovery/walk.go", "cmp.Compare(a.Era(), b.Era()), ", ""},
+	}},
+	{"copies-go-before-the-notes-say-why", "", []edit{
+		{"internal/control/repair/garbage.go", "k.BeforeDelete(t)", ""},
+	}},
+	{"one-node-notes-why-a-shared-segment-goes", "", []edit{
+		{"internal/control/repair/garbage.go", "k.BeforeSharedDelete(t)", "k.BeforeDelete(t)"},
+	}},
+	{"rebuild-overlooks-a-lone-batch", "", []edit{
+		{"internal/recovery/assemble.go", "first <= c.Lone &&", "false &&"},
+	}},
+	{"unfinished-restore-passes-for-a-cluster", "", []edit{
+		{"internal/recovery/evidence.go", "e.remembers || found.notes.Complete", "true"},
+	}},
+	{"restored-log-is-trimmed-unconfirmed", "", []edit{
+		{"internal/engine/logs.go", " && !log.Chain.TrimPaused", ""},
+	}},
+	{"reader-keeps-its-place-through-a-rebuild", "", []edit{
+		{"internal/log/gateway/read.go", "log.Chain.Rebuild != rebuild", "log.Chain.Rebuild != rebuild && false"},
+	}},
+	{"leftovers-pass-for-a-majority", "", []edit{
+		{"internal/recovery/assemble.go", "size = len(groups(p)[0])", "_ = p"},
+	}},
+	{"cursor-is-set-on-a-held-log", "", []edit{
+		{"internal/engine/cursors.go", "case log.Chain.Held():", "case false:"},
+	}},
+	{"log-that-nobody-remembers-goes-on", "", []edit{
+		{"internal/recovery/tail.go", "case len(w.notes) == 0 &&", "case false &&"},
+	}},
+	{"rebuild-believes-an-older-disk", "", []edit{
+		{"internal/recovery/tail.go", "len(w.e.uncompared) > 0", "false"},
+	}},
+	{"older-disk-is-compared-only-once", "", []edit{
+		{"internal/recovery/compare.go", "return !slices.ContainsFunc(nodes,", "return i.comparedWith != nil || !slices.ContainsFunc(nodes,"},
+	}},
+	{"second-loss-keeps-the-first-end", "", []edit{
+		{"internal/meta/chain/loss.go", "	open.Forfeit, open.Abandoned = &end,", "if open.Forfeit != nil { end = *open.Forfeit }\nopen.Forfeit, open.Abandoned = &end,"},
+	}},
+	{"second-loss-keeps-the-first-gap", "", []edit{
+		{"internal/meta/chain/loss.go", "return open.Abandoned + 1", "return open.Abandoned"},
+	}},
+	{"rebuild-makes-a-group-of-four", "", []edit{
+		{"internal/recovery/assemble.go", "min(complete|1, replicas)", "min(complete, replicas)"},
+		{"internal/recovery/assemble.go", "want = max(want, len(child.Members)) | 1", ""},
+	}},
+	{"unknown-disk-has-lost-data", "", []edit{
+		{replica, " || m.Disk == 0 && m.Run == 0", ""},
+	}},
+	{"rebuilt-copies-test-the-seal", "", []edit{
+		{"internal/control/controller/audit.go", "len(members) > 0 &&", "false &&"},
+	}},
+	{"empty-node-is-the-whole-cluster", "", []edit{
+		{"internal/recovery/evidence.go", " || !e.remembers && e.answered[n.Name] == nil", ""},
+	}},
+
+	// An operator's mix-ups, which only verify makes.
+	{"node-runs-on-anothers-segments", "", []edit{
+		{"node/folder.go", "case node != m.Node:", "case false:"},
+	}},
+	{"node-runs-on-a-namesakes-segments", "", []edit{
+		{"node/folder.go", "case cluster != m.Cluster &&", "case false &&"},
+	}},
+	{"member-runs-on-anothers-data", "", []edit{
+		{"internal/meta/etcd/wal.go", "case owner != 0 && owner != id:", "case false:"},
+	}},
+	{"any-backup-is-restored", "", []edit{
+		{"node/restore.go", "if f.foreignTo(backup) {", "if false {"},
+	}},
+	{"any-cluster-deletes-in-an-archive", "", []edit{
+		{"internal/loglets/archive/archive.go", "if err == nil && len(objects) > 0 {", "if false {"},
+	}},
+
+	// Disks and zones.
+	{"outage-is-damage", "", []edit{
+		{"internal/storage/disk/badblock.go", "read(waryFile{file})", "read(file)"},
+	}},
+	{"bad-disk-unnoticed", "", []edit{
+		{"internal/engine/disk.go", "	j := &e.disk\n", "j := new(diskJudge)\n"},
+	}},
+	{"bad-disk-never-repaired", "", []edit{
+		{"internal/control/repair/view.go", "return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter", "return false"},
+	}},
+	{"open-segment-stays-crowded", "", []edit{
+		{"internal/control/controller/assess.go", "fault == nil && s.crowded(open.Placement)", "false"},
+	}},
+	{"sealed-segment-stays-crowded", "", []edit{
+		{"internal/control/repair/spread.go", "k.view.zoned && k.crowded(group) >= 0", "false"},
+	}},
+	{"a-large-zone-takes-the-witnesses", "", []edit{
+		{"internal/engine/witnesses.go", " || lopsided(serving)", ""},
+	}},
+	{"status-ignores-zones", "", []edit{
+		{"internal/control/repair/redundancy.go", "if crowded > 0 {", "if false {"},
+	}},
+	{"status-ignores-idle-logs", "", []edit{
+		{"internal/engine/testimony.go", "if err == nil && !e.checked[p.ID] {", "if false {"},
+	}},
+	{"a-late-ping-costs-a-replica", "", []edit{
+		{"internal/control/controller/assess.go", "s.Since(p.Since) > timeouts.ReplicaLag", "true"},
+	}},
+	{"penalty-never-grows", "", []edit{
+		{"internal/control/controller/penalty.go", "p.backoff = p.next(at)", "p.backoff = minBackoff"},
+	}},
+	{"stale-view-takes-over", "", []edit{
+		{"internal/control/controller/takeover.go", "s.Since(lost.Suspected) < newSilence", "true"},
+	}},
+}
+
+// onlyFaults names the faults that verify is given for some bugs. A run of seconds draws too few to be sure of a rare one.
+var onlyFaults = map[string]string{
+	"restore-looks-only-where-the-backup-says": "lose-metadata,migrate,archive",
+	"restore-forgets-what-followed-the-backup": "lose-metadata",
+	"readers-have-no-budget":                   "greedy-neighbour",
+	"stalled-readers-stay":                     "greedy-neighbour",
+	"one-budget-for-all-logs":                  "greedy-neighbour",
+
+	"a-stranded-node-says-nothing": "strand",
+
+	"etcd-member-founds-on-an-empty-disk":         "etcd-wipe",
+	"etcd-member-keeps-its-seat-on-an-older-disk": "etcd-roll-back",
+
+	"node-runs-on-anothers-segments":    "swap-volumes",
+	"member-runs-on-anothers-data":      "copy-member",
+	"node-runs-on-a-namesakes-segments": "rehearsal",
+	"any-backup-is-restored":            "rehearsal",
+	"any-cluster-deletes-in-an-archive": "rehearsal",
+}

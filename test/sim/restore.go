@@ -1,0 +1,389 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/recovery"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// rebuildLimit is how long a healed cluster may take to rebuild its logs. It outlasts a question that was lost.
+const rebuildLimit = 40 * time.Second
+
+func (m *machine) notesFile() recovery.File {
+	return recovery.File{Found: m.notes, Save: func(notes []byte) error {
+		m.notes = notes
+		return nil
+	}}
+}
+
+// loseMetadata loses and restores the store as often as the plan says, in the middle of
+// whatever the clients and the nemesis are doing. It returns the nemesis that is then at
+// work, or nil if a loss had to be accepted, which is the end of the run.
+func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemesis {
+	var (
+		backup *metastore.Backup
+		lost   = forever
+	)
+	for left := w.plan.Restores; left > 0; left-- {
+		if w.chance(0.5) { // Or else there is none, or one from before the last restore.
+			backup = w.backUpMetadata(t)
+			t.Sleep(w.between(10*time.Millisecond, w.plan.Length))
+		}
+		restored := w.fillStore(t, backup)
+		if w.chance(0.5) && w.audit.handingOver.WaitFor(t, 300*time.Millisecond) {
+			t.Sleep(w.around(4 * (w.plan.Latency + w.plan.DiskLatency)))
+		}
+		lost = min(lost, w.now) // A restore that was cut short ends with the next.
+		late := w.restoreMetadata(restored)
+		t.Sleep(w.between(50*time.Millisecond, 3*time.Second))
+		for _, l := range loads {
+			l.readHeld(t)
+		}
+		wentOn := true
+		if left == 1 || w.chance(0.7) { // Or else the store is lost again before the logs have gone on.
+			n.relent()
+			if w.chance(0.8) {
+				w.bringBack(late)
+			}
+			wentOn = w.awaitRebuild(t)
+			w.reachIf(RebuiltFromBackup, wentOn && backup != nil)
+			w.reachIf(RebuiltFromCopies, wentOn && backup == nil)
+			if wentOn {
+				w.bringBack(late)
+				n = w.startNemesis()
+			}
+		} else {
+			w.bringBack(late)
+		}
+		if !wentOn {
+			for _, l := range loads {
+				l.record.Restored(lost, forever)
+			}
+			w.acceptLosses(t, loads, late)
+			return nil
+		}
+		if !w.audit.truth.Restoring() {
+			for _, l := range loads {
+				l.record.Restored(lost, w.now)
+			}
+			lost = forever
+		}
+		t.Sleep(w.between(10*time.Millisecond, w.plan.Length))
+	}
+	return n
+}
+
+// backUpMetadata returns a backup that has been through its file, or nil if the node that was asked fails.
+func (w *world) backUpMetadata(t *loop.Task) *metastore.Backup {
+	backup, err := ask(t, pick(w.dice, w.machines...), 3*time.Second, func(t *loop.Task, n *node) (*metastore.Backup, error) { return n.engine.Backup(t, false) })
+	if err != nil {
+		return nil
+	}
+	var file bytes.Buffer
+	must(backup.Write(&file))
+	backup, err = metastore.ReadBackup(&file)
+	must(err)
+	w.tracef(Story, "operator", "has a backup")
+	return backup
+}
+
+// restoreMetadata stops every node, replaces the store, and starts the nodes again. It returns those that it leaves off for now.
+func (w *world) restoreMetadata(restored *store) (late []*machine) {
+	w.replaceStore(restored)
+	if w.plan.Vouching && slices.Contains(w.plan.Faults, "older-disk") && w.chance(0.4) {
+		// The operator has brought one machine back from a snapshot too.
+		m := w.machines[w.IntN(w.plan.minority())]
+		m.restore(m.backup)
+	}
+	w.audit.findOlderDisks()
+	share := pick(w.dice, 0, 0.3, 0.6)
+	for _, m := range w.machines {
+		if !m.absent && w.chance(share) {
+			m.absent, late = true, append(late, m)
+		}
+		w.after(w.between(time.Millisecond, 300*time.Millisecond), m.start)
+	}
+	return late
+}
+
+// fillStore returns a new store that holds a backup, which may be nil. It is filled
+// beforehand, because package node shows a node nothing of a store until it is whole.
+func (w *world) fillStore(t *loop.Task, backup *metastore.Backup) *store {
+	restored := &store{w: w, observe: func([]metastore.Pair) {}}
+	must(metastore.Restore(t, omniscient{restored}, "backup", cmp.Or(backup, metastore.NoBackup())))
+	return restored
+}
+
+// replaceStore stops every node, and has the next start of each find another store.
+func (w *world) replaceStore(restored *store) {
+	w.tracef(Story, "phase", "the metadata store is lost, and its successor begins with %d keys", len(restored.Keys()))
+	for _, m := range w.machines {
+		pick(w.dice, m.kill, m.cutPower)()
+		if n, _ := w.audit.truth.Node(m.name); n.State == metastore.Retired {
+			m.absent = true
+		}
+	}
+	w.audit.loseStore()
+	w.audit.older = nil
+	w.store = restored
+	w.audit.watchStore()
+	for _, m := range w.machines {
+		if m.leaving && !m.absent { // The new store does not know.
+			w.outside.loop.Go(func(t *loop.Task) {
+				w.retry(t, func() error {
+					return w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.Keeper.Retire(t, m.name) })
+				})
+			})
+		}
+	}
+}
+
+func (w *world) bringBack(machines []*machine) {
+	for _, m := range machines {
+		m.absent = false
+		m.start()
+	}
+}
+
+// command runs an operator's command through any machine.
+func (w *world) command(t *loop.Task, f func(*loop.Task, *engine.Engine) error) error {
+	_, err := ask(t, pick(w.dice, w.machines...), 10*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
+	w.tracef(Calls, "operator", "a command ends with error %v", err)
+	return err
+}
+
+// awaitRebuild heals the machines that are not absent, and reports whether the logs went on by
+// themselves. They must, unless some machine is absent or may lack what it had.
+func (w *world) awaitRebuild(t *loop.Task) (wentOn bool) {
+	for _, m := range w.machines {
+		if m.node != nil && m.node.diskFailed {
+			m.kill()
+		}
+		m.start()
+	}
+	truth, excused := w.audit.truth, slices.ContainsFunc(w.machines, w.excusesHold)
+	limit := rebuildLimit
+	if excused {
+		limit = 5 * time.Second
+	}
+	for began := w.now; truth.Restoring(); t.Sleep(20 * time.Millisecond) {
+		for _, c := range truth.Chains() {
+			if c.Hold != nil && c.Hold.Disabled != "" && w.audit.mayBeDeleted(c) {
+				w.reach(Disabled)
+				_ = w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, c.Name, t.NewID()) })
+			}
+		}
+		if w.now-began < limit {
+			continue
+		}
+		if !excused {
+			var reasons []error
+			for _, c := range truth.Chains() {
+				reasons = append(reasons, c.Refusal())
+			}
+			w.violate("%s: every node is up with all that it had, and the logs are not rebuilt: %v", checker.ServiceResumes, reasons)
+		}
+		return false
+	}
+	for _, name := range slices.Sorted(maps.Keys(w.audit.lost)) {
+		if lost := w.audit.lost[name]; !w.audit.mayBeDeleted(lost) && (truth.Chain(name) == nil || truth.Chain(name).ID != lost.ID) {
+			w.violate("a restore has forgotten log %s", name)
+		}
+	}
+	for _, held := range w.audit.cursors {
+		held.position = nil // The restore may have lost it, and the operator does not wait for the readers.
+	}
+	for _, c := range truth.Chains() {
+		for c.TrimPaused && truth.Chain(c.Name) != nil && truth.Chain(c.Name).TrimPaused {
+			_ = w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.ConfirmLog(t, engine.Ref{Name: c.Name}) })
+		}
+	}
+	return true
+}
+
+// excusesHold reports whether a machine is reason enough for a restored log to wait for an operator.
+func (w *world) excusesHold(m *machine) bool {
+	notes, _ := recovery.ReadNotes(m.notes)
+	if !m.absent {
+		return m.lossy || notes.Disk != m.disk && (m.node == nil || w.listed(m.name))
+	}
+	return !slices.ContainsFunc(w.machines, func(other *machine) bool {
+		notes, _ := recovery.ReadNotes(other.notes)
+		return !other.absent && slices.Contains(notes.Retired, m.name)
+	})
+}
+
+// listed reports whether some machine's notes have one with a name from before the last restore.
+func (w *world) listed(name string) bool {
+	return slices.ContainsFunc(w.machines, func(other *machine) bool {
+		notes, _ := recovery.ReadNotes(other.notes)
+		return slices.ContainsFunc(notes.Nodes, func(n recovery.NodeNote) bool { return n.Name == name && n.Since != w.audit.truth.Restoration().ID })
+	})
+}
+
+// readHeld reads all that a held log offers, so that the history shows any ghost in it.
+func (c *client) readHeld(t *loop.Task) {
+	held := c.audit.truth.Chain(c.name)
+	if held == nil || !held.Held() {
+		return
+	}
+	_, _ = ask(t, pick(c.dice, c.machines...), time.Second, func(t *loop.Task, n *node) (any, error) {
+		problems := n.engine.Problems(t)
+		if now := n.engine.Store.Chain(c.name); now != nil && now.Version == held.Version && len(problems) == 0 {
+			c.violate("log %s is held, and the status at %s is healthy", c.name, n.name)
+		}
+		return nil, nil
+	})
+	if held.Readable() != nil {
+		return
+	}
+	open := held.Open()
+	c.reachIf(ReadOnly, open.Restored.Position < c.tail)
+	for _, from := range []batch.Position{held.Trim, max(held.Trim, open.Start)} {
+		if from < open.Restored.Position {
+			_ = c.read(t, pick(c.dice, c.machines...), gateway.Range{From: &from, To: &open.Restored.Position}, time.Second, new(batch.Position))
+		}
+	}
+}
+
+// acceptLosses is the end of a run whose logs cannot go on by themselves. The operator accepts
+// the loss, and each log must go on beyond every position that it has given out. It must do so
+// again when the absent machines are back, with their copies, and the store is lost once more.
+func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine) {
+	w.tracef(Story, "phase", "the loss is accepted")
+	// The requests that the gateways still hold would land beyond the gap, where the history cannot follow.
+	for _, m := range w.machines {
+		m.kill()
+		m.powered = true // So that reading what is lost does not take a timeout for each segment.
+	}
+	for _, l := range loads {
+		l.stopping = true
+	}
+	t.Sleep(100 * time.Millisecond) // Each append has had an answer by now, if only an error.
+	for _, l := range loads {
+		for _, task := range l.tasks {
+			task.Cancel()
+		}
+		for _, f := range l.followers {
+			f.task.Cancel()
+		}
+	}
+	for range 5 {
+		w.addMachine()
+	}
+	given := map[string]batch.Position{}
+	for round := range 2 {
+		for _, m := range w.machines {
+			m.start()
+		}
+		if !slices.ContainsFunc(w.machines[:w.plan.Nodes], func(m *machine) bool { return !m.absent && !m.lossy }) {
+			for _, l := range loads {
+				if round == 0 {
+					l.record.GaveUp(0) // No sound disk is left that remembers it.
+				}
+			}
+			return
+		}
+		for _, l := range loads {
+			if round == 0 {
+				given[l.name] = w.audit.highestPosition(l.name)
+				l.readHeld(t)
+			}
+			kept := l.acceptLoss(t)
+			if round == 0 {
+				l.readKept(t, kept)
+			}
+			landed := l.goOnAfterLoss(t)
+			if landed < given[l.name] {
+				w.violate("log %s had given out the positions below %d, and after its restore gave out %d", l.name, given[l.name], landed)
+			}
+			given[l.name] = landed + 1
+			w.reach(LossAccepted)
+		}
+		if round == 0 {
+			t.Sleep(100 * time.Millisecond)
+			w.replaceStore(w.fillStore(t, nil))
+			w.bringBack(absent)
+		}
+	}
+}
+
+// acceptLoss does what status would tell an operator to. It returns the position below which the
+// operator has given up nothing, or the highest tail that a client has heard of if that is lower.
+func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
+	defer t.After(3*rebuildLimit, func() {
+		c.violate("%s: the loss of log %s cannot be accepted: %v", checker.ServiceResumes, c.name, c.chain().Refusal())
+	})()
+	ref, truth, kept := engine.Ref{Name: c.name}, c.audit.truth, c.tail
+	for ; truth.Chain(c.name) == nil || truth.Chain(c.name).Held(); t.Sleep(200 * time.Millisecond) {
+		held := truth.Chain(c.name)
+		if held == nil || truth.Surveyed() != nil {
+			continue
+		}
+		_ = c.command(t, func(t *loop.Task, e *engine.Engine) error {
+			if err := e.ConfirmLog(t, ref); err != nil {
+				return err
+			}
+			for s := range held.Segments.All() {
+				lost, err := e.AcceptLoss(t, ref, s.Number, nil)
+				if lost.From < lost.To {
+					kept = min(kept, lost.From)
+				}
+				if err == nil && lost.Any() { // As the command does.
+					_, err = e.AcceptLoss(t, ref, s.Number, &lost.From)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return kept
+}
+
+// readKept requires all that lies below an accepted loss to be readable. The history excuses only the rest.
+func (c *client) readKept(t *loop.Task, kept batch.Position) {
+	c.record.GaveUp(uint64(kept))
+	c.within(t, "read what is left of "+c.name, func(t *loop.Task) {
+		c.retry(t, func() error {
+			if from := c.chain().Trim; from < kept {
+				return c.read(t, pick(c.dice, c.machines...), gateway.Range{From: &from, To: &kept}, forever, new(batch.Position))
+			}
+			return nil
+		})
+	})
+}
+
+// goOnAfterLoss returns the position of one more entry.
+func (c *client) goOnAfterLoss(t *loop.Task) batch.Position {
+	defer t.After(3*rebuildLimit, func() {
+		c.violate("%s: log %s does not go on after its loss was accepted: %v", checker.ServiceResumes, c.name, c.chain().Refusal())
+	})()
+	record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), Count: 1, Entries: batch.PackEntries([][]byte{[]byte("after the loss")})}
+	record.Sign()
+	for ; ; t.Sleep(20 * time.Millisecond) {
+		answers, err := askLog(t, c, pick(c.dice, c.machines...), time.Second, func(t *loop.Task, n *node, log *virtuallog.Log) ([]dedup.Answer, error) {
+			return loop.Await(t, func(done func([]dedup.Answer, error)) { n.engine.Gateway.Append(log, []batch.Record{record}, done) })
+		})
+		if err == nil && answers[0].Err() == nil {
+			return batch.Position(answers[0].Value)
+		}
+		record.Fence++ // It may have been fenced.
+		record.Writer = batch.NameWriter("", fmt.Sprint(t.NewID()))
+		record.Sign()
+	}
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+)
+
+// In these stories a rebuild has little to go on, and must neither overlook it nor take it for more.
+
+func TestANodeThatRemembersOnlyAnUnfinishedRestoreDoesNotEndTheNext(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.record.Restored(s.now, forever)
+		s.n1.cutPower()
+		s.n1.wipe()
+		s.n2.absent, s.n3.absent = true, true
+		for range 2 { // In the first of these stores, n1 notes that it is the only node.
+			s.replaceStore(s.fillStore(s.task, nil))
+			s.n1.start()
+			s.wait(5 * time.Second)
+			s.expect(s.audit.truth.Restoration().Stage == metastore.Surveying, "the restore has got on without any node of the old cluster")
+		}
+		s.bringBack(s.machines)
+		s.soon(rebuildLimit, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
+		s.record.GaveUp(0)
+		s.over = true
+	})
+}
+
+func TestARestoreFindsTheOnlyBatchOfACopyInTheMiddleOfItsStripe(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("quorum.held", "", "")) // Repair has not got round to it.
+		mend := s.drop(messages("quorum.append", "", "n3"))
+		s.swapTo("striped")
+		striped := s.chain().Open()
+		for range 3 * len(striped.Placement.Children) {
+			s.write(s.n1)
+		}
+		// The last batch reaches only n1. The seal copies it to n3, which has none of the earlier ones.
+		reconnect := s.drop(func(m *message) bool { return across("n2")(m) && !strings.HasPrefix(m.method, "vouch.") })
+		last := s.send(s.n1)
+		s.seal(s.n1)
+		s.n1.kill() // Or else its commit point would end the segment.
+		s.n1.start()
+		mend()
+		s.awaitAnswer(last)
+		s.expect(last.position() < s.chain().Segment(striped.Number).End.Position, "the seal has not found the last batch")
+		s.write(s.n1)
+		s.wait(time.Second)
+		s.n2.kill()
+		reconnect()
+
+		s.restore(nil, s.n1)
+		s.n1.powered = true // So that a read from it does not take a timeout.
+		s.wait(5 * time.Second)
+		s.readKept(s.task, last.position()+1)
+		s.over = true
+	})
+}
+
+func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.swapTo(centralName)
+		s.write(s.n1)
+		s.swapTo(centralName)
+		s.succeed(s.trim(s.task, s.n1, 1, forever)) // What is left is on no node, so no node deletes a copy of its own later.
+		s.wait(15 * time.Second)
+
+		var deleter *machine
+		s.net.addRule(func(m *message) bool {
+			if m.method == "central.delete" {
+				deleter = s.machine(m.from)
+			}
+			return false
+		})
+		s.trimAll(s.n1)
+		s.soon(time.Minute, "the segment is being deleted", func() bool { return deleter != nil })
+		s.wait(10 * time.Millisecond)
+		deleter.cutPower()
+		deleter.wipe()
+		s.restore(nil)
+		s.wait(5 * time.Second)
+		s.expect(s.chain().Trim == s.tail && s.chain().Hold.Missing == nil, "the log is trimmed to %d of %d: %v", s.chain().Trim, s.tail, s.chain().Refusal())
+		s.record.GaveUp(0)
+		s.over = true
+	})
+}

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A spy stands between a node and a loglet. It tells the auditor what passes, and
+// holds both sides to the contract.
+type spy struct {
+	loglet.Loglet
+	p *process
+}
+
+// A dossier is what the spies of all nodes have seen of one placement.
+type dossier struct {
+	placement loglet.Placement
+	opened    bool
+	batches   []batch.Batch
+	committed loglet.Offset
+	tails     []loglet.Offset // that seals returned
+
+	// These are set once a chain has the placement: the name of its log, and the
+	// checkpoint with which it must open.
+	log        string
+	checkpoint []byte
+	// segment is as the chain last opened or ended it, in the log with that ID.
+	segment *chain.Segment
+	logID   uint64
+	// decided is the length that a rebuild has given it, and filled the length that one was about to, if any has.
+	decided, filled loglet.Offset
+	// written is as much of its checkpoint as has been sent, which is all once it is checkpointed.
+	written      []byte
+	checkpointed bool
+	// forStandby is set for a standby's successor, and answered once some node has learned that it took over.
+	forStandby, answered bool
+	// previous is what its begin says, until a chain has opened it.
+	previous *chain.Link
+}
+
+// isMoved reports whether a placement is one to which a chain has moved a sealed segment. It took no appends, so it has no
+// dossier. A node that is held up at the end of a handover may still test the seal on it.
+func (a *auditor) isMoved(p loglet.Placement) bool { return a.dossiers[p.ID] == nil && a.moved[p.ID] }
+
+func (s spy) Prepare(t *loop.Task, p loglet.Placement) error {
+	a := s.p.w.audit
+	d := &dossier{placement: p}
+	a.dossiers[p.ID], a.proposals = d, append(a.proposals, d)
+	a.handingOver.Broadcast()
+	return s.Loglet.Prepare(t, p)
+}
+
+func (s spy) Open(p loglet.Placement) loglet.Appender {
+	d := s.p.w.audit.dossiers[p.ID]
+	if d.opened || d.log == "" {
+		s.p.w.violate("%s opens a segment that has been opened before, or that no chain has", s.p.name)
+	}
+	d.opened = true
+	return &spiedAppender{s.Loglet.Open(p), s.p.w, d}
+}
+
+func (s spy) CheckOpen(t *loop.Task, p loglet.Placement) error {
+	w := s.p.w
+	if w.audit.isMoved(p) {
+		return s.Loglet.CheckOpen(t, p)
+	}
+	sealed := len(w.audit.dossiers[p.ID].tails) > 0
+	err := s.Loglet.CheckOpen(t, p)
+	if sealed && err == nil && !w.central.ignoresSeals {
+		w.violate("%s found a segment open after a seal of it had returned", s.p.name)
+	}
+	w.reachIf(DeposedTail, errors.Is(err, loglet.ErrSealed))
+	return err
+}
+
+// Find checks that an answer has entries. A reader that got none would search by whole
+// batches instead, and so hide a broken index at great cost.
+func (s spy) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Excerpt, error) {
+	finder, ok := s.Loglet.(loglet.Finder)
+	if !ok {
+		return loglet.Excerpt{}, errors.ErrUnsupported
+	}
+	e, err := finder.Find(t, p, q)
+	if err == nil && len(e.Entries) == 0 && !slices.ContainsFunc(s.p.w.machines, func(m *machine) bool { return m.lossy }) {
+		s.p.w.violate("%s was told that no batch has position %d, which is committed", s.p.name, q.From)
+	}
+	return e, err
+}
+
+func (s spy) Committed(t *loop.Task, p loglet.Placement) loglet.Offset {
+	return loglet.Committed(t, s.Loglet, p)
+}
+
+func (s spy) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	w, d := s.p.w, s.p.w.audit.dossiers[p.ID]
+	if w.audit.isMoved(p) {
+		return s.Loglet.Seal(t, p)
+	}
+	w.store.checkSeal(s.p, d)
+	tail, err := s.Loglet.Seal(t, p)
+	w.tracef(Calls, s.p.name, "seal: tail %d, error %v", tail, err)
+	w.reachIf(SealFailed, err != nil)
+	if err == nil && !w.audit.condemned(d) {
+		w.reachIf(TailsDiffer, len(d.tails) > 0 && !slices.Contains(d.tails, tail))
+		d.tails = append(d.tails, tail)
+		w.audit.checkSeals(d)
+	}
+	return tail, err
+}
+
+func (s spy) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
+	if a := s.p.w.audit; a.truth.Restoring() && a.dossiers[p.ID] != nil {
+		a.dossiers[p.ID].filled = max(a.dossiers[p.ID].filled, length)
+	}
+	return s.Loglet.Fill(t, p, length, source)
+}
+
+type spiedAppender struct {
+	loglet.Appender
+	w *world
+	*dossier
+}
+
+func (a *spiedAppender) Choked() bool { return loglet.Choked(a.Appender) }
+
+func (a *spiedAppender) Append(raw []byte, done func(error)) {
+	a.batches = append(a.batches, raw)
+	a.w.appended(raw)
+	if len(a.batches) == 1 {
+		a.w.audit.began(a.dossier, raw)
+	}
+	if b := batch.Batch(raw); b.Kind() != batch.Records {
+		a.written, a.checkpointed = append(a.written, b.Body()...), b.Kind() == batch.CheckpointEnd
+		a.w.audit.checkCheckpoint(a.dossier)
+	}
+	a.Appender.Append(raw, func(err error) {
+		if err == nil {
+			a.committed++
+			a.w.audit.checkCommit(a.dossier)
+		}
+		done(err)
+	})
+}

@@ -1,0 +1,259 @@
+package sim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A story is a scripted run. It opens on a log with one entry, whose sequencer is
+// n1, whose standby is n2, and whose replicas are the first nodes. The auditor
+// watches it throughout, and at its end the cluster is healed, must serve again,
+// and has its history checked.
+type story struct {
+	*client
+	task               *loop.Task
+	n1, n2, n3, n4, n5 *machine
+	// mends end the faults that the story began.
+	mends []func()
+	// over is set by a story that has given up entries, after which the log cannot be read through.
+	over bool
+}
+
+// A setting is the cluster of a story. The zero value is three nodes.
+type setting struct {
+	nodes, replicas int
+	zones           int
+	lopsided        bool
+	limits          dedup.Limits
+	upkeep          repair.Options
+	// large is set for a story that is too slow to tell more than once.
+	large bool
+	// trees and relaying are as in a plan.
+	trees, relaying bool
+	// timed is set for a story that counts fsyncs.
+	timed bool
+}
+
+// tell runs a script with several seeds, which vary its timing.
+func tell(t *testing.T, in setting, script func(*story)) {
+	t.Helper()
+	if in.limits == (dedup.Limits{}) {
+		in.limits = dedup.DefaultLimits
+	}
+	p := plan{
+		Nodes: max(3, in.nodes), Zones: in.zones, Lopsided: in.lopsided, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
+		Trees: in.trees, Relaying: in.relaying, Upkeep: in.upkeep, Vouching: true, Scrutiny: 1,
+	}
+	if in.trees {
+		p.Scrutiny = 0.02 // Each check reads the whole segment, and these stories have thousands of commits.
+	}
+	if in.timed {
+		p.ExtraOpenFiles, p.Scrutiny = 100, 0.02
+	}
+	for seed := range uint64(3) {
+		var trace bytes.Buffer
+		w := newWorld(p, rand.New(rand.NewPCG(seed, 0)), tracer{&trace, Detail(*detailFlag)})
+		result := w.play(func() {
+			w.await(w.outside.loop.Go(func(task *loop.Task) {
+				defer task.After(5*time.Minute, func() { w.violate("the story is stuck") })()
+				s := begin(w, task, max(3, in.replicas))
+				if script(s); s.over {
+					return
+				}
+				s.heal()
+				s.finish(task, s.staying(), nil)
+			}))
+		})
+		if len(result.Violations) > 0 {
+			t.Fatalf("%s\n%s", strings.Join(result.Violations, "\n"), &trace)
+		}
+		if in.large {
+			return
+		}
+	}
+}
+
+func begin(w *world, task *loop.Task, replicas int) *story {
+	s := &story{client: w.newClient("log"), task: task}
+	s.n1, s.n2, s.n3, s.n4, s.n5 = w.machine("n1"), w.machine("n2"), w.machine("n3"), w.machine("n4"), w.machine("n5")
+	s.wait(100 * time.Millisecond)
+	wish := chain.Wish{ID: 1, Layout: chain.Layout{Replicas: replicas}}
+	for _, m := range w.machines[:replicas] {
+		wish.Nodes = append(wish.Nodes, m.name)
+	}
+	s.succeed(s.create(task, s.n1, wish))
+	s.write(s.n2)
+	s.wait(3 * vouch.Tick)
+	return s
+}
+
+func (s *story) heal() {
+	for _, mend := range s.mends {
+		mend()
+	}
+	for _, m := range s.machines {
+		m.start()
+	}
+}
+
+func (s *story) expect(ok bool, format string, args ...any) {
+	if !ok {
+		s.violate(format, args...)
+		s.wait(forever)
+	}
+}
+
+func (s *story) succeed(err error) { s.expect(err == nil, "%v", err) }
+
+func (s *story) wait(d time.Duration) { s.task.Sleep(d) }
+
+// soon waits up to a limit of simulated time for something to be so.
+func (s *story) soon(limit time.Duration, what string, so func() bool) {
+	for began := s.now; !so(); s.wait(time.Millisecond) {
+		s.expect(s.now-began < limit, "after %v it is still not so that %s", limit, what)
+	}
+}
+
+// awaitSegment waits until the segment with a number has been opened.
+func (s *story) awaitSegment(number uint64) {
+	s.soon(3*time.Second, "the log has been handed over", func() bool { return s.chain().Open().Number >= number })
+}
+
+// open is the dossier of the open segment.
+func (s *story) open() *dossier { return s.audit.dossiers[s.chain().Open().Placement.ID] }
+
+// A sending is an append that is sent through one machine until it has its answer.
+type sending struct {
+	*appending
+	writer *writer
+	task   *loop.Task
+}
+
+func (a sending) answered() bool { return a.answer != nil }
+
+func (a sending) position() batch.Position { return batch.Position(a.answer.Value) }
+
+// send starts a new writer's append, and gives it a moment to get as far as it can.
+func (s *story) send(m *machine) sending {
+	defer s.wait(20 * time.Millisecond)
+	return s.start(m)
+}
+
+// start is send without that moment.
+func (s *story) start(m *machine) sending {
+	w := s.newWriter(true)
+	a := sending{appending: w.add(checker.Batch{Entries: 1}, 0), writer: w}
+	a.task = s.task.Go(func(t *loop.Task) {
+		for !w.flush(t, m, forever) {
+		}
+	})
+	return a
+}
+
+func (s *story) awaitAnswer(a sending) {
+	s.soon(3*time.Second, "the append has its answer", a.answered)
+}
+
+// write is send, and waits for the answer.
+func (s *story) write(m *machine) sending {
+	a := s.send(m)
+	s.awaitAnswer(a)
+	return a
+}
+
+// retry sends an append once more, and returns the answer to that.
+func (s *story) retry(a sending, m *machine) dedup.Answer {
+	a.answer = nil
+	a.writer.send(s.task, m, forever, a.appending)
+	s.expect(a.answered(), "the retry got no answer")
+	return *a.answer
+}
+
+func (s *story) swapTo(protocol string, nodes ...string) {
+	s.succeed(s.swap(s.task, s.machine(s.chain().Open().Sequencer), chain.Wish{Layout: chain.Layout{Protocol: protocol}, Nodes: nodes}, forever))
+}
+
+// trimAll trims to the tail, and waits until only the open segment is left.
+func (s *story) trimAll(m *machine) {
+	s.succeed(s.trim(s.task, m, s.tail, forever))
+	s.soon(3*time.Second, "the sealed segments are dropped", func() bool { return s.chain().Segments.Len() == 1 })
+}
+
+// seal has a node seal the open segment, and go no further.
+func (s *story) seal(m *machine) batch.Edge {
+	end, err := s.trySeal(s.task, m)
+	s.succeed(err)
+	return end
+}
+
+func (s *story) trySeal(t *loop.Task, m *machine) (batch.Edge, error) {
+	return askLog(t, s.client, m, forever, func(t *loop.Task, _ *node, log *virtuallog.Log) (batch.Edge, error) {
+		return log.Seal(t, log.Chain.Open())
+	})
+}
+
+// messages matches those of a method between two parties. A blank matches all.
+func messages(method, from, to string) func(*message) bool {
+	return func(m *message) bool {
+		return (method == "" || m.method == method) && (from == "" || m.from == from) && (to == "" || m.to == to)
+	}
+}
+
+// mending returns a mend that may be called once by the story, and is at its end otherwise.
+func (s *story) mending(mend func()) func() {
+	once := func() {
+		if f := mend; f != nil {
+			mend = nil
+			f()
+		}
+	}
+	s.mends = append(s.mends, once)
+	return once
+}
+
+func (s *story) hold(match func(*message) bool) (release func()) { return s.mending(s.net.hold(match)) }
+
+func (s *story) drop(match func(*message) bool) (mend func()) { return s.mending(s.net.drop(match)) }
+
+func (s *story) pause(m *machine) (resume func()) { return s.mending(m.node.paused.close(&s.clock)) }
+
+func (s *story) stallDisk(m *machine) (resume func()) {
+	return s.mending(m.node.stalled.close(&s.clock))
+}
+
+// depose cuts a node off from everything but the replicas' appends and tail checks.
+// So it is replaced, never hears so, and can still try to act as the sequencer.
+func (s *story) depose(m *machine) (release func()) {
+	return s.hold(func(x *message) bool {
+		return across(m.name)(x) && !strings.HasPrefix(x.method, "quorum.append") && !strings.HasPrefix(x.method, "quorum.check")
+	})
+}
+
+// at calls f as the first message that matches is sent, and loses that message if f says so.
+func (s *story) at(match func(*message) bool, f func() (lose bool)) {
+	var remove func()
+	remove = s.mending(s.net.addRule(func(m *message) bool {
+		if !match(m) {
+			return false
+		}
+		remove()
+		return f()
+	}))
+}
+
+// inBackground starts f, whose failure is part of the story.
+func (s *story) inBackground(f func(*loop.Task) error) *loop.Task {
+	return s.task.Go(func(t *loop.Task) { _ = f(t) })
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// awaitProblemWith waits until a node's status has a problem with some text.
+func (s *story) awaitProblemWith(m *machine, text string) {
+	s.soon(5*time.Second, "the status says "+text, func() bool {
+		problems, _ := ask(s.task, m, forever, func(t *loop.Task, n *node) ([]string, error) { return n.engine.Problems(t), nil })
+		return slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, text) })
+	})
+}
+
+func TestALogIsNotSealedByChoiceWhileTheStoreOnlyAnswersReads(t *testing.T) {
+	choices := map[string]func(*story){
+		"a swap": func(s *story) {
+			s.at(messages("quorum.prepare", "n1", ""), func() bool { s.mending(s.store.fill()); return false })
+			s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{}, forever) })
+		},
+		"a lost replica": func(s *story) {
+			s.mending(s.store.fill())
+			s.n3.kill()
+		},
+	}
+	for name, choose := range choices {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 4}, func(s *story) {
+				choose(s)
+				s.awaitProblemWith(s.n2, "the metadata store takes no writes")
+				s.write(s.n2)
+				s.heal()
+				s.awaitSegment(1)
+			})
+		})
+	}
+}
+
+func TestASwapToADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
+	for name, victim := range map[string]string{"the sequencer is lost": "n1", "a replica is lost": "n3"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 4}, func(s *story) {
+				revive := s.drop(across(centralName))
+				s.inBackground(func(t *loop.Task) error {
+					return s.swap(t, s.n4, chain.Wish{Layout: chain.Layout{Protocol: centralName}}, forever)
+				})
+				s.awaitProblemWith(s.n4, "cannot swap to "+centralName)
+
+				s.machine(victim).kill()
+				s.soon(centralTimeout/2, "the log has a new segment", func() bool { return s.chain().Open().Number == 1 })
+				s.write(s.n4)
+				s.awaitProblemWith(s.n4, "cannot swap to "+centralName)
+
+				revive()
+				s.soon(3*time.Second, "the swap is made", func() bool { return s.chain().Open().Placement.Protocol == centralName })
+			})
+		})
+	}
+}
+
+func TestADeletionSealsNothingIfTheStoreFillsWhileItWaitsForTheStandby(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.at(messages("sequencer.progress", "n1", "n2"), func() bool { s.mending(s.store.fill()); return true })
+		_, err := ask(s.task, s.n1, 3*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })
+		s.expect(err != nil && s.store.full > 0, "the deletion gave %v", err)
+		s.write(s.n3)
+	})
+}

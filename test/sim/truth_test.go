@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+func (s *story) survey(m *machine) *engine.Survey {
+	survey, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (*engine.Survey, error) { return n.engine.Survey(t), nil })
+	s.succeed(err)
+	return survey
+}
+
+// says requires each of some nodes to have a problem with a text in it, or none if that is empty.
+func (s *story) says(text string, machines ...*machine) {
+	for _, m := range machines {
+		problems := strings.Join(s.survey(m).Problems, "\n")
+		s.expect(strings.Contains(problems, text) && (text == "") == (problems == ""), "%s should say %q, and says %q", m.name, text, problems)
+	}
+}
+
+func TestStatusNamesTwoNodesThatCannotConnect(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.says("", s.machines...)
+		mend := s.drop(messages("", "n4", "n5"))
+		s.wait(3 * time.Second)
+		s.says("nodes n4 and n5 cannot connect", s.machines...)
+		mend()
+		s.wait(time.Second)
+		s.says("", s.machines...)
+	})
+}
+
+func TestStatusNamesANodeThatCannotReachTheStore(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(messages("", "n3", storeName))
+		s.says("node n3 cannot reach the metadata store", s.n1)
+	})
+}
+
+func TestStatusNamesAnIdleLogWhoseLogletIsGone(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.swapTo(centralName)
+		s.wait(time.Second)
+		s.drop(across(centralName))
+		s.says(`log "log" does not serve`, s.machines...)
+		s.expect(s.survey(s.n2).Logs["log"].Stopped, "the log counts as serving")
+	})
+}
+
+func TestStatusNamesALogThatCannotKeepUpButNotABurst(t *testing.T) {
+	tell(t, setting{large: true}, func(s *story) {
+		s.throttle(messages("", "", ""), 2<<20)
+		burst := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 1) })
+		s.wait(600 * time.Millisecond)
+		s.says("", s.n1)
+		s.soon(5*time.Second, "the burst is over", func() bool { return !burst.Running() })
+
+		overload := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 10) })
+		s.wait(4500 * time.Millisecond)
+		s.says(`log "log" cannot keep up`, s.n1, s.n3)
+		log := s.survey(s.n3).Logs["log"]
+		s.expect(log.Backlog > 0 && log.Rate > 0 && log.Latency(0.5) > time.Second, "the figures are %+v", log)
+		s.soon(time.Minute, "the overload is over", func() bool { return !overload.Running() })
+	})
+}
+
+func (s *story) flooding(m *machine, mebibytes int) error {
+	s.flood(m, mebibytes)
+	return nil
+}
+
+func TestStatusNamesSegmentsThatOneZoneCouldStop(t *testing.T) {
+	tell(t, sixInThreeZones, func(s *story) {
+		for _, m := range s.inZone(s.n3.zone) {
+			m.kill()
+		}
+		s.trickle(s.n1, time.Second)
+		s.says("have most of their copies in one zone", s.n1)
+		s.heal()
+		s.wait(6 * time.Second)
+		s.says("", s.machines...)
+	})
+}
+
+func TestTwoZonesAreAWarningAndNoProblem(t *testing.T) {
+	tell(t, setting{zones: 2}, func(s *story) {
+		s.says("", s.n1)
+		s.expect(len(s.survey(s.n1).Warnings) == 1, "there is no warning")
+	})
+}
+
+func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		release := s.hold(messages("store.commit", "n4", ""))
+		s.hold(messages("store.range", "n4", ""))
+		s.n4.kill()
+		s.n4.start()
+		s.wait(2 * time.Second)
+		s.says("node n4 is starting", s.n1)
+		release()
+	})
+}
+
+// The store still answers reads. A roll that took that for enough would end the standby's successor, and could record no other.
+func TestARollThatTheStoreCannotRecordLeavesTheLogItsFailover(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
+		s.awaitSegment(1)
+		s.soon(time.Second, "the standby has recorded its successor", func() bool { return s.chain().Successor != nil })
+		s.mending(s.store.fill())
+		s.flood(s.n1, 2)
+		s.wait(3 * time.Second)
+		s.n1.kill()
+		s.soon(time.Second, "the append has its answer", s.send(s.n2).answered)
+	})
+}
+
+// With no successor to replace, a handover makes no trial write, and its own write is retried without end.
+func TestStatusSaysThatAHandoverWaitsForAStoreThatTakesNoWrites(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		standby := s.standby()
+		s.hold(messages("store.commit", standby.name, storeName))
+		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
+		s.awaitSegment(1)
+		s.expect(s.chain().Successor == nil, "the new segment has a successor already")
+		s.mending(s.store.fill())
+		s.flood(s.n1, 2)
+		s.wait(3 * time.Second)
+		s.says("the metadata store takes no writes", s.n1)
+	})
+}

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/checker"
+	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A writer gives appends their tokens.
+type writer struct {
+	*client
+	number uint32
+	// token has the writer's identity and its next sequence number.
+	token batch.Record
+	// sent has every append, and those from settled on have no final answer.
+	sent    []*appending
+	settled int
+	// forgetful is set if the writer lets the log forget its settled answers.
+	forgetful bool
+	expired   bool
+	// pipelined is set if a failure stops the appends that were sent behind it.
+	pipelined bool
+	// remembered is a time after which the log must not forget the writer for a whole window.
+	remembered time.Duration
+	// lapsedBelow is the last append to land after a whole window in which none did. The log may have forgotten the earlier ones.
+	lapsedBelow uint64
+}
+
+// An appending is one append, through all its attempts.
+type appending struct {
+	id       checker.AppendID
+	record   batch.Record
+	attempts int
+	began    time.Duration
+	// answer is set once it is final.
+	answer *dedup.Answer
+}
+
+// newWriter returns one that has the latest birth seen so far, or that gives none.
+func (c *client) newWriter(born bool) *writer {
+	c.writers++
+	w := &writer{client: c, number: c.writers, token: batch.Record{Writer: batch.NameWriter(fmt.Sprint(c.writers%2), fmt.Sprint(c.writers))}}
+	if w.token.Named = !born; born {
+		w.token.Birth, w.token.Born, w.remembered = c.birth, true, c.birthTime
+	}
+	return w
+}
+
+// add makes the writer's next append, which must be sent at once.
+func (w *writer) add(b checker.Batch, entryBytes int) *appending {
+	if b.Writer, b.Pipelined = w.number, w.pipelined && w.settled < len(w.sent); !b.Pipelined {
+		w.token.PipelineStart = w.token.Sequence
+	}
+	a := &appending{id: w.record.BeginAppend(w.now, b), record: w.token, began: w.now}
+	w.token.Sequence++
+	r := &a.record
+	r.Count, r.Entries, r.Fence = b.Entries, batch.PackEntries(w.record.Entries(a.id, b.Entries, entryBytes)), b.Fence
+	if b.ExpectTail != nil {
+		r.Conditional, r.ExpectTail = true, batch.Position(*b.ExpectTail)
+	}
+	r.Sign()
+	w.sent = append(w.sent, a)
+	return a
+}
+
+// flush sends all that has no final answer through one machine, and reports whether none is left.
+func (w *writer) flush(t *loop.Task, m *machine, patience time.Duration) bool {
+	w.send(t, m, patience, w.sent[w.settled:]...)
+	for w.settled < len(w.sent) && (w.sent[w.settled].answer != nil || w.expired) {
+		w.settled++
+	}
+	if w.settled == len(w.sent) { // Stopped appends leave their sequence numbers free.
+		stopped := func(a *appending) bool { return a.answer != nil && a.answer.Code == api.Error_STOPPED }
+		w.sent = append(w.sent[:1], slices.DeleteFunc(w.sent[1:], stopped)...)
+		w.settled, w.token.Sequence = len(w.sent), uint64(len(w.sent))
+	}
+	return w.settled == len(w.sent)
+}
+
+// send makes one attempt at each of the appends, in order and without waiting for answers in between.
+func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends ...*appending) {
+	began, first := w.now, make([]bool, len(appends))
+	records := make([]batch.Record, len(appends))
+	for i, a := range appends {
+		records[i], first[i] = a.record, a.attempts == 0
+		a.attempts++
+		if w.forgetful {
+			records[i].Settled = min(uint64(w.settled), a.record.Sequence)
+		}
+	}
+	tailBefore := w.tail
+	w.submit(t, m, patience, records, func(i int, answer dedup.Answer, err error) {
+		a := appends[i]
+		if first[i] {
+			w.record.EndAppend(a.id, w.now, answer.Value, err)
+		} else {
+			w.record.Retried(a.id, began, w.now, answer.Value, err)
+		}
+		w.tracef(Calls, w.name, "append %d (writer %d, sequence %d) at %s: %d, error %v", a.id, w.number, a.record.Sequence, m.name, answer.Value, err)
+		switch api.AsError(err).GetCode() {
+		case api.Error_CODE_UNSPECIFIED:
+			if w.now-w.remembered >= w.plan.Limits.Window {
+				w.lapsedBelow = max(w.lapsedBelow, a.record.Sequence)
+			}
+			w.remembered = max(w.remembered, a.began)
+			w.reachIf(RetryAnswered, a.answer == nil && batch.Position(answer.Value) < tailBefore)
+			w.tail = max(w.tail, batch.Position(answer.Value)+batch.Position(a.record.Count))
+		case api.Error_WRONG_TAIL:
+			w.reach(WrongTail)
+		case api.Error_FENCED:
+			w.reach(Fenced)
+			w.fence = max(w.fence, answer.Value)
+		case api.Error_STOPPED:
+			w.reach(Stopped)
+		case api.Error_ALREADY_LANDED:
+			w.reach(Forgotten)
+			if a.answer == nil && len(w.sent)-int(a.record.Sequence) <= w.plan.Limits.Answers {
+				w.violate("append %d never learned its position, though its writer kept within its limit", a.id)
+			}
+		case api.Error_EXPIRED:
+			w.reach(Expired)
+			if idle := w.now - w.remembered; idle < w.plan.Limits.Window && a.record.Sequence >= w.lapsedBelow && w.chain().LostTo == 0 {
+				w.violate("writer %d was forgotten after %v, and the window is %v", w.number, idle, w.plan.Limits.Window)
+			}
+			w.expired = true
+		case api.Error_REFUSED:
+			w.reach(TableFull)
+			return
+		default:
+			return
+		}
+		a.answer = &answer
+	})
+}
+
+// reuse sends other bytes under the token of an append that has used it up.
+func (w *writer) reuse(t *loop.Task, m *machine, patience time.Duration, a *appending) (err error) {
+	began, record := w.now, a.record
+	record.Count, record.Entries = 1, batch.PackEntries([][]byte{[]byte("other bytes")})
+	record.Sign()
+	w.submit(t, m, patience, []batch.Record{record}, func(_ int, answer dedup.Answer, failure error) {
+		err = failure
+		w.reachIf(TokenReused, answer.Code == api.Error_TOKEN_REUSED)
+		w.record.Reused(a.id, began, w.now, answer.Value, err)
+	})
+	return err
+}
+
+// submit gives records to a gateway, a few at a time, and calls answered once for each, in order.
+func (c *client) submit(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
+	if c.badClientLinks > 0 && c.chance(0.3) {
+		c.overBadLink(t, m, patience, records, answered)
+	} else {
+		c.deliver(t, m, patience, records, answered)
+	}
+}
+
+func (c *client) deliver(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
+	heard, refused := 0, false
+	_, err := askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+		var news loop.Signal
+		out := 0
+		for part := range slices.Chunk(records, 1+c.IntN(max(2, len(records)/4))) {
+			out++
+			n.owed++
+			n.engine.Gateway.Append(log, slices.Clone(part), func(answers []dedup.Answer, err error) {
+				out--
+				n.owed--
+				refused = refused || errors.Is(err, api.Errorf(api.Error_REFUSED, ""))
+				c.reachIf(GaveUp, errors.Is(err, api.Errorf(api.Error_UNKNOWN, "")))
+				for i := 0; i < len(part) && heard < len(records); i, heard = i+1, heard+1 {
+					if err != nil {
+						answered(heard, dedup.Answer{}, err)
+					} else if failure := answers[i].Err(); failure != nil {
+						answered(heard, answers[i], failure)
+					} else {
+						answered(heard, answers[i], nil)
+					}
+				}
+				news.Broadcast()
+			})
+			if len(part) < len(records) && c.chance(0.7) {
+				t.Sleep(c.around(c.plan.Latency))
+			}
+		}
+		for out > 0 {
+			news.Wait(t)
+		}
+		return nil, nil
+	})
+	for ; heard < len(records); heard++ {
+		answered(heard, dedup.Answer{}, err)
+	}
+	if refused { // A refusal takes no time, and clients back off after one.
+		c.reach(NoRoom)
+		t.Sleep(5 * time.Millisecond)
+	}
+}
+
+// overBadLink is submit for a client whose link has failed. The client gives up, and the
+// records reach the gateway all the same, perhaps long after it has sent them elsewhere.
+func (c *client) overBadLink(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
+	c.reach(LateRequest)
+	delay := c.between(time.Millisecond, time.Second)
+	c.outside.loop.Go(func(t *loop.Task) {
+		t.Sleep(delay)
+		c.deliver(t, m, time.Second, records, func(int, dedup.Answer, error) {})
+	})
+	t.Sleep(min(patience, c.around(20*time.Millisecond)))
+	for i := range records {
+		answered(i, dedup.Answer{}, loop.ErrTimeout)
+	}
+}
