@@ -151,4 +151,4 @@ A core simulates about 60 handovers a second. The sweep does not count how many 
 | 3 | Not linearizable | 14004199 | All follow an accepted loss. In the one that was read, a `FENCED` answer revealed an append that was then given up |
 | 4 | A restore forgets a log, or a rebuild moves an end or a trim point | 11410390, 13412798, 15413776 | Not traced |
 | 1 | A panic | 14312013 | In the simulator's own auditor |
-| 15 | Others | 11601833, 12516411, 14102901 (`-restores 1`), 15301041 | Not explained |
+| 15 | Others | 11601833, 12516411, 14102901 (`-restores 1`), 15301041 | In 15301041, followers that had waited for one another's failed read each tried the copy that had moved. A reader now looks the segment up after that wait. The rest are not explained |

@@ -344,6 +344,11 @@ func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
 			r.Class = min(r.Class, loglet.Follow) // Followers will be waiting for this read.
 		}
 		batches, err := l.logs.cache.load(t, s.ID, r, recent || want.follows, func(r loglet.Range) ([]batch.Batch, error) {
+			// This reader may have waited seconds for another's read to fail, and the segment may have moved meanwhile.
+			s, err := l.segment(want.from.Segment)
+			if err != nil {
+				return nil, err
+			}
 			if want.follows && l.logs.Feeder != nil {
 				return l.logs.Feeder.Read(t, l, s, r)
 			}

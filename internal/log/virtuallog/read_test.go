@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -36,6 +37,10 @@ type shelf struct {
 
 func (s *shelf) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	s.reads, s.class = s.reads+1, r.Class
+	if s.batches[p.ID] == nil { // Its nodes no longer answer.
+		t.Sleep(timeouts.Write)
+		return nil, errors.New("no copy answered")
+	}
 	t.Sleep(time.Duration(t.Rand.Int64N(int64(time.Millisecond))))
 	batches := s.batches[p.ID][r.From:min(r.To, r.From+3)]
 	for _, b := range batches {
@@ -262,6 +267,29 @@ func TestFollowersShareEachRead(t *testing.T) {
 		}
 		if s.shelf.reads != 10 || slices.ContainsFunc(readers, func(r *reader) bool { return len(r.counts) != 10 }) {
 			t.Errorf("ten batches took %d reads", s.shelf.reads)
+		}
+	})
+}
+
+// A node is back from a pause, and has not yet heard that a segment has moved. Its first follower waits
+// for the old copy, and the others wait for that follower. They must not then try the old copy in turn.
+func TestFollowersThatWaitedForAFailedReadLookUpTheSegmentAgain(t *testing.T) {
+	story(t, func(s *stage) {
+		s.commit(1)
+		s.roll()
+		segment, moved := s.Chain.Segment(0), s.NewID()
+		s.shelf.batches[moved], s.shelf.batches[segment.ID] = s.shelf.batches[segment.ID], nil
+		var readers []*reader
+		for range 4 {
+			readers = append(readers, s.follow(0))
+		}
+		s.Sleep(time.Second)
+		s.change(func(c *chain.Chain) *chain.Change {
+			return c.Amend(segment, func(s *chain.Segment) { s.Placement.ID = moved })
+		})
+		s.Sleep(timeouts.Write)
+		for _, r := range readers[1:] {
+			require.Equal(t, &reader{counts: []int{1}}, r)
 		}
 	})
 }
