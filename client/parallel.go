@@ -111,7 +111,7 @@ func (s *parallelStream) merge(into *readResponse) error {
 			select {
 			case p := <-s.parts:
 				if p.err != nil {
-					return p.err
+					return s.interrupted(p.err)
 				}
 				s.waiting = append(s.waiting, p)
 			case <-s.ctx.Done():
@@ -131,4 +131,15 @@ func (s *parallelStream) merge(into *readResponse) error {
 		into.logID, into.end, into.lent = logID, end, lent
 		return nil
 	}
+}
+
+// interrupted returns what the reader is told when one of the connections fails. A status such as LOST may have
+// overtaken entries on the others, and then it is not true of the position that is due. So it is never passed on.
+// The read resumes on one connection, where the node says it again after the last entry before it.
+func (s *parallelStream) interrupted(err error) error {
+	if final(err) == nil {
+		return err
+	}
+	*s.backlog = 0
+	return errMoving
 }

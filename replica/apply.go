@@ -37,7 +37,7 @@ func (r *Replica[R]) overcome(obstacle error) error {
 	case errors.Is(obstacle, errUnplanned):
 		step = r.obeyCorrection
 	case errors.Is(obstacle, client.ErrLost):
-		step = func() error { return r.crossGap(boundary.Value) }
+		step = r.crossGap
 	case errors.Is(obstacle, client.ErrTrimmed):
 		r.config.Logger.Info("the log is trimmed past this replica", "position", r.Position, "trim_point", boundary.Value)
 		step = func() error { return r.rebuild(max(boundary.Value, r.Position+1)) }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
@@ -73,7 +74,11 @@ type crossing[R any] struct {
 }
 
 // crossGap returns once the replay has something new to go on with.
-func (r *Replica[R]) crossGap(next uint64) error {
+func (r *Replica[R]) crossGap() error {
+	next, err := r.endOfGap()
+	if err != nil || next == r.Position {
+		return unlessTrimmed(err)
+	}
 	if omitted, ok := r.Plan.omitted(r.Position); ok {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -124,6 +129,18 @@ func (r *Replica[R]) crossGap(next uint64) error {
 			sleep.For(r.ctx, r.config.RecoveryDelay/recoveryRounds)
 		}
 	}
+}
+
+// endOfGap returns the first position, from the replica's own on, that the log has not lost. What a replica
+// skips is skipped by all and for good, so it asks about exactly its position, whatever ended the replay.
+func (r *Replica[R]) endOfGap() (uint64, error) {
+	for _, err := range r.config.Log.ReadChunks(r.ctx, client.From(r.Position), client.Limit(1)) {
+		if lost, _ := errors.AsType[*api.Error](err); errors.Is(err, client.ErrLost) {
+			return lost.Value, nil
+		}
+		return r.Position, err
+	}
+	return r.Position, nil
 }
 
 // lookAtStore restores a snapshot that is further on than the replica, if there is

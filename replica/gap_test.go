@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
@@ -215,4 +216,34 @@ func TestALogThatIsTrimmedIntoItsLostEndGoesOn(t *testing.T) {
 	m = db.start(new(tally))
 	m.add(1)
 	require.Equal(t, 7, m.count())
+}
+
+// The replay of a long log is spread over several connections. A replica that heard of the gap while intact
+// entries were still on their way would leave those out too, for every replica and for good.
+func TestALossOfOneCommandCostsADatabaseOnlyThatCommand(t *testing.T) {
+	const intact = 40_000
+	db := newFragile(t, replica.Config{})
+	first := db.start(new(tally))
+	var proposers errgroup.Group
+	for range 200 {
+		proposers.Go(func() (err error) {
+			for i := 0; i < intact/200 && err == nil; i++ {
+				_, err = first.Propose(db.ctx, make([]byte, 1000))
+			}
+			return err
+		})
+	}
+	require.NoError(t, proposers.Wait())
+	db.expose()
+	first.add(1)
+	first.Close()
+	db.lose()
+
+	for _, which := range []string{"the replica that comes to the gap first", "a later one"} {
+		m := db.start(new(tally))
+		db.awaitServing(m)
+		if count := m.count(); count != intact {
+			t.Errorf("%s has %d of the %d commands that the log still holds", which, count, intact)
+		}
+	}
 }

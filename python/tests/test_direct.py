@@ -100,3 +100,23 @@ def test_more_calls_than_connections_all_succeed(cluster: Cluster, only_grpc: bo
             assert not any(getattr(channel, "refused", False) for channel in channels)
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("only_grpc", [False, True])
+def test_a_status_comes_after_the_entries_that_were_sent_before_it(cluster: Cluster, only_grpc: bool) -> None:
+    async def story() -> None:
+        async with aio.Client(cluster.endpoints()[:1], only_grpc=only_grpc) as client:
+            log = await client.create_log(f"overtaken-{only_grpc}".lower())
+            for _ in range(96):
+                await log.append(bytes(1 << 20))
+            due = 0
+            with pytest.raises(errors.Trimmed) as trimmed:
+                async for entry in log.read(follow=True):
+                    if due == 0:  # The node fills the connection, and then has the status to send.
+                        await asyncio.sleep(0.1)
+                        await log.trim(96)
+                    due = entry.position + 1
+                    await asyncio.sleep(0.02)
+            assert f"position {due} of log" in str(trimmed.value)
+
+    asyncio.run(story())
