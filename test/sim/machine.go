@@ -140,6 +140,7 @@ func (m *machine) start() {
 			}
 		},
 	})
+	n.engine.Sequencers.OnTransition = w.checkTransition
 	if w.plan.ReaderBytes > 0 {
 		n.engine.Logs.LimitReaders(w.plan.ReaderBytes)
 		n.engine.Logs.LimitCache(4 << 10)

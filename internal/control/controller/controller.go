@@ -1,19 +1,19 @@
-// Package controller decides when a log needs a new segment, and drives the handover.
+// Package controller decides when a log needs a new segment, and where that should go.
 //
 // Every node runs one, and none leads the others. Two that act at once race for
 // one compare-and-swap, so the rules here about who acts, and when, only save
-// work and time. The handover itself is in handover.go.
+// work and time. The handover itself is in package handover.
 package controller
 
 import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -35,6 +35,7 @@ type Controller struct {
 	logs       *virtuallog.Logs
 	peers      *peers.Table
 	sequencers *sequencer.Host
+	Handovers  *handover.Driver
 	logger     *slog.Logger
 
 	stewards []*steward // oldest first
@@ -43,11 +44,6 @@ type Controller struct {
 	penalties map[string]*nodePenalty
 	choke     choke
 
-	// brokenSeals says what is wrong with each protocol whose seal has failed its audit.
-	brokenSeals map[string]string
-
-	// OnHandover, if set, is told of each handover that this node wins.
-	OnHandover func(kind chain.Kind, pause time.Duration)
 	// BeforeDelete is called before each attempt to delete the log with an ID, whose open segment has that number.
 	BeforeDelete func(t *loop.Task, log, open uint64)
 }
@@ -85,7 +81,8 @@ type steward struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
-		byLog: map[*virtuallog.Log]*steward{}, brokenSeals: map[string]string{}, penalties: map[string]*nodePenalty{},
+		Handovers: handover.New(e, logs, peers, sequencers, logger),
+		byLog:     map[*virtuallog.Log]*steward{}, penalties: map[string]*nodePenalty{},
 	}
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
@@ -155,7 +152,7 @@ func (s *steward) begin(assess func() *cause, failed func(error)) {
 		if !t.Running() {
 			return
 		}
-		if failed(err); errors.Is(err, errRival) {
+		if failed(err); errors.Is(err, handover.ErrRival) {
 			err = nil
 		}
 		if wished && err != nil {
@@ -172,7 +169,7 @@ func (s *steward) begin(assess func() *cause, failed func(error)) {
 
 // Problems describes the handovers that this node has been failing to make.
 func (c *Controller) Problems() []string {
-	problems := slices.Sorted(maps.Values(c.brokenSeals))
+	problems := c.Handovers.Problems()
 	for _, s := range c.stewards {
 		if problem := s.trialProblem(); problem != "" {
 			problems = append(problems, problem)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -222,8 +223,8 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 			return err
 		}
 		open, successor := log.Chain.Open(), log.Chain.Successor
-		err := c.endSuccessor(t, log)
-		if errors.Is(err, errRival) {
+		err := c.Handovers.EndSuccessor(t, log)
+		if errors.Is(err, handover.ErrRival) {
 			log.Changed.WaitFor(t, pollEvery)
 			continue
 		} else if err == nil || successor.Forfeit != nil {
@@ -231,7 +232,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 			if err := c.logs.Store.CheckWritable(t); err != nil {
 				return err
 			}
-			_, err = c.endOpen(t, log, open, nil)
+			_, err = c.Handovers.EndOpen(t, log, open, nil)
 		}
 		if err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
@@ -247,7 +248,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 // EndSuccessor tries to make sure that a log's successor can never take over,
 // before an operator gives up the open segment. It reports whether that could be done.
 func (c *Controller) EndSuccessor(t *loop.Task, log *virtuallog.Log) (ended bool, err error) {
-	if err = c.endSuccessor(t, log); err != nil && !errors.Is(err, errUnended) {
+	if err = c.Handovers.EndSuccessor(t, log); err != nil && !errors.Is(err, handover.ErrUnended) {
 		return false, api.Errorf(api.Error_UNKNOWN, "log %q is being handed over meanwhile", log.Name())
 	}
 	return err == nil, nil

@@ -112,7 +112,7 @@ func (s *steward) prepareTakeover(t *loop.Task) error {
 		return err
 	}
 	segment.Sequencer, segment.Run, segment.Placement.Busy = s.Name, s.peers.Get(s.Name).Run, s.busy()
-	return s.recordSuccessor(t, &chain.Successor{Segment: segment, Layout: s.log.Chain.Layout}, func(*loop.Task) error { return nil })
+	return s.Handovers.RecordSuccessor(t, s.log, &chain.Successor{Segment: segment, Layout: s.log.Chain.Layout}, s.broken)
 }
 
 // standbyIsReady reports whether this node has a successor that would take appends now.

@@ -34,7 +34,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 
 // sendPart sends the next part of the checkpoint, if it is due.
 func (s *Sequencer) sendPart() {
-	if s.Started.IsZero() || s.partOut || s.unwritten == nil || s.Err != nil || s.drainingFor != 0 {
+	if !s.is(Open) || s.partOut || s.unwritten == nil {
 		return
 	}
 	part, last := s.unwritten[:min(len(s.unwritten), partBytes)], len(s.unwritten) <= partBytes

@@ -14,7 +14,7 @@ import (
 )
 
 // This file is the sequencers' side of a handover: the old one closes, and the new
-// one begins and tells the other nodes. Package controller calls these in order.
+// one begins and tells the other nodes. Package handover calls these in order.
 
 // progressTimeout is short, because whoever asks a successor can do without the answer.
 const progressTimeout = 250 * time.Millisecond
@@ -27,8 +27,8 @@ var (
 
 type closeRequest struct {
 	To address
-	// Heir is the successor, if the sequencer should let its batches in flight commit first.
-	Heir *chain.Successor
+	// Next is the successor, if the sequencer should let its batches in flight commit first.
+	Next *chain.Successor
 	// After is where the caller's ledger is.
 	After virtuallog.Bookmark
 }
@@ -44,9 +44,9 @@ type announcement struct {
 // Close has the sequencer of the open segment or of its successor stop for good, and returns its commit
 // point. Nothing beyond that was or will be published, so it is a valid end whatever became of the loglet.
 //
-// Given the ID of the successor, the sequencer first lets its batches in flight commit, so that none is written twice.
-func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir *chain.Successor) (batch.Edge, error) {
-	request := &closeRequest{To: address{log.Name(), s.ID}, Heir: heir}
+// Given the successor, the sequencer first lets its batches in flight commit, so that none is written twice.
+func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, next *chain.Successor) (batch.Edge, error) {
+	request := &closeRequest{To: address{log.Name(), s.ID}, Next: next}
 	if r := h.roles[log]; r != nil && r.following.Running() {
 		request.After = r.ledger.at
 	}
@@ -63,33 +63,39 @@ func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, heir *
 	return f.Mark, nil
 }
 
-// close stops the sequencer, and then calls done. With an heir it cuts no more batches, and stops when those in
-// flight have committed. An heir on this node takes over its queue, so the gateways need not send anything again.
-func (s *Sequencer) close(heir *chain.Successor, done func()) {
-	if s.deposed != nil {
+// closeFor closes the sequencer, and then calls done. For a successor, it first sends the gateways
+// there and lets the batches in flight commit. Without one, it closes at once.
+func (s *Sequencer) closeFor(next *chain.Successor, done func()) {
+	if s.is(Closed) {
 		done()
 		return
 	}
-	if s.onStop = append(s.onStop, done); heir == nil || s.Err != nil {
-		s.stop(ErrClosed)
+	s.onClose = append(s.onClose, done)
+	if next == nil || !s.is(Open, Draining) {
+		s.close(ErrClosed)
 		return
 	}
-	if s.drainingFor = heir.ID; heir.Run != s.host.run {
-		s.host.Invite(s.log, heir)
+	if s.is(Open) {
+		s.drain()
+		s.host.After(timeouts.Drain, func() { s.close(ErrClosed) })
 	}
-	s.host.After(timeouts.Drain, func() { s.stop(ErrClosed) })
+	s.drainingFor = next.ID
+	if next.Run != s.host.run {
+		s.host.Invite(s.log, next)
+	}
 	s.closeIfDrained()
 }
 
+// closeIfDrained passes the queue to a successor on this node, so that the gateways need not send anything again.
 func (s *Sequencer) closeIfDrained() {
-	if s.drainingFor == 0 || len(s.flights) > 0 || s.Err != nil {
+	if !s.is(Draining) || len(s.flights) > 0 {
 		return
 	}
-	if heir := s.host.Successor(s.log); heir != nil && heir.Segment.ID == s.drainingFor && heir.Err == nil && len(heir.streams) == 0 {
-		heir.inbox, s.inbox = s.inbox, inbox{}
-		heir.inherited, s.heir = s.Segment.ID, heir
+	if next := s.host.Successor(s.log); next != nil && next.Segment.ID == s.drainingFor && next.is(Invited) && len(next.streams) == 0 {
+		next.inbox, s.inbox = s.inbox, inbox{}
+		next.passedFrom, s.passedTo = s.Segment.ID, next
 	}
-	s.stop(ErrClosed)
+	s.close(ErrClosed)
 }
 
 // Begin has this node's successor take over from the open segment, which the caller has ended. It
@@ -98,11 +104,11 @@ func (s *Sequencer) closeIfDrained() {
 // Since is when appends began to wait.
 func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover, since time.Time) error {
 	r, s := h.roles[log], h.Successor(log)
-	if s == nil || s.Segment.ID != handover.Next.ID || !s.Waiting() {
+	if s == nil || s.Segment.ID != handover.Next.ID || !s.is(Invited) {
 		return errors.New("the successor has been closed or replaced")
 	}
 	if r.open != nil {
-		r.open.stop(ErrClosed) // It may not have noticed the seal, and has the ledger.
+		r.open.close(ErrClosed) // It may not have noticed the seal, and has the ledger.
 	}
 	r.following.Cancel()
 	s.Segment, s.handover, s.since = &handover.Next.Segment, handover, since
@@ -112,7 +118,8 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	defer func() {
 		r.beginning = false
 		if s.Started.IsZero() {
-			if s.stop(ErrClosed); undecided {
+			s.close(ErrClosed)
+			if undecided {
 				r.ledger = new(ledger)
 			}
 			h.arrange(log)
@@ -128,14 +135,6 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 		r.changed.WaitFor(t, timeouts.Stall-s.Stalled())
 	}
 	return fmt.Errorf("the new segment's first batch did not commit: %w", errors.Join(s.Err, loop.ErrTimeout))
-}
-
-// decided is called when the begin has committed, before anything is answered.
-func (s *Sequencer) decided() {
-	handover := *s.handover
-	handover.Next.Origin.Pause = s.Started.Sub(s.since)
-	s.handover, s.Segment, s.ledger.undecided = &handover, &handover.Next.Segment, false
-	s.host.announce(s.log, s.handover, true)
 }
 
 // Invite sends appends to the open segment's successor while that segment is still being
@@ -174,7 +173,7 @@ func Ask(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Successor)
 func (h *Host) serveHandovers() {
 	closeMethod.Handle(h.Endpoint, func(_ string, req *closeRequest, reply func(*feed, error)) {
 		with(h, &req.To, reply, func(s *Sequencer) {
-			s.close(req.Heir, func() { reply(s.feedAfter(req.After), nil) })
+			s.closeFor(req.Next, func() { reply(s.feedAfter(req.After), nil) })
 		})
 	})
 	announceMethod.Handle(h.Endpoint, func(_ string, a *announcement, reply func(*rpc.Nothing, error)) {
@@ -186,7 +185,7 @@ func (h *Host) serveHandovers() {
 	progressMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Progress, error)) {
 		with(h, req, reply, func(s *Sequencer) {
 			if s.Started.IsZero() {
-				reply(&Progress{Working: s.Err == nil && h.roles[s.log].takeovers > 0}, nil)
+				reply(&Progress{Working: s.is(Invited, Replaying, Beginning)}, nil)
 			} else {
 				reply(&Progress{Decided: s.handover}, nil)
 			}

@@ -25,6 +25,9 @@ type Host struct {
 	limits   dedup.Limits
 	roles    map[*virtuallog.Log]*role
 	onChange func(*virtuallog.Log)
+
+	// OnTransition, if set, is told of each change of a sequencer's state.
+	OnTransition func(Transition)
 }
 
 // A role is this node's part in one log.
@@ -129,11 +132,18 @@ func (h *Host) arrange(log *virtuallog.Log) {
 	if r.successor == nil && !log.Deleted && c.Successor != nil && h.names(&c.Successor.Segment) {
 		r.successor = h.newSequencer(log, &c.Successor.Segment)
 	}
+	switch s := r.successor; {
+	case s == nil:
+	case s.is(Prepared) && r.takeovers > 0:
+		s.invite()
+	case s.is(Invited) && r.takeovers == 0:
+		s.withdraw()
+	}
 
 	switch wanted := open.Standby == h.Name || r.takeovers > 0; {
 	case r.open != nil:
 		if open.Forfeit != nil {
-			r.open.stop(ErrClosed) // The next seal that failed, however much later, would give up all that it commits.
+			r.open.close(ErrClosed) // The next seal that failed, however much later, would give up all that it commits.
 		}
 	case log.Deleted || !wanted && r.successor == nil:
 		r.following.Cancel()
@@ -155,7 +165,7 @@ func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
 // retire stops a sequencer, if there is one, whose segment the chain no longer offers to appends.
 func (s *Sequencer) retire() {
 	if s != nil {
-		s.stop(errSucceeded)
+		s.close(errSucceeded)
 	}
 }
 
@@ -163,13 +173,6 @@ var (
 	errNotHere    = errors.New("this process does not sequence that segment")
 	errNoTakeover = errors.New("the successor is not taking over")
 )
-
-// idleSuccessor reports whether the role has a successor that no takeover is about to begin. Such a one
-// holds no appends, even invited ones. They would land when it next took over, perhaps hours after
-// the open segment had answered them, and when the log had forgotten their tokens.
-func (r *role) idleSuccessor() bool {
-	return r.takeovers == 0 && r.successor != nil && r.successor.Waiting()
-}
 
 func (h *Host) find(a *address) (*Sequencer, error) {
 	if r := h.roles[h.logs.Get(a.Log)]; r != nil {
@@ -184,18 +187,12 @@ func (h *Host) find(a *address) (*Sequencer, error) {
 
 // findInbox is find for a submission, which goes to whichever sequencer has taken over the addressed one's queue.
 func (h *Host) findInbox(a *address) (*Sequencer, error) {
-	if s := h.Sequencer(h.logs.Get(a.Log)); s != nil && s.inherited == a.Segment {
+	if s := h.Sequencer(h.logs.Get(a.Log)); s != nil && s.passedFrom == a.Segment {
 		a = &address{a.Log, s.Segment.ID}
 	}
 	s, err := h.find(a)
-	if err != nil {
-		return nil, err
+	if err == nil && s.passedTo != nil {
+		s = s.passedTo
 	}
-	if s.heir != nil {
-		s = s.heir
-	}
-	if r := h.roles[s.log]; s == r.successor && r.idleSuccessor() {
-		return nil, errNoTakeover
-	}
-	return s, nil
+	return s, err
 }

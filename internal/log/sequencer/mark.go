@@ -25,8 +25,8 @@ func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Edge, error)) 
 		reply(&mark, nil)
 		return
 	}
-	if s.deposed != nil {
-		reply(nil, s.deposed)
+	if s.is(Closed) {
+		reply(nil, s.closeErr)
 		return
 	}
 	f := &follower{reply: reply}
@@ -43,7 +43,7 @@ func (s *Sequencer) publish() {
 	s.log.Publish(s.Segment.ID, mark)
 	for _, f := range s.followers {
 		f.stop()
-		f.reply(&mark, s.deposed)
+		f.reply(&mark, s.closeErr)
 	}
 	s.followers = nil
 }
@@ -66,12 +66,12 @@ func (s *Sequencer) checkTail(reply func(*Tail, error)) {
 }
 
 func (s *Sequencer) check() {
-	if s.deposed != nil {
-		s.answer(s.checks, s.deposed)
+	if s.is(Closed) {
+		s.answer(s.checks, s.closeErr)
 		s.checks = nil
 	}
 	delay, ok := s.rounds.Delay(s.host.Now())
-	if !ok || len(s.checks) == 0 || s.Started.IsZero() {
+	if !ok || len(s.checks) == 0 || !s.is(Open, Draining, Failed) {
 		return
 	}
 	if delay > 0 {
@@ -90,10 +90,10 @@ func (s *Sequencer) check() {
 		s.checks = nil
 		err := s.protocol.CheckOpen(t, s.Segment.Placement)
 		if errors.Is(err, loglet.ErrSealed) {
-			s.stop(err)
+			s.close(err)
 		}
 		// A segment that was closed here can be succeeded while its loglet is still open.
-		s.answer(round, errors.Join(err, s.deposed))
+		s.answer(round, errors.Join(err, s.closeErr))
 		s.rounds.End(t.Since(began))
 		s.check()
 	})
@@ -102,7 +102,7 @@ func (s *Sequencer) check() {
 func (s *Sequencer) answer(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
-		tail = &Tail{s.mark, s.state.Fence, s.state.Generation, s.state.Age, s.limits().Window}
+		tail = &Tail{s.mark, s.committed.Fence, s.committed.Generation, s.committed.Age, s.limits().Window}
 	}
 	for _, reply := range checks {
 		reply(tail, err)

@@ -1,8 +1,11 @@
 // Package sequencer is the one process that appends to a segment. It turns what
 // gateways submit into batches, and says what is committed.
 //
-// Committed means published here: every answer, mark and tail check follows
-// [Sequencer.mark], and none leaves a sequencer that has been deposed.
+// Committed means published here. Suppose that a batch is synced on a majority, and the segment is closed before
+// the acknowledgements arrive. The next segment may then give its positions to other entries. So every answer, read and
+// tail check follows the sequencer's commit point, and never the disks. A closed sequencer's commit point never moves.
+//
+// Start with [State], which has a sequencer's life. Package handover drives it from one state to the next.
 package sequencer
 
 import (
@@ -40,26 +43,26 @@ var (
 	errDisorder  = errors.New("a submission was lost or superseded")
 )
 
-// A Sequencer appends to one segment. That of a successor waits until its node takes over
-// and has the writers' table as of the boundary. Once stopped it never starts again.
+// A Sequencer appends to one segment.
 type Sequencer struct {
 	Segment *chain.Segment
+	state   State
 
 	host     *Host
 	log      *virtuallog.Log
 	protocol loglet.Loglet
-	appender loglet.Appender // nil until it starts
+	appender loglet.Appender // nil until it begins
 	ledger   *ledger
 	draft    *dedup.Draft
 
 	// handover is the one that the segment's begin makes, and since is when appends began to wait for it.
 	handover *chain.Handover
 	since    time.Time
-	// A sequencer that is drainingFor a successor, the one with that ID, cuts no more batches. If that
-	// successor is on this node it becomes the heir, and has inherited the inbox of the segment with that ID.
-	drainingFor, inherited uint64
-	heir                   *Sequencer
-	onStop                 []func()
+	// drainingFor is the ID of the successor that it drains for. If that one is on this node, it gets
+	// the inbox: it is then this one's passedTo, and has this segment's ID as its passedFrom.
+	drainingFor, passedFrom uint64
+	passedTo                *Sequencer
+	onClose                 []func()
 
 	inbox
 	nextCut  loop.Alarm
@@ -78,8 +81,8 @@ type Sequencer struct {
 	Replayed, Started time.Time
 	// TableFull is when it last refused an append for lack of room in the deduplication table.
 	TableFull time.Time
-	// state is the fence and the age as of the mark.
-	state dedup.State
+	// committed is the fence and the age as of the mark.
+	committed dedup.State
 
 	// unwritten is the rest of the checkpoint, once that has been encoded. See checkpoint.go.
 	unwritten       []byte
@@ -91,12 +94,11 @@ type Sequencer struct {
 	rounds       rounds.Pacer
 	roundDelayed bool // the next round has a timer
 
-	// Err says why the sequencer stopped, and Stopped when.
+	// Err says why the sequencer has Failed or Closed, whichever was first, and Stopped when.
 	Err     error
 	Stopped time.Time
-	// deposed is Err, unless all that happened is that an append failed, as on full disks. The
-	// mark then stays the tail until someone seals or closes the segment, so readers are still served.
-	deposed error
+	// closeErr says why it has Closed, and is nil in any other state.
+	closeErr error
 }
 
 // A Step numbers a submission. Those of one stream are decided in order or not at
@@ -127,36 +129,40 @@ type submission struct {
 	reply   func([]dedup.Answer, error)
 }
 
-// Waiting reports whether this is a successor that could still begin.
-func (s *Sequencer) Waiting() bool { return s.handover == nil && s.Err == nil }
-
 // start brings the role's ledger to the segment's start, opens the loglet and sends the first
-// batch. The log is as it is with this segment open. If start fails, the sequencer has stopped.
+// batch. The log is as it is with this segment open. If start fails, the sequencer has closed.
 func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
+	if s.is(Closed) {
+		return s.Err
+	}
+	s.replay()
 	protocol, err := s.host.logs.Protocols.Loglet(s.Segment.Placement.Protocol)
 	var l *ledger
 	if err == nil {
 		l, err = r.ledger.catchUp(t, log, s.host.limits)
 	}
-	if err = cmp.Or(err, s.Err); err != nil {
-		s.stop(err)
+	if err := cmp.Or(err, s.Err); err != nil {
+		s.close(err)
 		return err
 	}
 	r.ledger, l.draft = l, dedup.NewDraft(l.table)
-	s.ledger, s.draft, s.state = l, l.draft, l.table.State
+	s.ledger, s.draft, s.committed = l, l.draft, l.table.State
 	s.draft.OnFull = func() { s.TableFull = s.host.Now() }
 	s.Replayed, s.lastTick = t.Now(), t.Now()
 	s.protocol, s.appender = protocol, protocol.Open(s.Segment.Placement)
 	if origin := s.Segment.Origin; !origin.Retry && origin.Kind != chain.ForSlow && origin.Kind != chain.ForFailure {
 		s.window.Open(backlogBytes) // Nothing suggests that the links are saturated.
 	}
-	s.sendBegin(log.Chain.Describe(s.Segment).Encode())
-	s.cutSoon()
+	s.begin(log.Chain.Describe(s.Segment).Encode())
 	return nil
 }
 
 func (s *Sequencer) submit(step Step, records []batch.Record, reply func([]dedup.Answer, error)) {
-	if s.Err != nil {
+	switch s.state {
+	case Prepared:
+		reply(nil, errNoTakeover)
+		return
+	case Failed, Closed:
 		reply(nil, s.Err)
 		return
 	}
@@ -200,8 +206,8 @@ func (s *Sequencer) cutAll() {
 func (s *Sequencer) cutDelay() time.Duration {
 	// If the last attempt committed nothing, its batches may still be queued on a saturated
 	// link. Another window of them would make this one stall too, and so on for ever.
-	unproven := s.Started.IsZero() && s.Segment.Origin.Retry
-	if s.Err != nil || s.drainingFor != 0 || s.appender == nil || len(s.queue) == 0 || unproven {
+	mayAppend := s.is(Open) || s.is(Beginning) && !s.Segment.Origin.Retry
+	if !mayAppend || len(s.queue) == 0 {
 		return window.UntilAnswered
 	}
 	return s.window.Delay(s.host.Now(), s.queuedBytes)
@@ -209,7 +215,7 @@ func (s *Sequencer) cutDelay() time.Duration {
 
 // cut decides appends until the batch is full, and sends it. It is sent even if
 // it is empty: its commit is what proves the answers, such as "that is a
-// duplicate", to be those of a sequencer that has not been deposed.
+// duplicate", to be those of a sequencer that has not been replaced.
 func (s *Sequencer) cut(description []byte) {
 	now := s.host.Now()
 	if elapsed := now.Sub(s.lastTick).Truncate(dedup.TickEvery); elapsed != 0 {
@@ -249,6 +255,7 @@ func (s *Sequencer) limits() dedup.Limits {
 }
 
 func (s *Sequencer) send(b batch.Batch, completes []*submission) {
+	s.assert(s.is(Beginning, Open), "it may not append")
 	if len(s.flights) == 0 {
 		s.progress = s.host.Now()
 	}
@@ -256,28 +263,28 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 	s.window.Sent(s.host.Now(), len(b))
 	heads := b.Heads() // now, while the batch is in the cache
 	s.appender.Append(b, func(err error) {
-		if errors.Is(err, loglet.ErrSealed) || err != nil && s.Started.IsZero() {
-			s.stop(err)
-		} else if err != nil {
-			s.stopAppends(err)
-		} else if s.Err == nil {
+		switch {
+		case errors.Is(err, loglet.ErrSealed), err != nil && s.is(Beginning):
+			s.close(err)
+		case s.is(Failed, Closed):
+		case err != nil:
+			s.fail(err)
+		default:
 			s.commit(b, heads)
 		}
 	})
 }
 
 func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
+	s.assert(b.Start().Offset == s.mark.Offset, "the loglet has committed a batch out of order")
 	f := s.flights[0]
 	s.flights = slices.Delete(s.flights, 0, 1)
 	s.progress = s.host.Now()
 	s.longestCommit = max(s.longestCommit, s.window.Answered(s.progress))
-	s.mark, s.state = b.End(), f.state
+	s.mark, s.committed = b.End(), f.state
 	s.ledger.advance(update{heads, virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}, s.progress})
-	if s.Started.IsZero() {
-		if s.Started = s.progress; s.handover != nil {
-			s.decided()
-		}
-		s.host.Soon(s.check)
+	if s.is(Beginning) {
+		s.decide()
 	}
 	for _, sub := range f.completes {
 		sub.reply(sub.answers, nil)
@@ -294,35 +301,7 @@ func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	s.closeIfDrained()
 }
 
-// stop is final. Whatever was out is unknown until the chain decides it.
-func (s *Sequencer) stop(err error) {
-	if s.deposed == nil {
-		s.deposed = err
-		s.stopAppends(err)
-		s.publish()
-		s.check()
-		for _, done := range s.onStop {
-			done()
-		}
-	}
-}
-
-func (s *Sequencer) stopAppends(err error) {
-	if s.Err != nil {
-		return
-	}
-	s.Err, s.Stopped = err, s.host.Now()
-	if s.appender != nil {
-		s.appender.Close()
-		s.ledger.draft = nil
-	}
-	for _, f := range slices.Backward(s.flights) {
-		s.queue = append(f.completes, s.queue...)
-	}
-	s.flights = nil
-	s.abandon(func(*submission) bool { return true }, err)
-	s.host.notify(s.log)
-}
+func everything(*submission) bool { return true }
 
 func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
 	s.queue = slices.DeleteFunc(s.queue, func(sub *submission) bool {

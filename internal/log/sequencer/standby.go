@@ -145,16 +145,14 @@ func (h *Host) fetchTable(t *loop.Task, from string, to *address, r *role) error
 	return err
 }
 
-// Keep has this node follow a log's writers' table, as its standby does, until release is called.
-func (h *Host) Keep(log *virtuallog.Log) (release func()) {
+// TakeOver notes that this node is taking a log over, until release is called. Meanwhile
+// its successor is [Invited], and it follows the deduplication table as a standby does.
+func (h *Host) TakeOver(log *virtuallog.Log) (release func()) {
 	r := h.role(log)
 	r.takeovers++
 	h.arrange(log)
 	return func() {
-		if r.takeovers--; r.idleSuccessor() {
-			r.successor.abandon(func(*submission) bool { return true }, errNoTakeover)
-			clear(r.successor.streams)
-		}
+		r.takeovers--
 		h.arrange(log)
 	}
 }
@@ -184,7 +182,7 @@ func (h *Host) serveStandbys() {
 	})
 	tableMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*tableReply, error)) {
 		with(h, req, reply, func(s *Sequencer) {
-			if s.Started.IsZero() || s.Err != nil {
+			if !s.is(Open, Draining) {
 				reply(nil, errNotHere)
 				return
 			}

@@ -53,7 +53,7 @@ type Monitor struct {
 func Start(ctx context.Context, s *grpcapi.Server, metadata Metadata) (*Monitor, error) {
 	m := &Monitor{server: s, metadata: metadata, pauses: newPauses(), fsyncs: newFsyncs()}
 	return m, s.Loop.Do(ctx, func(*loop.Task) error {
-		s.Engine.Controller.OnHandover = func(kind chain.Kind, pause time.Duration) {
+		s.Engine.Controller.Handovers.OnHandover = func(kind chain.Kind, pause time.Duration) {
 			m.pauses.WithLabelValues(string(kind)).Observe(pause.Seconds())
 		}
 		activityMethod.Handle(s.Engine.Endpoint, m.serveActivity)

@@ -4,7 +4,7 @@ const (
 	replica   = "internal/loglets/quorum/replica.go"
 	seal      = "internal/loglets/quorum/seal.go"
 	tally     = "internal/loglets/quorum/tally.go"
-	handover  = "internal/control/controller/handover.go"
+	successor = "internal/control/handover/successor.go"
 	sequencer = "internal/log/sequencer/sequencer.go"
 	mark      = "internal/log/sequencer/mark.go"
 )
@@ -67,11 +67,13 @@ var bugs = []bug{
 	{"refusal-of-what-a-successor-holds", "", []edit{
 		{"internal/log/gateway/outbox.go", "from.Attempt < r.latest", "false"},
 	}},
-	{"failed-takeover-keeps-its-appends", "", []edit{
-		{"internal/log/sequencer/standby.go", "r.takeovers--; r.idleSuccessor()", "r.takeovers--; false"},
+	{"failed-takeover-keeps-its-appends", "BUG_WITHDRAW_KEEPS_QUEUE", []edit{
+		{"internal/log/sequencer/state.go", "	s.abandon(everything, errNoTakeover)\n	clear(s.streams)", ""},
+		{"internal/log/sequencer/state.go", "s.assert(len(s.queue) == 0,", "s.assert(true,"},
 	}},
-	{"idle-successor-takes-appends", "", []edit{
-		{"internal/log/sequencer/host.go", "s == r.successor && r.idleSuccessor()", "s == r.successor && false"},
+	{"idle-successor-takes-appends", "BUG_PREPARED_QUEUES", []edit{
+		{sequencer, "	case Prepared:\n		reply(nil, errNoTakeover)\n		return", ""},
+		{"internal/log/sequencer/state.go", "s.assert(len(s.queue) == 0,", "s.assert(true,"},
 	}},
 
 	// Relays.
@@ -148,18 +150,18 @@ var bugs = []bug{
 		{"internal/loglets/striped/striped.go", "slices.Min(gaps)", "max(slices.Min(gaps), slices.Max(gaps)+1-min(slices.Max(gaps)+1, loglet.Offset(len(gaps))))"},
 	}},
 	{"close-does-not-stop", "BUG_RESUME_AFTER_CLOSE", []edit{
-		{"internal/log/sequencer/handover.go", "s.close(req.Heir, func() { reply(s.feedAfter(req.After), nil) })", "reply(s.feedAfter(req.After), nil)"},
+		{"internal/log/sequencer/handover.go", "s.closeFor(req.Next, func() { reply(s.feedAfter(req.After), nil) })", "reply(s.feedAfter(req.After), nil)"},
 	}},
 
 	// The successor. Each is a variant that the model refutes.
 	{"successor-replaced-unsealed", "BUG=REPLACE_UNSEALED", []edit{
-		{handover, "	before, s := log.Chain, log.Chain.Successor\n	if s == nil {", "before, s := log.Chain, log.Chain.Successor\nif s == nil || s.Sequencer != c.Name {"},
+		{successor, "	before, s := log.Chain, log.Chain.Successor\n	if s == nil {", "before, s := log.Chain, log.Chain.Successor\nif s == nil || s.Sequencer != d.Name {"},
 	}},
 	{"lost-successor-is-empty", "BUG=LOST_IS_EMPTY", []edit{
-		{handover, " && replaced.Forfeit != nil\n		if err == nil || forfeited {", " && replaced.Forfeit != nil\nif err == nil || errors.Is(err, errUnended) {"},
+		{successor, " && replaced.Forfeit != nil\n		if err == nil || forfeited {", " && replaced.Forfeit != nil\nif err == nil || errors.Is(err, ErrUnended) {"},
 	}},
 	{"begin-is-dropped", "BUG=TESTS_FINAL_BEGIN", []edit{
-		{handover, "} else if end.Offset == 0 {", "} else if end.Offset >= 0 {"},
+		{successor, "} else if end.Offset == 0 {", "} else if end.Offset >= 0 {"},
 	}},
 	{"write-ignores-the-successor", "BUG=WRITE_IGNORES_SUCCESSORS", []edit{
 		{"internal/meta/chain/successor.go", " || c.SuccessorID() != replaced.Identity()", ""},
@@ -171,14 +173,14 @@ var bugs = []bug{
 		{"internal/log/virtuallog/handover.go", "case committed:", "case committed || true:"},
 	}},
 	{"tail-before-begin", "BUG=TAIL_BEFORE_BEGIN", []edit{
-		{mark, " || s.Started.IsZero() {", " || s.protocol == nil {"},
+		{mark, " || !s.is(Open, Draining, Failed) {", " || s.protocol == nil {"},
 		{"internal/log/sequencer/calls.go", "tailMethod.Call(t, e, log.Chain.Open().Sequencer, to,", "tailMethod.Call(t, e, log.Target().Sequencer, &address{log.Name(), log.Target().ID},"},
 	}},
 	{"begin-during-seal", "BUG=BEGIN_DURING_SEAL", []edit{
 		{seal, "	if err := q.repair(t, p, reports, floor, tail); err != nil {", "q.endpoint.Go(func(t *loop.Task) { _ = q.repair(t, p, reports, floor, tail) })\nif err != nil {"},
 	}},
 	{"table-past-the-end", "BUG=TABLE_PAST_END", []edit{
-		{"internal/log/sequencer/handover.go", "if s.stop(ErrClosed); undecided {", "if s.stop(ErrClosed); false {"},
+		{"internal/log/sequencer/handover.go", "			if undecided {", "if false {"},
 		{"internal/log/sequencer/ledger.go", " && l.at.Compare(end) <= 0", ""},
 	}},
 	{"part-of-a-checkpoint-is-empty", "BUG=PART_IS_EMPTY", []edit{
@@ -218,8 +220,9 @@ var bugs = []bug{
 		{mark, "s.answer(round, ", "round, s.checks = append(round, s.checks...), nil; s.answer(round, "},
 	}},
 	{"tail-after-close", "BUG_TAIL_AFTER_CLOSE", []edit{
-		{mark, "errors.Join(err, s.deposed)", "err"},
-		{mark, "	if s.deposed != nil {\n		s.answer(s.checks", "if s.deposed != nil && s.deposed != ErrClosed {\ns.answer(s.checks"},
+		{mark, " || !s.is(Open, Draining, Failed) {", " || s.Started.IsZero() {"},
+		{mark, "errors.Join(err, s.closeErr)", "err"},
+		{mark, "	if s.is(Closed) {\n		s.answer(s.checks", "if s.is(Closed) && s.closeErr != ErrClosed {\ns.answer(s.checks"},
 	}},
 	{"gateway-shares-earlier-tail", "", []edit{
 		{"internal/log/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(c.arrived(), tail, nil)"},
@@ -354,7 +357,7 @@ var bugs = []bug{
 		{"internal/control/repair/trim.go", "own != nil && own.Mark().Checkpointed() {", "own != nil {"},
 	}},
 	{"late-sealer-panics", "", []edit{
-		{"internal/control/controller/handover.go", "case end.Position < c.Trim &&", "case false &&"},
+		{"internal/control/handover/handover.go", "case end.Position < c.Trim &&", "case false &&"},
 	}},
 	{"deletion-does-not-seal", "", []edit{
 		{"internal/control/controller/logs.go", "		if err != nil && open.Restored == nil {", "if false {"},
@@ -404,7 +407,7 @@ var bugs = []bug{
 
 	// When a handover begins.
 	{"a-read-proves-the-store", "", []edit{
-		{"internal/control/controller/handover.go", "s.logs.Store.CheckWritable(t)", "s.logs.Store.Sync(t)"},
+		{successor, "d.logs.Store.CheckWritable(t)", "d.logs.Store.Sync(t)"},
 	}},
 	{"a-swap-is-not-tried-first", "", []edit{
 		{"internal/control/controller/trial.go", "c.Wish.ID != s.trial.passed", "false"},
@@ -520,7 +523,7 @@ var bugs = []bug{
 		{replica, " || m.Disk == 0 && m.Run == 0", ""},
 	}},
 	{"rebuilt-copies-test-the-seal", "", []edit{
-		{"internal/control/controller/audit.go", "len(members) > 0 &&", "false &&"},
+		{"internal/control/handover/audit.go", "len(members) > 0 &&", "false &&"},
 	}},
 	{"empty-node-is-the-whole-cluster", "", []edit{
 		{"internal/recovery/evidence.go", " || !e.remembers && e.answered[n.Name] == nil", ""},

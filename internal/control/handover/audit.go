@@ -1,7 +1,8 @@
-package controller
+package handover
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -15,8 +16,8 @@ import (
 // A planned handover takes the old sequencer's word and needs no seal. A protocol whose seal is
 // broken would then work for months, and lose entries at the first failover. So every handover runs
 // the seal afterwards. A mismatch is reported, and changes no boundary.
-func (c *Controller) auditSeal(t *loop.Task, log *virtuallog.Log, s *chain.Segment) {
-	protocol, err := c.logs.Protocols.Loglet(s.Placement.Protocol)
+func (d *Driver) auditSeal(t *loop.Task, log *virtuallog.Log, s *chain.Segment) {
+	protocol, err := d.logs.Protocols.Loglet(s.Placement.Protocol)
 	if err != nil || s.Empty() || s.Forfeit != nil {
 		return
 	}
@@ -37,13 +38,16 @@ func (c *Controller) auditSeal(t *loop.Task, log *virtuallog.Log, s *chain.Segme
 		return
 	}
 	// A placement that has been trimmed or moved meanwhile may have been deleted, and then says anything.
-	if _, err := c.logs.Store.Refresh(t, log.Name()); err != nil || log.Deleted {
+	if _, err := d.logs.Store.Refresh(t, log.Name()); err != nil || log.Deleted {
 		return
 	}
 	if now := log.Chain.Segment(s.Number); now != nil && now.Edition == s.Edition && now.Placement.ID == s.Placement.ID {
 		problem := fmt.Sprintf("a seal of segment %d of log %q %s, so a failover on protocol %s can lose entries: swap to another protocol, and report this to its authors",
 			s.Number, log.Name(), mismatch, s.Placement.Protocol)
-		c.logger.Error(problem)
-		c.brokenSeals[s.Placement.Protocol] = problem
+		d.logger.Error(problem)
+		d.brokenSeals[s.Placement.Protocol] = problem
 	}
 }
+
+// Problems describes the protocols whose seal has failed its audit.
+func (d *Driver) Problems() []string { return slices.Sorted(maps.Values(d.brokenSeals)) }

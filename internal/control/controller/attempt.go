@@ -1,0 +1,78 @@
+package controller
+
+import (
+	"errors"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/control/handover"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// attempt replaces the open segment, or has the next sequencer do so.
+func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
+	if cause, open := assess(), s.log.Chain.Open(); cause != nil && cause.Kind == chain.ForTakeover {
+		stillHeard := s.peers.SecondOpinion(open.Sequencer, open.Placement.Nodes())
+		if s.standbyIsReady(t) {
+			if cause = assess(); cause == nil || stillHeard() || !s.confirm(t, cause) {
+				return nil
+			}
+			return s.handOver(t, cause, nil, true)
+		}
+	}
+	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
+		return err
+	}
+	cause := assess()
+	if cause == nil || !s.confirm(t, cause) {
+		return nil
+	}
+	if next := s.nextSequencer(cause); next != s.Name {
+		return s.delegate(t, next, cause)
+	}
+	if err := s.handOver(t, cause, s.wish(), false); err == nil || errors.Is(err, handover.ErrRival) || s.wish() == nil || !s.broken() {
+		return err
+	}
+	// A wish that cannot be met must not keep a broken log from mending.
+	return s.handOver(t, cause, nil, false)
+}
+
+// handOver makes this node the sequencer of a new segment. If recorded is set, that is the successor
+// which the chain has already. It returns only if it has not succeeded, since a new open segment ends the task.
+func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorded bool) error {
+	old := s.log.Chain.Open()
+	plan := handover.Plan{
+		Origin:  chain.Origin{Kind: cause.Kind, Reason: cause.Reason, By: s.Name, Retry: s.stuck != nil},
+		Since:   cause.Since,
+		Broken:  s.broken,
+		Standby: func(next *chain.Segment) string { return s.chooseStandby(next, old.Standby, old.Sequencer) },
+	}
+	if wish != nil {
+		plan.Origin.Wish, plan.Origin.By = wish.ID, wish.By
+	}
+	if !recorded {
+		next, err := s.planNext(cause, wish)
+		if err != nil {
+			return err
+		}
+		plan.Next = next
+	}
+	return s.Handovers.Run(t, s.log, plan)
+}
+
+// busy reports whether the next segment is likely to grow quickly, as far as this node has followed the open one.
+func (s *steward) busy() bool {
+	const bytesPerSecond = 4 << 20
+	age := s.Since(s.log.Opened)
+	return float64(s.log.Mark().Bytes) > max(age.Seconds(), 1)*bytesPerSecond || s.log.Chain.Open().Placement.Busy && age < time.Second
+}
+
+// broken reports whether the open segment has stopped taking appends.
+func (s *steward) broken() bool {
+	own := s.sequencers.Sequencer(s.log)
+	if own == nil {
+		return !s.lostSince.IsZero()
+	}
+	return own.Err != nil || own.Stalled() > timeouts.Stall
+}

@@ -1,0 +1,38 @@
+package handover
+
+import (
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// EndOpen returns an end for the open segment. An operator's forfeit counts only when there is no other.
+func (d *Driver) EndOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segment, drainFor *chain.Successor) (batch.Edge, error) {
+	switch {
+	case old.Forfeit != nil && (old.Restored != nil || old.Contested):
+		return *old.Forfeit, nil
+	case log.Chain.Held():
+		return batch.Edge{}, log.Chain.Refusal()
+	case old.Restored != nil:
+		return *old.Restored, nil // The rebuild has decided, and no run that could append to it is left.
+	}
+	end, err := d.end(t, log, old, drainFor)
+	if err != nil && old.Forfeit != nil {
+		return *old.Forfeit, nil
+	}
+	return end, err
+}
+
+// end stops a segment for good and returns an end for it: the first of its sequencer's commit point and
+// its loglet's tail. Given a successor to drain for, the sequencer lets its batches in flight commit, which a seal would prevent.
+func (d *Driver) end(t *loop.Task, log *virtuallog.Log, s *chain.Segment, drainFor *chain.Successor) (batch.Edge, error) {
+	closing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return d.sequencers.Close(t, log, s, drainFor) })
+	if drainFor != nil && closing.DoneWithin(t, timeouts.Close) {
+		if end, err := closing.Wait(t); err == nil {
+			return end, nil
+		}
+	}
+	return loop.First(t, closing, loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return log.Seal(t, s) }))
+}

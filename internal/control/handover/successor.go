@@ -1,0 +1,114 @@
+package handover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+var (
+	// ErrRival means that another node is in the middle of a handover, or has finished one.
+	ErrRival = errors.New("another node is taking over")
+	// ErrUnended means that a successor could not be ended.
+	ErrUnended = errors.New("nothing shows whether the successor has taken over")
+)
+
+// RecordSuccessor is step 1 alone, which a standby takes ahead of any handover.
+func (d *Driver) RecordSuccessor(t *loop.Task, log *virtuallog.Log, next *chain.Successor, broken func() bool) error {
+	return d.record(t, log, next, broken, func(*loop.Task) error { return nil })
+}
+
+// record prepares a segment for this node, and has the chain name it as the successor.
+// The compare-and-swap also waits for alongside, which runs while the last successor is being ended.
+func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor, broken func() bool, alongside func(*loop.Task) error) error {
+	protocol, err := d.logs.Protocols.Loglet(next.Placement.Protocol)
+	if err != nil {
+		return err
+	}
+	open := log.Chain.Open()
+	var proposedTo *chain.Chain // by the last write that was sent
+	defer func() {
+		// A write may win unheard until the chain has moved on. After that, a placement that it does not name is garbage.
+		now := log.Chain
+		if log.Deleted || now.SuccessorID() != next.ID && (proposedTo == nil || now.Version != proposedTo.Version || now.Open().ID != open.ID) {
+			d.Go(func(t *loop.Task) { _ = protocol.Delete(t, next.Placement) }) // It is empty, so a failure costs little.
+		}
+	}()
+	if err := protocol.Prepare(t, next.Placement); err != nil {
+		return fmt.Errorf("preparing a %s segment: %w", next.Layout.Protocol, err)
+	}
+	if !d.peers.Lost(open.Sequencer, open.Run, log.Opened) {
+		d.sequencers.Warm(t, log)
+	}
+	// With no store to record this successor, ending the standby's would only cost the log its failover.
+	if log.Chain.Successor != nil && !broken() {
+		if err := d.logs.Store.CheckWritable(t); err != nil {
+			return err
+		}
+	}
+	other := loop.Spawn(t, func(t *loop.Task) (any, error) { return nil, alongside(t) })
+	// A standby may record its own successor meanwhile, which is then replaced in turn.
+	for log.Chain.Open().ID == open.ID {
+		replaced := log.Chain.Successor
+		err := d.EndSuccessor(t, log)
+		forfeited := errors.Is(err, ErrUnended) && replaced.Forfeit != nil
+		if err == nil || forfeited {
+			_, err = other.Wait(t)
+		}
+		if err != nil {
+			return err
+		}
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
+			change := c.Propose(open.ID, replaced, forfeited, *next)
+			if change != nil {
+				proposedTo = c
+			}
+			return change, nil
+		})
+		now := log.Chain
+		if err != nil || now.SuccessorID() == next.ID {
+			return err
+		} else if proposedTo != nil && (now.Successor == nil || now.Attempts != proposedTo.Attempts+1) {
+			break // The write may have won, and been replaced already. A placement is never proposed again then.
+		}
+	}
+	return ErrRival
+}
+
+// EndSuccessor makes sure that a log's successor, if it has one, can never take
+// over. If it has taken over already, the chain is told so, and the error is ErrRival.
+func (d *Driver) EndSuccessor(t *loop.Task, log *virtuallog.Log) error {
+	before, s := log.Chain, log.Chain.Successor
+	if s == nil {
+		return nil
+	}
+	if s.Sequencer != d.Name && !d.peers.Lost(s.Sequencer, s.Run, log.Opened) {
+		if progress, err := sequencer.Ask(t, d.Endpoint, log, s); err == nil && (progress.Working || progress.Decided != nil) {
+			return ErrRival
+		}
+	}
+	end, err := d.end(t, log, &s.Segment, nil)
+	if err != nil {
+		return fmt.Errorf("%w on %s: %w", ErrUnended, s.Sequencer, err)
+	} else if end.Offset == 0 {
+		return nil
+	}
+
+	// It holds a begin, so it may have answered appends. Its boundary stands whatever a seal of the
+	// open segment would find now. Another sealer may find no begin, and the compare-and-swap decides.
+	first, err := d.logs.ReadSegment(t, &s.Segment, loglet.Range{To: 1, Limit: 1})
+	if err != nil {
+		return fmt.Errorf("%w on %s: reading its first batch: %w", ErrUnended, s.Sequencer, err)
+	}
+	description, err := chain.ReadDescription(first[0])
+	if err == nil {
+		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Promote(before.Handover(description)), nil })
+	}
+	return cmp.Or(err, ErrRival)
+}

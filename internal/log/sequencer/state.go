@@ -1,0 +1,157 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A State is where a sequencer is in its life. Suppose that node B takes a log over from node A:
+//
+//	A:  Open ──────────────Drain──> Draining ──Close──> Closed
+//	                                                      │ A's commit point, or the tail that a seal finds
+//	                                                      v
+//	B:  Prepared ──Invite──> Invited ──────────────────Replay──> Replaying ──Begin──> Beginning ──Decide──> Open
+//	        ^───Withdraw──────┘
+//
+// Only an Open or Draining sequencer acknowledges appends. B has no boundary, and so cannot leave
+// Invited, until A is Closed or its loglet is sealed. So at most one of them acknowledges at a time.
+type State uint8
+
+const (
+	// Prepared is a successor that the chain names. It holds no appends. They would land when it next
+	// took over, perhaps hours after the open segment had answered them and forgotten their tokens.
+	Prepared State = iota
+	// Invited is a successor whose node is taking over. It queues the appends that gateways send, and decides none.
+	Invited
+	// Replaying has its boundary, and is bringing the deduplication table up to it.
+	Replaying
+	// Beginning has written its begin, which is its first batch. Appends follow that, and none is answered yet.
+	Beginning
+	// Open has committed its begin, so the handover is decided. It answers appends and tail checks.
+	Open
+	// Draining writes no more batches, and closes when those in flight have committed.
+	Draining
+	// Failed could not append, as on full disks. Its commit point stays the
+	// tail until someone seals or closes the segment, so readers are still served.
+	Failed
+	// Closed publishes and answers nothing, for good. Whatever was in flight is unknown until the chain decides it.
+	Closed
+)
+
+func (s State) String() string {
+	return [...]string{"Prepared", "Invited", "Replaying", "Beginning", "Open", "Draining", "Failed", "Closed"}[s]
+}
+
+// A Transition is a change of state. Its name is the one in spec/states.pml.
+type Transition struct {
+	Name     string
+	From, To State
+}
+
+// State returns the sequencer's state.
+func (s *Sequencer) State() State { return s.state }
+
+// Waiting reports whether this is a successor that could still begin.
+func (s *Sequencer) Waiting() bool { return s.is(Prepared, Invited) }
+
+func (s *Sequencer) is(states ...State) bool { return slices.Contains(states, s.state) }
+
+// move makes a transition, which is allowed only from the given states.
+func (s *Sequencer) move(name string, to State, from ...State) {
+	s.assert(s.is(from...), name+" is not allowed")
+	transition := Transition{name, s.state, to}
+	s.state = to
+	if s.host.OnTransition != nil {
+		s.host.OnTransition(transition)
+	}
+}
+
+// assert stops the node if an invariant is broken. The log survives that, and might not survive a wrong answer.
+func (s *Sequencer) assert(invariant bool, otherwise string) {
+	if !invariant {
+		panic(fmt.Sprintf("sequencer: segment %d of log %q is %v: %s", s.Segment.Number, s.log.Name(), s.state, otherwise))
+	}
+}
+
+// invite lets gateways queue appends here, because a takeover has started on this node.
+func (s *Sequencer) invite() {
+	s.assert(len(s.queue) == 0, "it holds appends")
+	s.move("Invite", Invited, Prepared)
+}
+
+// withdraw gives back the queued appends, because the takeover has been abandoned.
+func (s *Sequencer) withdraw() {
+	s.move("Withdraw", Prepared, Invited)
+	s.abandon(everything, errNoTakeover)
+	clear(s.streams)
+}
+
+// replay is the point of no return for a successor: it begins at this boundary or never.
+// A log's first segment has nobody to take over from, and so is never invited.
+func (s *Sequencer) replay() {
+	s.assert(s.is(Invited) || s.handover == nil, "no takeover is under way")
+	s.move("Replay", Replaying, Prepared, Invited)
+}
+
+// begin writes the first batch, with the appends that are queued.
+func (s *Sequencer) begin(description []byte) {
+	s.assert(s.ledger.table.Tail == s.Segment.Start, "the deduplication table is not that of the boundary")
+	s.move("Begin", Beginning, Replaying)
+	s.sendBegin(description)
+	s.cutSoon()
+}
+
+// decide is called when the begin has committed, before anything is answered. It tells every node.
+func (s *Sequencer) decide() {
+	s.assert(s.mark.Offset == 1, "the batch that committed is not the begin")
+	s.move("Decide", Open, Beginning)
+	s.Started = s.host.Now()
+	if s.handover != nil {
+		decided := *s.handover
+		decided.Next.Origin.Pause = s.Started.Sub(s.since)
+		s.handover, s.Segment, s.ledger.undecided = &decided, &decided.Next.Segment, false
+		s.host.announce(s.log, s.handover, true)
+	}
+	s.host.Soon(s.check)
+}
+
+// drain stops writing batches, so that none has to be written again by the successor.
+func (s *Sequencer) drain() { s.move("Drain", Draining, Open) }
+
+// fail ends appends after the loglet has failed one.
+func (s *Sequencer) fail(err error) {
+	s.move("Fail", Failed, Open, Draining)
+	s.endAppends(err)
+}
+
+// close is final, and may be called in any state and more than once.
+func (s *Sequencer) close(err error) {
+	if s.is(Closed) {
+		return
+	}
+	s.move("Close", Closed, Prepared, Invited, Replaying, Beginning, Open, Draining, Failed)
+	s.closeErr = err
+	if s.Err == nil {
+		s.endAppends(err)
+	}
+	s.publish()
+	s.check()
+	for _, done := range s.onClose {
+		done()
+	}
+}
+
+// endAppends fails every append that has not been answered. Those that were in flight may yet be found by a seal.
+func (s *Sequencer) endAppends(err error) {
+	s.Err, s.Stopped = err, s.host.Now()
+	if s.appender != nil {
+		s.appender.Close()
+		s.ledger.draft = nil
+	}
+	for _, f := range slices.Backward(s.flights) {
+		s.queue = append(f.completes, s.queue...)
+	}
+	s.flights = nil
+	s.abandon(everything, err)
+	s.host.notify(s.log)
+}

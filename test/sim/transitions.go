@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/spec"
+)
+
+var (
+	modelTransitions = spec.Transitions()
+
+	// A sweep must make each of these, or it has checked too little of the model's table.
+	transitionMarks = map[string]Mark{
+		"Withdraw": mark("a successor withdrew its invitation"),
+		"Drain":    mark("a sequencer drained"),
+		"Fail":     mark("a sequencer's append failed"),
+	}
+)
+
+// checkTransition fails the run if a sequencer does what the model does not.
+func (w *world) checkTransition(t sequencer.Transition) {
+	if !modelTransitions[spec.Transition{Name: t.Name, From: t.From.String(), To: t.To.String()}] {
+		w.violate("a sequencer went from %v to %v by %s, which is not in spec/states.pml", t.From, t.To, t.Name)
+	}
+	if m, ok := transitionMarks[t.Name]; ok {
+		w.reach(m)
+	}
+}
