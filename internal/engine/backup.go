@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -57,7 +57,7 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 
 func (e *Engine) gatherMarks(t *loop.Task) map[uint64]batch.Edge {
 	highest := map[uint64]batch.Edge{}
-	_ = loop.Each(t, slices.Clone(e.Peers.All()), func(t *loop.Task, _ int, p *peers.Peer) error {
+	_ = loop.Each(t, slices.Clone(e.Peers.All()), func(t *loop.Task, _ int, p *health.Peer) error {
 		marks, err := marksMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, lossPatience)
 		if err != nil {
 			return err // A lower mark is as true.

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
 
@@ -46,7 +46,7 @@ type diskJudge struct {
 	// slowSince is when the fsyncs that are now above the limit began to be, or zero.
 	slowSince time.Time
 
-	state peers.DiskState
+	state health.DiskState
 	// failedAt is when the disk became slow, hung or dead, or zero if it is none of those.
 	failedAt time.Time
 }
@@ -80,12 +80,12 @@ func (j *diskJudge) latency() time.Duration {
 }
 
 // judge fills in what a report says of the disk. The nodes are all that this one knows, itself among them.
-func (j *diskJudge) judge(r *peers.Report, now time.Time, health disk.Health, nodes []*peers.Peer) {
-	stalled, limit := health.Stalled, slowLimit(r.Run, nodes)
+func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, nodes []*health.Peer) {
+	stalled, limit := status.Stalled, slowLimit(r.Run, nodes)
 	if !j.pending.IsZero() {
 		stalled = max(stalled, now.Sub(j.pending))
 	}
-	if j.state == peers.DiskSlow {
+	if j.state == health.DiskSlow {
 		limit /= 2
 	}
 	if r.Fsync = j.latency(); limit == 0 || r.Fsync <= limit {
@@ -97,19 +97,19 @@ func (j *diskJudge) judge(r *peers.Report, now time.Time, health disk.Health, no
 	var noticedAfter time.Duration
 	switch {
 	case stalled > hungAfter:
-		r.DiskState, r.Sick, noticedAfter = peers.DiskFailed, "an fsync has hung", stalled
+		r.DiskState, r.Sick, noticedAfter = health.DiskFailed, "an fsync has hung", stalled
 	case j.err != nil && !noSpace(j.err):
-		r.DiskState, r.Sick = peers.DiskFailed, j.err.Error()
-	case j.err != nil || noSpace(health.Err):
-		r.DiskState, r.Sick = peers.DiskFull, disk.ErrFull.Error()
+		r.DiskState, r.Sick = health.DiskFailed, j.err.Error()
+	case j.err != nil || noSpace(status.Err):
+		r.DiskState, r.Sick = health.DiskFull, disk.ErrFull.Error()
 	case !j.slowSince.IsZero() && now.Sub(j.slowSince) > slowFor:
-		r.DiskState, r.Sick, noticedAfter = peers.DiskSlow, "its fsyncs are far slower than those of other nodes", slowFor
-	case health.Err != nil:
+		r.DiskState, r.Sick, noticedAfter = health.DiskSlow, "its fsyncs are far slower than those of other nodes", slowFor
+	case status.Err != nil:
 		// One failed write spoils one copy. That is no reason to move all the others.
-		r.Sick = health.Err.Error()
+		r.Sick = status.Err.Error()
 	}
 
-	if j.state = r.DiskState; j.state != peers.DiskFailed && j.state != peers.DiskSlow {
+	if j.state = r.DiskState; j.state != health.DiskFailed && j.state != health.DiskSlow {
 		j.failedAt = time.Time{}
 		return
 	}
@@ -122,7 +122,7 @@ func (j *diskJudge) judge(r *peers.Report, now time.Time, health disk.Health, no
 // slowLimit is the latency above which the disk of a run is slow, or zero if none would be.
 // It takes two faster disks to make a faster majority. With only one, or where all are alike,
 // there is nowhere better to go.
-func slowLimit(run uint64, nodes []*peers.Peer) time.Duration {
+func slowLimit(run uint64, nodes []*health.Peer) time.Duration {
 	var others []time.Duration
 	for _, p := range nodes {
 		if p.Up && p.Run != run && p.Sick == "" && !p.Draining && p.Fsync > 0 {

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -53,7 +53,7 @@ type Engine struct {
 	// Run tells this process from every other that has had its name.
 	Run uint64
 
-	Peers      *peers.Table
+	Peers      *health.Table
 	Store      *metastore.Store
 	Logs       *virtuallog.Logs
 	Sequencers *sequencer.Host
@@ -83,7 +83,7 @@ type Engine struct {
 func New(config Config) *Engine {
 	endpoint := config.Endpoint
 	e := &Engine{Endpoint: endpoint, Run: endpoint.NewID(), config: config}
-	e.Peers = peers.New(endpoint, e.report)
+	e.Peers = health.New(endpoint, e.report)
 	e.Store = metastore.New(endpoint, config.KV, config.Logger)
 	e.Store.Offload = config.Offload
 	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Source{Endpoint: endpoint, Peers: e.Peers})
@@ -189,14 +189,14 @@ func (e *Engine) needed() bool {
 	return false
 }
 
-func (e *Engine) report() peers.Report {
-	health := e.config.Disk.Health()
-	report := peers.Report{
-		Run: e.Run, Disk: e.config.Self.Disk, Free: health.Free, Used: health.Used,
+func (e *Engine) report() health.Report {
+	status := e.config.Disk.Health()
+	report := health.Report{
+		Run: e.Run, Disk: e.config.Self.Disk, Free: status.Free, Used: status.Used,
 		Load: e.Sequencers.Load(), Strained: e.Controller.Strained(), Draining: e.draining,
 	}
 	e.Feeds.Report(&report)
-	e.disk.judge(&report, e.Now(), health, e.Peers.All())
+	e.disk.judge(&report, e.Now(), status, e.Peers.All())
 	return report
 }
 

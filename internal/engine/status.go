@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -67,7 +67,7 @@ func (e *Engine) Survey(t *loop.Task) *Survey {
 	}
 	nodes := slices.Clone(e.Peers.All())
 	heard := make([]*testimony, len(nodes))
-	_ = loop.Each(t, nodes, func(t *loop.Task, i int, p *peers.Peer) error {
+	_ = loop.Each(t, nodes, func(t *loop.Task, i int, p *health.Peer) error {
 		heard[i] = e.hear(t, p, storeErr == nil)
 		return nil
 	})
@@ -84,7 +84,7 @@ func (e *Engine) Survey(t *loop.Task) *Survey {
 }
 
 // hear returns a node's testimony, or nil. It waits for no node that is down.
-func (e *Engine) hear(t *loop.Task, p *peers.Peer, storeAnswers bool) *testimony {
+func (e *Engine) hear(t *loop.Task, p *health.Peer, storeAnswers bool) *testimony {
 	if p.Down {
 		return nil
 	}
@@ -100,10 +100,10 @@ func (e *Engine) hear(t *loop.Task, p *peers.Peer, storeAnswers bool) *testimony
 	return heard
 }
 
-func (e *Engine) surveyNodes(s *Survey, nodes []*peers.Peer, heard []*testimony) {
+func (e *Engine) surveyNodes(s *Survey, nodes []*health.Peer, heard []*testimony) {
 	const checkLink = "check the network, the addresses and the certificates between them"
 	for i, p := range nodes {
-		reaches := func(other *peers.Peer) bool {
+		reaches := func(other *health.Peer) bool {
 			return other.Up && other.Name != e.Name && !slices.Contains(other.Unreachable, p.Name)
 		}
 		switch {
@@ -113,9 +113,9 @@ func (e *Engine) surveyNodes(s *Survey, nodes []*peers.Peer, heard []*testimony)
 			s.say("node %s has been down for %v: start it again, or retire it", p.Name, e.Since(p.Since).Round(time.Second))
 		case heard[i] == nil:
 			s.say("node %s answers pings but not questions: see its log, and restart it if that lasts", p.Name)
-		case p.DiskState == peers.DiskSlow || p.DiskState == peers.DiskFailed:
+		case p.DiskState == health.DiskSlow || p.DiskState == health.DiskFailed:
 			s.say("the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Sick)
-		case p.DiskState == peers.DiskFull:
+		case p.DiskState == health.DiskFull:
 			s.say("node %s gets no new segments: %s", p.Name, p.Sick)
 		case p.Sick != "":
 			s.say("node %s gets no new segments for now, after %s: check its disk", p.Name, p.Sick)

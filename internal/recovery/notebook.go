@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -44,7 +44,7 @@ type Notebook struct {
 	*rpc.Endpoint
 
 	logs   *virtuallog.Logs
-	peers  *peers.Table
+	peers  *health.Table
 	disk   uint64
 	file   File
 	logger *slog.Logger
@@ -63,7 +63,7 @@ type Notebook struct {
 }
 
 // OpenNotebook starts to keep the notes of a node whose disk has that identity.
-func OpenNotebook(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, disk uint64, file File, logger *slog.Logger) *Notebook {
+func OpenNotebook(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, disk uint64, file File, logger *slog.Logger) *Notebook {
 	b := &Notebook{Endpoint: e, logs: logs, peers: peers, disk: disk, file: file, logger: logger, saved: file.Found, noted: map[string]*chain.Chain{}}
 	var err error
 	if b.notes, err = ReadNotes(file.Found); err != nil {
@@ -114,8 +114,8 @@ func (b *Notebook) Flush(t *loop.Task) {
 // protocol for all. If only its own notes said why, and it then retired or lost its disk, a rebuild would call the segment lost.
 func (b *Notebook) FlushEverywhere(t *loop.Task) {
 	b.Flush(t)
-	others := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *peers.Peer) bool { return !p.Up || p.Name == b.Name })
-	_ = loop.Each(t, others, func(t *loop.Task, _ int, p *peers.Peer) error {
+	others := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *health.Peer) bool { return !p.Up || p.Name == b.Name })
+	_ = loop.Each(t, others, func(t *loop.Task, _ int, p *health.Peer) error {
 		_, err := flushMethod.Call(t, b.Endpoint, p.Name, &rpc.Nothing{}, announcePatience)
 		return err // A node that cannot save holds up nothing, as in Flush.
 	})
@@ -124,8 +124,8 @@ func (b *Notebook) FlushEverywhere(t *loop.Task) {
 // AnnounceDeletion has the nodes note that a log is about to be deleted. Its copies outlive
 // it for a while, and a rebuild would otherwise take them for a log that is still wanted.
 func (b *Notebook) AnnounceDeletion(t *loop.Task, log, open uint64) {
-	up := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *peers.Peer) bool { return !p.Up && p.Name != b.Name })
-	_ = loop.Each(t, up, func(t *loop.Task, _ int, p *peers.Peer) error {
+	up := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *health.Peer) bool { return !p.Up && p.Name != b.Name })
+	_ = loop.Each(t, up, func(t *loop.Task, _ int, p *health.Peer) error {
 		_, err := deletionMethod.Call(t, b.Endpoint, p.Name, &Deletion{log, open}, announcePatience)
 		return err // One node's note is enough, since a log goes on only when all have answered.
 	})

@@ -29,7 +29,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
@@ -107,7 +107,7 @@ func (r *Rebuilder) run(t *loop.Task) {
 	backoff := loop.Backoff{Min: minPause, Max: maxPause}
 	for began := t.Now(); store.Restoring(); {
 		r.news, r.failure = false, nil
-		ahead := slices.IndexFunc(r.up(), func(p *peers.Peer) bool { return p.Name == r.Name })
+		ahead := slices.IndexFunc(r.up(), func(p *health.Peer) bool { return p.Name == r.Name })
 		if ahead >= 0 && r.peers.Acquainted() && t.Since(began) >= time.Duration(ahead)*turnEvery {
 			r.failure = r.round(t)
 		}
@@ -118,8 +118,8 @@ func (r *Rebuilder) run(t *loop.Task) {
 	r.nodes, r.places, r.weighed, r.failure = nil, nil, nil, nil
 }
 
-func (r *Rebuilder) up() []*peers.Peer {
-	return slices.DeleteFunc(slices.Clone(r.peers.All()), func(p *peers.Peer) bool { return !p.Up })
+func (r *Rebuilder) up() []*health.Peer {
+	return slices.DeleteFunc(slices.Clone(r.peers.All()), func(p *health.Peer) bool { return !p.Up })
 }
 
 // round asks whoever has not answered, and rebuilds every log that is held or has no chain yet.

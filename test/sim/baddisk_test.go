@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
@@ -17,7 +17,7 @@ func (s *story) uses(m *machine) bool {
 	})
 }
 
-func (s *story) diskState(m *machine) peers.DiskState {
+func (s *story) diskState(m *machine) health.DiskState {
 	return m.node.engine.Peers.Get(m.name).DiskState
 }
 
@@ -62,10 +62,10 @@ func TestADiskIsSlowOnlyBesideTwoFasterOnes(t *testing.T) {
 			mends = append(mends, s.mending(m.slowDisk(100*time.Millisecond)))
 		}
 		s.trickle(s.n4, 30*time.Second)
-		s.expect(s.diskState(s.n1) == peers.DiskWorking, "with one fast disk, n1 has the state %v", s.diskState(s.n1))
+		s.expect(s.diskState(s.n1) == health.DiskWorking, "with one fast disk, n1 has the state %v", s.diskState(s.n1))
 		mends[2]()
 		s.soon(10*time.Second, "n1 and n2 are slow", func() bool {
-			return s.diskState(s.n1) == peers.DiskSlow && s.diskState(s.n2) == peers.DiskSlow
+			return s.diskState(s.n1) == health.DiskSlow && s.diskState(s.n2) == health.DiskSlow
 		})
 	})
 }

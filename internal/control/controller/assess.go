@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -86,7 +86,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 	open := own.Segment
 	spare := func(taken ...string) bool {
-		return slices.ContainsFunc(s.peers.All(), func(p *peers.Peer) bool {
+		return slices.ContainsFunc(s.peers.All(), func(p *health.Peer) bool {
 			return !slices.Contains(taken, p.Name) && s.fitness(p.Name) <= distrusted
 		})
 	}

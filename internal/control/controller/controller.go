@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
@@ -33,7 +33,7 @@ type Controller struct {
 	*rpc.Endpoint
 
 	logs       *virtuallog.Logs
-	peers      *peers.Table
+	peers      *health.Table
 	sequencers *sequencer.Host
 	Handovers  *handover.Driver
 	logger     *slog.Logger
@@ -78,7 +78,7 @@ type steward struct {
 }
 
 // New starts a node's controller.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
 		Handovers: handover.New(e, logs, peers, sequencers, logger),

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/zones"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -32,7 +32,7 @@ func (c *Controller) fitness(name string) fitness {
 	switch p := c.peers.Get(name); {
 	case !p.Up:
 		return down
-	case p.DiskState == peers.DiskFull || p.DiskState == peers.DiskFailed:
+	case p.DiskState == health.DiskFull || p.DiskState == health.DiskFailed:
 		return unwritable
 	case c.unwell(name) != nil:
 		return unwell

@@ -21,7 +21,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -35,7 +35,7 @@ type Driver struct {
 	*rpc.Endpoint
 
 	logs       *virtuallog.Logs
-	peers      *peers.Table
+	peers      *health.Table
 	sequencers *sequencer.Host
 	logger     *slog.Logger
 
@@ -47,7 +47,7 @@ type Driver struct {
 }
 
 // New returns a node's driver.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host, logger *slog.Logger) *Driver {
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host, logger *slog.Logger) *Driver {
 	return &Driver{Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger, brokenSeals: map[string]string{}}
 }
 

@@ -13,7 +13,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -49,7 +49,7 @@ type Keeper struct {
 	BeforeDelete, BeforeSharedDelete func(*loop.Task)
 
 	logs       *virtuallog.Logs
-	peers      *peers.Table
+	peers      *health.Table
 	sequencers *sequencer.Host
 	controller *controller.Controller
 	disk       *disk.Store
@@ -99,7 +99,7 @@ type address struct {
 }
 
 // New starts a node's keeper.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, sequencers *sequencer.Host,
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host,
 	controller *controller.Controller, disk *disk.Store, o Options, logger *slog.Logger,
 ) *Keeper {
 	k := &Keeper{

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -124,7 +124,7 @@ func (k *Keeper) sureOfLoss(s *chain.Segment) error {
 	return nil
 }
 
-func (k *Keeper) stillHears(p *peers.Peer, name string) bool {
+func (k *Keeper) stillHears(p *health.Peer, name string) bool {
 	node, known := k.logs.Store.Node(name)
 	return known && node.State != metastore.Retired && !slices.Contains(p.Unreachable, name)
 }

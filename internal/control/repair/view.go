@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -49,7 +49,7 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 		hash.Write([]byte(n.Name))
 		s := standing{up: p.Up, zone: n.Zone, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
 		if p.Up {
-			s.disk, s.sick, s.failed = p.Disk, p.Sick != "", p.DiskState == peers.DiskFailed
+			s.disk, s.sick, s.failed = p.Disk, p.Sick != "", p.DiskState == health.DiskFailed
 			s.target = !s.leaving && !s.sick && !p.Draining
 			v.up = append(v.up, n.Name)
 		}
@@ -77,7 +77,7 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 }
 
 // away reports whether a node has for long had a bad disk, or been down, and not only to this one.
-func (k *Keeper) away(p *peers.Peer) bool {
+func (k *Keeper) away(p *health.Peer) bool {
 	if !p.Down || k.Since(p.Since) < k.options.RepairAfter {
 		return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter
 	}

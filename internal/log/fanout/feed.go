@@ -20,7 +20,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -49,7 +49,7 @@ type Feeds struct {
 
 	endpoint *rpc.Endpoint
 	logs     *virtuallog.Logs
-	peers    *peers.Table
+	peers    *health.Table
 	logger   *slog.Logger
 	// feeds has the logs that have a follower or a child here.
 	feeds []*feed
@@ -83,7 +83,7 @@ type feed struct {
 }
 
 // New starts to serve. The node's reports to its peers must include [Feeds.Report].
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, logger *slog.Logger) *Feeds {
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, logger *slog.Logger) *Feeds {
 	fs := &Feeds{
 		BusyRate: DefaultBusyRate, endpoint: e, logs: logs, peers: peers, logger: logger,
 		avoided: map[string]int{}, roundTrips: map[string]time.Duration{}, penalties: map[string]penalty{},
@@ -103,7 +103,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, logger *slo
 }
 
 // Report fills in what the other nodes need to lay out the same trees as this one.
-func (fs *Feeds) Report(r *peers.Report) {
+func (fs *Feeds) Report(r *health.Report) {
 	r.Lagging, r.Lagged = fs.penalty.serving(fs.endpoint.Now()), fs.endpoint.Since(fs.penalty.until) < lagMemory
 	for _, f := range fs.feeds {
 		if f.reported > 0 {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/fanout"
@@ -24,7 +24,7 @@ import (
 // A Gateway is one node's door to every log.
 type Gateway struct {
 	endpoint *rpc.Endpoint
-	peers    *peers.Table
+	peers    *health.Table
 	feeds    *fanout.Feeds
 	doors    map[*virtuallog.Log]*door
 	traffic  Traffic
@@ -46,7 +46,7 @@ type door struct {
 }
 
 // New returns a node's gateway.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *peers.Table, feeds *fanout.Feeds) *Gateway {
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, feeds *fanout.Feeds) *Gateway {
 	g := &Gateway{endpoint: e, peers: peers, feeds: feeds, doors: map[*virtuallog.Log]*door{}}
 	logs.OnChange(func(log *virtuallog.Log) {
 		if d := g.doors[log]; d != nil {

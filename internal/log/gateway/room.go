@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 )
 
@@ -28,9 +28,9 @@ func (g *Gateway) NoRoom(log *virtuallog.Log) error {
 func (g *Gateway) surveyDisks() {
 	g.full, g.roomy = nil, 0
 	for _, p := range g.peers.All() {
-		if p.Up && p.DiskState == peers.DiskFull {
+		if p.Up && p.DiskState == health.DiskFull {
 			g.full = append(g.full, p.Name)
-		} else if !p.Down && p.DiskState != peers.DiskFailed {
+		} else if !p.Down && p.DiskState != health.DiskFailed {
 			g.roomy++
 		}
 	}

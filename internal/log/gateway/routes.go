@@ -3,7 +3,7 @@ package gateway
 import (
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/silence"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
@@ -84,7 +84,7 @@ func (g *Gateway) outOfReach(s *chain.Segment, inMinority bool) bool {
 }
 
 // inTouchWith names the nodes that still hear one which this node has lost.
-func (g *Gateway) inTouchWith(lost *peers.Peer) (names []string) {
+func (g *Gateway) inTouchWith(lost *health.Peer) (names []string) {
 	if !lost.Down {
 		return nil
 	}

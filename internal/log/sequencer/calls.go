@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -104,7 +104,7 @@ func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error
 // A Source is how a node's readers and gateways follow sequencers.
 type Source struct {
 	Endpoint *rpc.Endpoint
-	Peers    *peers.Table
+	Peers    *health.Table
 }
 
 // Mark implements [virtuallog.Source].
@@ -129,7 +129,7 @@ func (s Source) AskSuccessor(t *loop.Task, log *virtuallog.Log) {
 
 // Watch is for the sequencer of a segment that has work. The standby is watched with it, so
 // that if both are lost, the next node in line learns of both at once.
-func Watch(peers *peers.Table, open *chain.Segment) {
+func Watch(peers *health.Table, open *chain.Segment) {
 	peers.Watch(open.Sequencer)
 	peers.Watch(open.Standby)
 }

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"errors"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -21,7 +21,7 @@ type Host struct {
 
 	run      uint64
 	logs     *virtuallog.Logs
-	peers    *peers.Table
+	peers    *health.Table
 	limits   dedup.Limits
 	roles    map[*virtuallog.Log]*role
 	onChange func(*virtuallog.Log)
@@ -47,7 +47,7 @@ type role struct {
 }
 
 // NewHost starts to serve. New logs get the given limits.
-func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, peers *peers.Table, limits dedup.Limits) *Host {
+func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, peers *health.Table, limits dedup.Limits) *Host {
 	h := &Host{Endpoint: e, run: run, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	logs.OnChange(h.arrange)
 	h.serve()

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -32,14 +32,14 @@ type Loglet struct {
 	RelayAbove int
 
 	endpoint *rpc.Endpoint
-	peers    *peers.Table
+	peers    *health.Table
 	// usualRead is how long a read has lately taken, by class and lane, and usualFind the same for a lookup.
 	usualRead [loglet.Classes][rpc.Lanes]time.Duration
 	usualFind time.Duration
 }
 
 // New returns the loglet of a node.
-func New(e *rpc.Endpoint, peers *peers.Table) *Loglet {
+func New(e *rpc.Endpoint, peers *health.Table) *Loglet {
 	return &Loglet{RelayAbove: DefaultRelayAbove, endpoint: e, peers: peers}
 }
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
@@ -39,7 +39,7 @@ func story(t *testing.T, body func(*stage)) {
 			s.placement.Members = append(s.placement.Members, loglet.Member{Node: name, Run: s.boot(name, memfs.New()), Copy: 1})
 		}
 		e := s.Join("caller")
-		s.caller = New(e, peers.New(e, func() peers.Report { return peers.Report{} }))
+		s.caller = New(e, health.New(e, func() health.Report { return health.Report{} }))
 		if err := s.caller.Prepare(task, s.placement); err != nil {
 			t.Fatal(err)
 		}

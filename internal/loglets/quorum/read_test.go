@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -30,7 +30,7 @@ func newLibrary(task *loop.Task, load map[string]int) *library {
 	l, network := &library{Task: task, nodes: map[string]*Loglet{}, refusing: map[string]bool{}}, rpctest.New(task.Loop)
 	for _, name := range append(memberNames, "d") {
 		e := network.Join(name)
-		table := peers.New(e, func() peers.Report { return peers.Report{Load: load[name]} })
+		table := health.New(e, func() health.Report { return health.Report{Load: load[name]} })
 		table.SetNodes(append(memberNames, "d"))
 		answer := func(_ string, _ *readRequest, reply func(*readReply, error)) {
 			reply(&readReply{Overloaded: l.refusing[name], Payload: rpc.Payload{Blobs: [][]byte{[]byte(name)}}}, nil)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/silence"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
@@ -55,7 +55,7 @@ func relayScenario(t *testing.T, replicas int, body func(*relayStage)) {
 			assert.NoError(t, err)
 			e, r := network.Join(name), &Replica{Run: s.NewID(), Store: store}
 			r.Serve(e)
-			table := peers.New(e, func() peers.Report { return peers.Report{Run: r.Run} })
+			table := health.New(e, func() health.Report { return health.Report{Run: r.Run} })
 			if table.SetNodes(names); name == "a" {
 				s.caller = New(e, table)
 			}

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/mesh"
@@ -40,7 +40,7 @@ type node struct {
 
 	run    uint64
 	loop   *loop.Live
-	peers  *peers.Table
+	peers  *health.Table
 	loglet *quorum.Loglet
 	frozen sync.RWMutex
 	kill   func()
@@ -104,7 +104,7 @@ func (c *Cluster) start(n *node) {
 	var (
 		live     = loop.Start()
 		endpoint *rpc.Endpoint
-		table    *peers.Table
+		table    *health.Table
 		store    *disk.Store
 		names    []string
 	)
@@ -136,7 +136,7 @@ func (c *Cluster) start(n *node) {
 		replica := &quorum.Replica{Run: t.NewID(), Disk: n.disk, Store: store}
 		endpoint = rpc.NewEndpoint(t.Loop, n.name, transport)
 		replica.Serve(endpoint)
-		table = peers.New(endpoint, func() peers.Report { return peers.Report{Run: replica.Run, Disk: replica.Disk} })
+		table = health.New(endpoint, func() health.Report { return health.Report{Run: replica.Run, Disk: replica.Disk} })
 		table.SetNodes(names)
 		n.run, n.loop, n.peers, n.loglet = replica.Run, live, table, quorum.New(endpoint, table)
 		return nil

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
@@ -125,7 +125,7 @@ func (h *Host) shortfall(places []place, leads bool) string {
 
 func (h *Host) place(n metastore.Node) place {
 	p := place{node: n.Name, zone: n.Zone, up: h.Peers.Get(n.Name).Up}
-	if h.Peers.Get(n.Name).DiskState == peers.DiskFailed {
+	if h.Peers.Get(n.Name).DiskState == health.DiskFailed {
 		p.up = false // It answers pings, but cannot vote.
 	}
 	if n.State != metastore.Serving {

@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -66,7 +66,7 @@ type Config struct {
 	// Client asks the cluster itself. Store has the nodes' records, whichever cluster this is.
 	Client  *etcd.Client
 	Store   *metastore.Store
-	Peers   *peers.Table
+	Peers   *health.Table
 	Witness *vouch.Witness
 	Logger  *slog.Logger
 }
@@ -181,7 +181,7 @@ func (h *Host) Problems() []string {
 
 // diskFailed reports whether this node's disk is hung or dead. Its member then hears of no
 // election and no change of the seats, and may go on taking itself for the leader.
-func (h *Host) diskFailed() bool { return h.Peers.Get(h.Witness.Name).DiskState == peers.DiskFailed }
+func (h *Host) diskFailed() bool { return h.Peers.Get(h.Witness.Name).DiskState == health.DiskFailed }
 
 // follow keeps the seats up to date, and leads when it is this node's turn.
 func (h *Host) follow(t *loop.Task) {

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/peers"
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -61,9 +61,9 @@ type Reader struct {
 func (m *Monitor) Activity(ctx context.Context, log string) (*Activity, error) {
 	e := m.server.Engine
 	return loop.Run(ctx, m.server.Loop, func(t *loop.Task) (*Activity, error) {
-		up := slices.DeleteFunc(slices.Clone(e.Peers.All()), func(p *peers.Peer) bool { return p.Down })
+		up := slices.DeleteFunc(slices.Clone(e.Peers.All()), func(p *health.Peer) bool { return p.Down })
 		a := &Activity{Time: t.Now(), Nodes: make([]*NodeActivity, len(up))}
-		err := loop.Each(t, up, func(t *loop.Task, i int, p *peers.Peer) error {
+		err := loop.Each(t, up, func(t *loop.Task, i int, p *health.Peer) error {
 			a.Nodes[i], _ = activityMethod.Call(t, e.Endpoint, p.Name, &activityRequest{log}, activityPatience)
 			return nil
 		})

@@ -39,7 +39,7 @@ var bugs = []bug{
 		{sequencer, "s.host.peers.Time(), description, s.records", "s.host.Now(), description, s.records"},
 	}},
 	{"time-by-the-fastest-clock", "", []edit{
-		{"internal/cluster/peers/time.go", "lows[len(lows)-majority]", "lows[len(lows)-1]"},
+		{"internal/cluster/health/time.go", "lows[len(lows)-majority]", "lows[len(lows)-1]"},
 	}},
 	{"time-falls-within-a-segment", "", []edit{
 		{"internal/storage/batch/batch.go", "max(TimeOf(now), at.Time)", "TimeOf(now)"},

@@ -1,4 +1,4 @@
-package peers
+package health
 
 import (
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"

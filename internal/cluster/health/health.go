@@ -1,10 +1,10 @@
-// Package peers keeps one node's opinion of the others: who answers, in which
+// Package health keeps one node's opinion of the others: who answers, in which
 // run, and how they say they are.
 //
 // The opinion may be wrong. It only ever decides when to hand over and where to
 // look first, so a mistake costs a few milliseconds and never an answer. The same
 // pings carry the nodes' clocks, by a majority of which data ages: see clock.go.
-package peers
+package health
 
 import (
 	"slices"
