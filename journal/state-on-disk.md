@@ -62,3 +62,19 @@ This is one run of `go test -run '^$' -bench Restart -gigabytes 20` in `examples
 | A replica with no state, until its first read | 57 s |
 
 The page cache was warm, and is not counted in the memory. A restart after a reboot was not measured. Separately, three replicas with small states were killed 150 times under load and swaps (`-run Kills -kills 150`), and all their rows agreed.
+
+## An image that Apply waits for
+
+A database on bbolt, written from the documents, hung on every replica at its first snapshot. bbolt cannot grow its file while a read transaction is open, so `Apply` waited for the
+image's release while it held the replica's lock. The snapshot needed that lock to count the reports, and even to notice its own timeout. Pebble's checkpoints hold nothing up, so no test had met this.
+
+| Option | Verdict |
+|---|---|
+| Take the lock out of the timeout alone | The reports lie behind the blocked command, so they are never counted. Each such snapshot would stop the replica for 15 s and then fail |
+| Write the image at once, and wait for the reports before the last byte | It is the least code. But a replica that nobody confirms would upload its whole state at every turn, and its pieces would never be collected |
+| **Count the reports on a second read of the log, ahead of `Apply`** | Kept. It reads the few entries between a claim and its reports twice |
+
+The options were weighed, and only the last was built. The second read only decides when the write begins. The last byte still waits until the replica itself has applied the log
+as far as the confirming report, and by then the image has been released.
+
+`replica/replicatest` is the conformance suite that came of it. Its rule `CommandsAndSnapshotsDoNotStopEachOther` hangs on the old code, and each of the other five is tested against a bbolt machine with one mistake.

@@ -74,6 +74,14 @@ func (cs checks) with(c *check) checks {
 	return slices.Delete(cs, 0, 1)
 }
 
+func (cs checks) clone() checks {
+	clone := make(checks, len(cs))
+	for i, c := range cs {
+		clone[i] = new(*c)
+	}
+	return clone
+}
+
 // essential is what must outlive a restart: a dispute, and the last few checks, whose
 // reports may still be on their way.
 func (cs checks) essential() checks {
@@ -99,7 +107,7 @@ func (r *Replica[R]) ownReport() report {
 }
 
 // openCheck takes part in the check whose entry has just been passed.
-func (r *Replica[R]) openCheck() *check {
+func (r *Replica[R]) openCheck() {
 	own := r.ownReport()
 	c := &check{Position: own.Position, Checksum: own.Checksum, Version: own.Version, For: 1}
 	r.Checks = r.Checks.with(c)
@@ -107,33 +115,43 @@ func (r *Replica[R]) openCheck() *check {
 		r.checked, r.unchecked = time.Now(), false
 		r.tell(kindReport, own)
 	}
-	return c
 }
 
-// count adds a report to its check.
+// count adds a report to its check, and acts on the verdict. The lock is held for writing.
 func (r *Replica[R]) count(other report) {
-	i := slices.IndexFunc(r.Checks, func(c *check) bool { return c.Position == other.Position })
-	if i < 0 || r.Checks[i].Version != other.Version {
+	c := r.countIn(r.Checks, other)
+	if c == nil {
 		return
 	}
-	switch c := r.Checks[i]; {
-	case other.Incarnation == r.proposals.proposer:
-		c.reported = true
-	case other.Name == r.config.Name && c.Position <= r.born:
-		// This replica reported before it restarted, and must not count twice.
-	case other.Checksum == c.Checksum:
-		c.For++
+	if _, known := r.diverged[other.Name]; other.Checksum == c.Checksum {
 		delete(r.diverged, other.Name)
-	default:
-		if !other.Outvoted {
-			c.Against++
-		}
-		if _, known := r.diverged[other.Name]; !known {
-			r.diverged[other.Name] = c.Position
-			r.config.Logger.Error("another replica's state differs from this one's", "other", other.Name, "position", c.Position)
-		}
+	} else if !known {
+		r.diverged[other.Name] = c.Position
+		r.config.Logger.Error("another replica's state differs from this one's", "other", other.Name, "position", c.Position)
 	}
 	r.judge()
+}
+
+// countIn adds a report to its check among cs, and returns that check if the report is
+// another replica's. It reads nothing of the replica that changes.
+func (r *Replica[R]) countIn(cs checks, other report) *check {
+	i := slices.IndexFunc(cs, func(c *check) bool { return c.Position == other.Position })
+	if i < 0 || cs[i].Version != other.Version {
+		return nil
+	}
+	c := cs[i]
+	switch {
+	case other.Incarnation == r.proposals.proposer:
+		c.reported = true
+		return nil
+	case other.Name == r.config.Name && c.Position <= r.born:
+		return nil // This replica reported before it restarted, and must not count twice.
+	case other.Checksum == c.Checksum:
+		c.For++
+	case !other.Outvoted:
+		c.Against++
+	}
+	return c
 }
 
 // tell appends a message without waiting. If that fails, a later message takes its place.

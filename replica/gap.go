@@ -212,7 +212,7 @@ func (c *crossing[R]) save(ctx context.Context, writing *sync.WaitGroup) {
 	c.mu.Unlock()
 	c.saving.Store(c.Position)
 	writing.Go(func() {
-		defer taken.image.release()
+		defer taken.image.Release()
 		if err := c.write(ctx, taken, ctx.Err); err != nil && ctx.Err() == nil {
 			c.saving.Store(0)
 			c.config.Logger.Error("cannot save the entries that the log has lost", "error", err)

@@ -116,14 +116,9 @@ type Image struct {
 	// checkpoint of hard links. They must not change until Release. Only those parts
 	// that the store lacks are written, and [Source.Fetch] brings them back.
 	Dir string
-	// Release, unless nil, is called once, when the image is no longer needed.
+	// Release, unless nil, is called once, when the image is no longer needed. Neither it
+	// nor Write waits for the machine's methods, so those may wait for the release.
 	Release func()
-}
-
-func (im Image) release() {
-	if im.Release != nil {
-		im.Release()
-	}
 }
 
 // A Source is a snapshot that is being restored.

@@ -99,6 +99,8 @@ type Replica[R any] struct {
 	saved atomic.Uint64
 	// snapshotting holds a value while the replica tries to take a snapshot.
 	snapshotting chan struct{}
+	// attempt is set while the replica waits to come to its own claim. Whoever takes it out decides its fate.
+	attempt atomic.Pointer[attempt]
 	// ownTurn is where the last turn began in which this replica wrote the snapshot.
 	ownTurn atomic.Uint64
 	hashed  hashedFiles
@@ -127,7 +129,6 @@ type Replica[R any] struct {
 	turn      turn
 	// behind has when each replica that is catching up last said so.
 	behind   map[string]time.Time
-	attempt  *attempt
 	restores int
 	// misfits names the snapshots that have restored to the wrong digest.
 	misfits map[string]bool

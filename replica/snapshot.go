@@ -9,18 +9,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/switchyard-log/switchyard/client"
 )
 
-// ErrUnconfirmed means that no snapshot was written, because the other replicas
-// have not confirmed this one's state.
-var ErrUnconfirmed = errors.New("the state is not confirmed")
-
 var errNotMyTurn = errors.New("another replica is taking the snapshot")
-
-// confirmTimeout is how long a replica holds on to an image for want of reports,
-// beyond the ReportInterval that it may have to wait in any case.
-const confirmTimeout = 10 * time.Second
 
 const snapshotFormat = 5
 
@@ -44,15 +39,27 @@ type capture struct {
 }
 
 // capture needs the lock held for writing.
+//
+// From here until the image is released, nothing that the snapshot does may wait for that
+// lock or for the replica to apply more. Apply may itself be waiting for the release: bbolt,
+// for one, cannot grow its file while a read transaction is open.
 func (r *Replica[R]) capture() capture {
 	image, err := r.machine.Snapshot()
+	release := func() {}
+	if image.Release != nil {
+		release = sync.OnceFunc(image.Release)
+	}
+	image.Release = release
 	return capture{header{Format: snapshotFormat, Cluster: r.cluster, Point: r.point, Digest: r.digest}, image, err}
 }
 
 // An attempt is filled in when the replica comes to its own claim, and that has won.
 type attempt struct {
 	capture
-	check *check
+	// checks is a copy of the replica's, which ends with the claim's own.
+	checks checks
+	// captured is closed once the rest is set.
+	captured chan struct{}
 }
 
 // Snapshot captures the state now, waits until another replica has confirmed it,
@@ -82,23 +89,22 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 	}
 	trust := r.Trust()
 	a, err := r.claim(ctx, wanted)
-	defer a.image.release()
 	if err != nil {
 		return 0, err
 	}
-	// Two wrong replicas may agree before two right ones have spoken, so it takes a
-	// majority of the most replicas that have reported lately. If some of those have
-	// gone, they get a ReportInterval, and then those that did report decide. That holds
-	// for a SingleReplica too, whose operator may have added others and forgotten the setting.
-	err = r.awaitReports(ctx, trust, func(waited bool) bool {
-		c := a.check
-		return c.reported && (c.For > 1 || r.config.SingleReplica) && (waited || 2*c.For > r.Checks.turnout())
-	})
+	defer a.image.Release()
+	if a.err != nil {
+		return 0, a.err
+	}
+	confirmedAt, err := r.awaitConfirmation(ctx, trust, a)
 	if err != nil {
 		return 0, err
 	}
-	// A report that lands during a long write can still stop the snapshot, or the trim.
-	stillSound := func() error { return r.awaitReports(ctx, trust, func(bool) bool { return true }) }
+	// A correction before the confirming report, or a report that lands during a long write, can still
+	// stop the snapshot, or the trim. The image has been released by the time that this is asked.
+	stillSound := func() error {
+		return r.awaitReports(ctx, trust, r.ownTally, func(t tally, _ bool) bool { return t.position >= confirmedAt })
+	}
 	before := r.saved.Swap(a.Point.Position)
 	if err := r.write(ctx, a.capture, stillSound); err != nil {
 		r.saved.Store(before)
@@ -111,70 +117,41 @@ func (r *Replica[R]) snapshot(ctx context.Context, wanted func() bool) (position
 	return a.Point.Position, r.release(ctx)
 }
 
+// claim appends a claim, and returns what the replica captured there if the claim won.
 func (r *Replica[R]) claim(ctx context.Context, wanted func() bool) (*attempt, error) {
-	a := new(attempt)
-	r.mu.Lock()
+	r.mu.RLock()
 	proceed, message := wanted(), claim{r.config.Cursor, r.proposals.proposer, r.Position}
-	r.attempt = a
-	r.mu.Unlock()
-	var err error
-	if proceed {
-		err = r.announce(ctx, kindClaim, message)
+	r.mu.RUnlock()
+	if !proceed {
+		return nil, errNotMyTurn
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.attempt = nil; err == nil && a.check == nil {
-		err = errNotMyTurn
-	}
-	return a, cmp.Or(err, a.err)
-}
-
-// mayWrite says why the replica must not write a snapshot or trim, if it has had
-// any doubt since it took the trust. The lock is held.
-func (r *Replica[R]) mayWrite(trust context.Context) error {
-	if err := context.Cause(trust); err != nil {
-		return err
-	}
-	if tie := r.Checks.dispute(); tie != nil {
-		return fmt.Errorf("%w: as many replicas contradict it as agree, at position %d; start another replica to break the tie", ErrUnconfirmed, tie.Position)
-	}
-	return nil
-}
-
-// awaitReports waits until the replica may write and the reports are enough, and
-// fails if it may not. A tie is no failure while the reports to break it may yet come.
-func (r *Replica[R]) awaitReports(ctx, trust context.Context, enough func(waited bool) bool) error {
-	interval := r.config.ReportInterval
-	if r.config.SingleReplica { // It may be set to check seldom, having nobody to compare with.
-		interval = min(interval, DefaultReportInterval)
-	}
-	patience, timeout := time.NewTimer(interval), (<-chan time.Time)(nil)
-	defer patience.Stop()
-	for waited := false; ; {
-		r.mu.RLock()
-		err, tie, next := r.mayWrite(trust), r.Checks.dispute(), r.Position+1
-		undecided := trust.Err() == nil && tie != nil && !waited && tie.For+tie.Against < r.Checks.turnout()
-		confirmed := enough(waited)
-		r.mu.RUnlock()
-		if !undecided && (err != nil || confirmed) {
-			return err
-		}
+	a := &attempt{captured: make(chan struct{})}
+	r.attempt.Store(a)
+	position, err := r.messages.Append(ctx, client.Batch{Entries: [][]byte{encodeMessage(kindClaim, message)}})
+	if err == nil {
 		select {
-		case <-r.progress.reached(next):
-		case <-trust.Done():
-		case <-patience.C:
-			waited, timeout = true, time.After(confirmTimeout)
-		case <-timeout:
-			return fmt.Errorf("%w: no other replica has reported its checksum; start another, or set this one to be the single replica", ErrUnconfirmed)
+		case <-a.captured:
+		case <-r.progress.reached(position + 1):
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ErrUnconfirmed, ctx.Err())
+			err = ctx.Err()
 		case <-r.ctx.Done():
-			return r.Err()
+			err = r.Err()
 		}
 	}
+	withdrawn := r.attempt.CompareAndSwap(a, nil)
+	if withdrawn {
+		return nil, cmp.Or(err, errNotMyTurn)
+	}
+	<-a.captured
+	if err != nil {
+		a.image.Release()
+		return nil, err
+	}
+	return a, nil
 }
 
 // write puts a capture in the store, unless veto fails just before its last byte.
+// It releases the image before it asks, so veto may take the replica's lock.
 func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) error {
 	if c.err != nil {
 		return c.err
@@ -194,6 +171,7 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 	go func() {
 		defer close(written)
 		err := c.writeTo(frames, u.files)
+		c.image.Release()
 		if err == nil {
 			err = cmp.Or(veto(), r.stillWhole(ctx, u))
 		}

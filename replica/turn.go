@@ -56,10 +56,15 @@ func (t *turn) claimed(position, madeAt uint64) (won bool) {
 
 // hearClaim acts on the claim that has just been passed. The lock is held for writing.
 func (r *Replica[R]) hearClaim(c claim) {
-	check := r.openCheck()
+	r.openCheck()
 	won := c.Cursor == r.config.Cursor && r.turn.claimed(r.Position-1, c.MadeAt)
-	if a := r.attempt; won && c.Incarnation == r.proposals.proposer && a != nil && a.check == nil {
-		a.capture, a.check = r.capture(), check
+	if !won || c.Incarnation != r.proposals.proposer {
+		return
+	}
+	a := r.attempt.Swap(nil)
+	if a != nil {
+		a.capture, a.checks = r.capture(), r.Checks.clone()
+		close(a.captured)
 	}
 }
 
@@ -70,7 +75,7 @@ func (r *Replica[R]) takeTurns() {
 		r.mu.RUnlock()
 		// A later turn does not count, since it has a head start of its own.
 		due := func() bool {
-			return r.turn.began == began && r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.mayWrite(r.Trust()) == nil
+			return r.turn.began == began && r.turn.due(&r.config, r.SnapshotSize, r.anyBehind()) && r.Checks.mayWrite(r.Trust()) == nil
 		}
 		if !r.awaitHeadStart(began, due) {
 			continue

@@ -48,7 +48,7 @@ func preload(b *testing.B, dir string, rows int) {
 	}
 	batch.Set(digestKey, binary.LittleEndian.AppendUint64(nil, s.digest), nil)
 	require.NoError(b, batch.Commit(pebble.Sync))
-	require.NoError(b, s.close())
+	require.NoError(b, s.Close())
 }
 
 // peakMiB is the most memory that the process has had resident, on Linux.

@@ -89,7 +89,7 @@ func run(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	defer store.close()
+	defer store.Close()
 	r, err := replica.Start(ctx, store, config)
 	if err != nil {
 		return err

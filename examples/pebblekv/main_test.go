@@ -157,7 +157,7 @@ func TestReplicasAgreeThroughKillsAndSwaps(t *testing.T) {
 	for _, dir := range dirs {
 		s, err := openStore(dir)
 		require.NoError(t, err)
-		defer s.close()
+		defer s.Close()
 		r, err := replica.Start(ctx, s, replica.Config{Log: log, Name: filepath.Base(dir), Snapshots: blob.Folder(snapshots)})
 		require.NoError(t, err)
 		defer r.Close()
@@ -225,6 +225,6 @@ func TestARestartRestoresNothingAndAppliesNothingTwice(t *testing.T) {
 		require.NoError(t, err)
 		r.Close()
 		require.Equal(t, 1, machine.commands)
-		require.NoError(t, s.close())
+		require.NoError(t, s.Close())
 	}
 }

@@ -59,7 +59,7 @@ func (s *store) open() (err error) {
 	return err
 }
 
-func (s *store) close() error {
+func (s *store) Close() error {
 	db := s.db
 	if s.db = nil; db == nil {
 		return nil
@@ -158,7 +158,7 @@ func (s *store) Reset() error {
 // A failure cannot leave the old state in place as Restore must, so it is a crash too.
 func (s *store) replace(with string) {
 	state, old := filepath.Join(s.dir, "state"), s.scratch()
-	err := errors.Join(s.close(), os.Rename(state, old))
+	err := errors.Join(s.Close(), os.Rename(state, old))
 	if err == nil && with != "" {
 		err = os.Rename(with, state)
 	}
