@@ -2,7 +2,7 @@ TOOL    := go tool -modfile=$(CURDIR)/tools/go.mod
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD   := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 
-.PHONY: build release demo test python lint unit sim planted fuzz spec bench kestrel kubernetes kubernetes-tests etcd-tests db-capacity compare-etcd generate tidy clean
+.PHONY: build release demo test python lint unit sim planted fuzz spec headline bench kestrel kubernetes kubernetes-tests etcd-tests db-capacity compare-etcd generate tidy clean
 
 build: ## Build bin/switchyard.
 	$(BUILD) -o bin/switchyard ./cmd/switchyard
@@ -76,6 +76,9 @@ spec: ## Check the models of the handover with Spin, and that they catch planted
 
 python: build ## Check the Python client, against real clusters.
 	python/check.sh
+
+headline: build ## Tell Kestrel's story with 60,000 clients, and plot it in out/. Try ARGS='-size 0.1' on a small machine.
+	go run ./test/benchmarks -out out $(ARGS) headline
 
 bench: build ## Measure every case, into out/ with plots and a table. Try ARGS='-scale 0.25 swaps'.
 	go build -C tools/diskrig -o ../../bin/diskrig .

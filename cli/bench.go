@@ -3,17 +3,21 @@ package cli
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
+	"runtime/pprof"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/bench"
-	"github.com/switchyard-log/switchyard/internal/process/heap"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -42,6 +46,7 @@ finish.`,
 		size, buffer byteSize
 		sources      []string
 		onlyGRPC     bool
+		driven       bool
 	)
 	f := cmd.Flags()
 	f.StringVar(&config.Log, "log", "bench", "the `name` of the log")
@@ -57,7 +62,8 @@ finish.`,
 	f.BoolVar(&config.Named, "named", false, "use named writers")
 	f.BoolVar(&config.TokenEach, "token-each", false, "make an access token for each client, which expires a day later")
 	f.Var(&buffer, "buffer", "what the writers may hold unanswered, all together (default 512MiB, or 32MiB with --rate 0)")
-	f.BoolVar(&config.Steered, "commands", false, "obey lines of standard input: 'times N' multiplies the rate, and 'reconnect' cuts every writer's connection")
+	f.DurationVar(&config.CallAgain, "call-again", 0, "a client that has had no answer for this long sends one more append, as callers that give up do")
+	f.BoolVar(&driven, "commands", false, "report each tenth of a second as JSON, and obey lines of standard input: 'rate N', 'cut' and 'profile SECONDS FILE'")
 	f.StringSliceVar(&sources, "sources", nil, "local `addresses` that the clients connect from, in turn")
 	f.IntVar(&config.Readers, "readers", 0, "how many readers follow each log")
 	f.DurationVar(&config.Behind, "behind", 0, "have the readers replay what is at least this old, instead of following")
@@ -87,18 +93,13 @@ finish.`,
 			}
 			config.Sources = append(config.Sources, source)
 		}
-		config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
-		// This process's collections and page faults would count among the waits. One collection among 12,000
-		// clients takes a fifth of a second, which a service with one client never sees, so there is room for a minute's garbage.
-		allowance := min(int64(config.Clients)*(256<<10), int64(config.Rate)*(100<<10))
-		heap.Allow(allowance)
-		defer heap.Allow(-allowance)
-		if heap.Keep(cmd.Context(), heap.Bounds{Floor: 160 << 20, Percent: 400}) && (config.Rate == 0 || config.Rate > 20_000) {
-			heap.Warm(cmd.Context())
+		if driven {
+			slots := json.NewEncoder(cmd.ErrOrStderr())
+			config.EachSlot = func(s bench.Slot) { _ = slots.Encode(s) } // There is nowhere to report a failure.
+		} else {
+			config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
 		}
-		if config.Rate > 0 && config.Clients > 1000 {
-			limitProcs(max(4, int(config.Rate/10_000))) // A crowd is several of these on one machine.
-		}
+		defer bench.TuneRuntime(cmd.Context(), config)()
 
 		// An interrupt abandons the setting up, but only stops the load.
 		ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
@@ -110,7 +111,7 @@ finish.`,
 			return flags.explain(ctx, err)
 		}
 		defer context.AfterFunc(cmd.Context(), load.Stop)()
-		if config.Steered {
+		if driven {
 			go steer(ctx, cmd, load) // A read of standard input cannot be interrupted, so this ends with the process.
 		}
 
@@ -128,15 +129,44 @@ finish.`,
 // steer carries out the commands of --commands.
 func steer(ctx context.Context, cmd *cobra.Command, load *bench.Load) {
 	for lines := bufio.NewScanner(cmd.InOrStdin()); lines.Scan(); {
-		var times int
-		if _, err := fmt.Sscanf(lines.Text(), "times %d", &times); err == nil && times >= 0 {
-			load.Multiply(times)
-		} else if lines.Text() != "reconnect" {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%q is neither 'times N' nor 'reconnect'\n", lines.Text())
-		} else if err := load.Reconnect(ctx); err != nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "reconnect:", err)
+		var (
+			number float64
+			path   string
+		)
+		switch verb, rest, _ := strings.Cut(lines.Text(), " "); {
+		case verb == "cut":
+			load.Cut()
+		case verb == "rate" && scans(rest, &number) && number > 0:
+			load.SetRate(number)
+		case verb == "profile" && scans(rest, &number, &path):
+			go func() {
+				if err := profile(ctx, path, time.Duration(number*float64(time.Second))); err != nil {
+					fmt.Fprintln(cmd.ErrOrStderr(), "profile:", err)
+				}
+			}()
+		default:
+			fmt.Fprintf(cmd.ErrOrStderr(), "%q is not 'rate N', 'cut' or 'profile SECONDS FILE'\n", lines.Text())
 		}
 	}
+}
+
+func scans(text string, into ...any) bool {
+	_, err := fmt.Sscan(text, into...)
+	return err == nil
+}
+
+func profile(ctx context.Context, path string, length time.Duration) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return err
+	}
+	sleep.For(ctx, length)
+	pprof.StopCPUProfile()
+	return nil
 }
 
 func printProgress(w io.Writer, f bench.Figures) {
@@ -165,9 +195,6 @@ func printBench(w io.Writer, config bench.Config, r *bench.Result) {
 	}
 	if config.LookupRate > 0 {
 		fmt.Fprintf(w, "lookups\t%.0f/s, %d failed  %s\n", r.LookupsPerSecond, r.LookupsFailed, r.LookupLatency)
-	}
-	for _, took := range r.Reconnects {
-		fmt.Fprintf(w, "all reconnected\t%.0f ms\n", took)
 	}
 	row(w, "refused", r.Refused)
 	row(w, "unacknowledged", r.Unacknowledged)

@@ -1,21 +1,19 @@
 package main
 
-import (
-	"iter"
-	"time"
+import "time"
 
-	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/harness/bench"
-)
-
+// A benchmark is one case: a cluster, a load on it, and what happens meanwhile.
 type benchmark struct {
 	name, about string
-	run         func(*rig) error
 	needs       need
+	// cores, if set, is how many the nodes are confined to, all together. The load has the others.
+	cores int
+	load  load
+	// These run before the load starts, under it, and after it has been checked.
+	before, phases, after []phase
 }
 
-// A need is what a case's cluster must have beyond five nodes on loopback.
+// A need is what a case's cluster must have beyond nodes on loopback.
 type need int
 
 const (
@@ -23,172 +21,130 @@ const (
 	cuttableLinks
 	slowableDisks
 	outsideStore
-	accessControl
 )
 
+// A load is what the `switchyard bench` processes do, all together.
+type load struct {
+	// rate is appends a second at first. Zero is as fast as they are answered.
+	rate    float64
+	clients int
+	readers bool
+	// untrimmed has the log read back only afterwards, so the load must be short.
+	untrimmed bool
+	flags     string
+}
+
+// Kestrel's peak, and the number of its clients.
+const (
+	peak = 150_000
+	many = 60_000
+)
+
+// uneven gives the busiest of 6,000 clients 440 times the traffic of the quietest.
+const uneven = "--skew 0.7 --call-again 500ms"
+
+var (
+	atPeak      = load{rate: peak}
+	withReaders = load{rate: peak, readers: true}
+	withTails   = load{rate: peak, readers: true, flags: "--tail-rate 1200"}
+	manyAtPeak  = load{rate: peak, clients: many, readers: true, flags: uneven}
+)
+
+const second = time.Second
+
 var cases = []benchmark{
-	{"calm", "peak for five minutes, with trimming, rolls and 12 readers", calm, nothing},
-	{"light", "1,000 appends a second, and then none", light, nothing},
-	{"cost", "peak without readers", cost, nothing},
-	{"flat-out", "as fast as it goes", func(r *rig) error { return flatOut(r, false) }, nothing},
-	{"one-down", "as fast as it goes, with one machine down", func(r *rig) error { return flatOut(r, true) }, nothing},
-	{"tails", "100,000 tail checks a second beside peak", tails, nothing},
-	{"mixed", "peak in mixed sizes, from 32 uneven writers", mixed, nothing},
-	{"bursts", "peak in a burst every 100 ms", bursts, nothing},
-	{"swaps", "100 planned swaps at peak with 12 readers, each to another sequencer", swaps, nothing},
-	{"rolls", "that load for three minutes: what its rolls cost, and false failovers", rolls, nothing},
-	{"unsettled-swaps", "100 swaps after 128 writers have each left 4,096 answers unsettled", unsettledSwaps, nothing},
-	{"etcd", "what the etcd loglet holds, and then etcd-swaps", etcd, nothing},
-	{"etcd-swaps", "20 swaps to the etcd loglet and back, at a tenth of peak", etcdSwaps, nothing},
-	{"follower-killed", "a follower killed at peak, 20 times", failure(follower, killed), nothing},
-	{"follower-frozen", "a follower frozen at peak, 20 times", failure(follower, frozen), nothing},
-	{"leading-follower-killed", "a follower killed while it leads the metadata store", failure(leadingFollower, killed), nothing},
-	{"leading-follower-frozen", "the same frozen", failure(leadingFollower, frozen), nothing},
-	{"sequencer-killed", "the sequencer's node killed at peak, 20 times", failure(sequencer, killed), nothing},
-	{"sequencer-frozen", "the sequencer's node frozen at peak, 20 times", failure(sequencer, frozen), nothing},
-	{"sequencer-cut-off", "the sequencer's node silently cut off from everything, 20 times", failure(sequencer, cutFrom(nodeNetworks, clientNetwork)), cuttableLinks},
-	{"leader-killed", "the sequencer's node killed while it leads the metadata store", failure(leader, killed), nothing},
-	{"leader-frozen", "the same frozen", failure(leader, frozen), nothing},
-	{"store-down", "the sequencer's node killed while the whole metadata store is down, 10 times", withStoreDown, outsideStore},
-	{"slow-swaps", "swaps, with 10 ms added to every fsync", slowly(swaps), slowableDisks},
-	{"slow-killed", "sequencer-killed, likewise", slowly(failure(sequencer, killed)), slowableDisks},
-	{"slow-frozen", "sequencer-frozen, likewise", slowly(failure(sequencer, frozen)), slowableDisks},
-	{"readers-killed", "each node but the sequencer's killed in turn, under readers and tail checks", gatewayFailure(killed), nothing},
-	{"readers-frozen", "the same frozen", gatewayFailure(frozen), nothing},
-	{"readers-unreachable", "the same cut off from the clients only", gatewayFailure(cutFrom(clientNetwork)), cuttableLinks},
-	{"isolated", "the same cut off from the other nodes only, under 200 light writers", isolated, cuttableLinks},
-	{"quiet-clients", "a node that has a fifth of 60,000 quiet clients is frozen", quietClients, nothing},
-	{"crowd", "peak from 60,000 connections, each its own writer", crowdCalm, nothing},
-	{"crowd-swaps", "20 swaps and a gateway's loss under that crowd", func(r *rig) error { return crowdSwaps(r, *crowdSize) }, nothing},
-	{"connections", "that peak in mixed sizes, with readers; with -secure, an access token for each connection", manyConnections(), nothing},
-	{"connections-named", "the same from named writers", manyConnections("--named"), nothing},
-	{"connections-cut", "all those connections are cut at once, 4 times", reconnects, nothing},
-	{"connections-surge", "twice what those connections can be served, for a minute", surge, nothing},
-	{"small-calls", "3,000 small appends and 2,000 tail checks a second, from 2,000 connections", smallCalls, nothing},
-	{"few-swaps", "the same with 10 clients, to compare metadata requests", func(r *rig) error { return crowdSwaps(r, 10) }, nothing},
-	{"overload", "three million a second offered, beside a modest writer and a stalled reader", overload, nothing},
-	{"logs", "1,000 logs: idle, and then losing a node", manyLogs, nothing},
-	{"catch-up", "a reader replays 8 GB, and a dead node is repaired, beside peak", catchUp, nothing},
-	{"replays", "twelve readers replay another log at once, beside peak", replays, nothing},
-	{"lookups", "10,000 reads a second of single old entries, and then far too many, beside peak and 12 readers", lookups, nothing},
-	{"metadata-load", "p99 and failovers at peak, beside 60,000 access tokens, 12 database replicas and 10,000 moving cursors", metadataLoad, accessControl},
-	{"holdings", "memory and restart as the logs grow to 17 GB", holdings, nothing},
-	{"segments", "swaps, idle CPU, memory and restart with a chain of 10,000 segments", manySegments, nothing},
+	{
+		name: "headline", about: "Kestrel's story: 60,000 clients and 12 readers, from etcd to quorum, up to peak, and through swaps and faults",
+		load:   load{rate: peak / 10, clients: many, readers: true, flags: uneven},
+		before: []phase{startOn("etcd", "etcd")},
+		phases: []phase{
+			calm("etcd", 5*second), swapsTo("etcd-to-quorum", 1, "quorum"),
+			riseTo(peak),
+			calm("calm", 20*second),
+			swaps("swap", 6),
+			faults("kill-sequencer", 1, freshSequencer, killed), faults("kill-other", 1, freshFollower, killed),
+			faults("freeze-sequencer", 1, freshSequencer, frozen), faults("freeze-other", 1, freshFollower, frozen),
+			blackout("blackout", 5*second),
+			findBest("best"),
+		},
+	},
+	{
+		name: "overload", about: "60,000 clients offer twice what nodes on six cores can serve, for a minute",
+		cores: 6, load: load{rate: peak / 5, clients: many, readers: true, flags: uneven + " --buffer 64MiB"},
+		phases: []phase{calm("calm", 5*second), findBest("overload-best"), surge("overload", time.Minute)},
+	},
+	{name: "cut", about: "all 60,000 connections are cut at once, 4 times", load: manyAtPeak, phases: []phase{cuts("cut", 4)}},
+
+	{name: "calm", about: "peak for five minutes, with trimming, rolls and 12 readers", load: withReaders, phases: steady(5 * time.Minute)},
+	{name: "light", about: "1,000 appends a second, and then none", load: load{rate: 1000}, phases: steady(30 * second), after: []phase{idle("idle", 3*second)}},
+	{name: "quiet", about: "10 appends a second", load: load{rate: 10}, phases: steady(30 * second)},
+	{name: "cost", about: "peak without readers", load: load{rate: peak, untrimmed: true}, phases: steady(10 * second)},
+	{name: "flat-out", about: "maximum throughput", load: load{clients: 4}, phases: steady(time.Minute)},
+	{name: "one-down", about: "the same with one machine down", load: load{clients: 4}, before: []phase{down("n5")}, phases: steady(time.Minute)},
+	{name: "etcd", about: "the same on the etcd loglet", before: []phase{startOn("", "etcd")}, phases: steady(15 * second)},
+	{name: "tails", about: "100,000 tail checks a second beside peak", load: load{rate: peak, flags: "--tail-rate 100000"}, phases: steady(30 * second)},
+	{name: "mixed", about: "peak in mixed sizes, from 32 uneven writers", load: load{rate: peak, clients: 32, flags: "--mixed --skew 1"}, phases: steady(time.Minute)},
+	{name: "bursts", about: "peak in a burst every 100 ms", load: load{rate: peak, clients: 4, flags: "--burst 100ms"}, phases: steady(30 * second)},
+	{
+		name: "greedy", about: "another log's modest writer, beside three million appends a second offered",
+		load: load{rate: 20 * peak, clients: 4}, phases: []phase{beside("modest", 30*second, "--log modest --rate 1000")},
+	},
+	{
+		name: "logs", about: "1,000 logs: lightly used, losing a node, and idle", load: load{rate: 5000, clients: 1000, untrimmed: true, flags: "--logs 1000"},
+		phases: []phase{calm("calm", 5*second), faults("kill", 1, named("n5"), killed)}, after: []phase{idle("idle", 40*second)},
+	},
+
+	{name: "swaps", about: "100 swaps at peak with 12 readers, each to another sequencer", load: withReaders, phases: []phase{swaps("swap", 100)}},
+	{
+		name: "etcd-swaps", about: "20 swaps to the etcd loglet and back, at a tenth of peak", load: load{rate: peak / 10, readers: true},
+		before: []phase{startOn("", "etcd")}, phases: []phase{swapsTo("swap", 40, "quorum", "etcd")},
+	},
+	{name: "follower-killed", about: "a follower killed at peak, 20 times", load: withReaders, phases: twenty(follower, killed)},
+	{name: "follower-frozen", about: "the same frozen", load: withReaders, phases: twenty(follower, frozen)},
+	{name: "leading-follower-killed", about: "a follower killed while it leads the metadata store", load: withReaders, phases: twenty(leadingFollower, killed)},
+	{name: "leading-follower-frozen", about: "the same frozen", load: withReaders, phases: twenty(leadingFollower, frozen)},
+	{name: "sequencer-killed", about: "the sequencer's node killed at peak, 20 times", load: withReaders, phases: twenty(sequencer, killed)},
+	{name: "sequencer-frozen", about: "the same frozen", load: withReaders, phases: twenty(sequencer, frozen)},
+	{name: "sequencer-cut-off", about: "the same silently cut off", needs: cuttableLinks, load: withReaders, phases: twenty(sequencer, cutOff)},
+	{name: "quiet-frozen", about: "the sequencer's node frozen at 1,000 appends a second", load: load{rate: 1000}, phases: twenty(sequencer, frozen)},
+	{name: "leader-killed", about: "the sequencer's node killed while it leads the metadata store", load: withReaders, phases: twenty(leader, killed)},
+	{name: "leader-frozen", about: "the same frozen", load: withReaders, phases: twenty(leader, frozen)},
+	{name: "store-down", about: "the sequencer's node killed while the metadata store is down", needs: outsideStore, load: withReaders, phases: twenty(sequencer, killedWithStore)},
+	{name: "slow-swaps", about: "swaps, with 10 ms added to every fsync", needs: slowableDisks, load: withReaders, phases: []phase{swaps("swap", 100)}},
+	{name: "slow-killed", about: "sequencer-killed, likewise", needs: slowableDisks, load: withReaders, phases: twenty(sequencer, killed)},
+	{name: "slow-frozen", about: "sequencer-frozen, likewise", needs: slowableDisks, load: withReaders, phases: twenty(sequencer, frozen)},
+	{name: "readers-killed", about: "each node but the sequencer's killed in turn, under readers and tail checks", load: withTails, phases: twenty(gateway, killed)},
+	{name: "readers-frozen", about: "the same frozen", load: withTails, phases: twenty(gateway, frozen)},
+	{name: "readers-unreachable", about: "the same cut off from the clients only", needs: cuttableLinks, load: withTails, phases: twenty(gateway, unreachable)},
+	{
+		name: "isolated", about: "the same cut off from the other nodes only, under 200 light writers", needs: cuttableLinks,
+		load: load{rate: 2000, clients: 200, readers: true, flags: withTails.flags}, phases: twenty(gateway, isolated),
+	},
+
+	{
+		name: "catch-up", about: "8 GB are replayed by one reader and by twelve, and a dead node is repaired, beside peak",
+		before: []phase{fill("old", 8), replay("alone", 1)}, load: atPeak,
+		phases: []phase{calm("calm", 8*second), replay("one", 1), replay("twelve", 12), repair("repair")},
+	},
+	{
+		name: "lookups", about: "10,000 reads a second of single old entries, and then far too many, beside peak and 12 readers",
+		before: []phase{fill("old", 8)}, load: withReaders,
+		phases: []phase{
+			calm("calm", 20*second), beside("lookups", 20*second, "--log old --rate 1 --lookup-rate 10000"),
+			beside("flood", 20*second, "--log old --rate 1 --lookup-rate 100000"), calm("after", 20*second),
+		},
+	},
+	{
+		name: "holdings", about: "memory and restart as the logs grow to 17 GB", load: load{rate: 1000},
+		phases: []phase{fill("a", 1), restart("1GB"), fill("b", 4), restart("5GB"), fill("c", 12), restart("17GB")},
+	},
+	{
+		name: "segments", about: "swaps, idle CPU, memory and restart with a chain of 10,000 segments",
+		before: []phase{lengthenChain("build", 10_000)}, load: load{rate: 1000, untrimmed: true},
+		phases: []phase{swaps("swap", 30)}, after: []phase{idle("idle", 70*second), restart("restart")},
+	},
 }
 
-func peak() bench.Config { return bench.Config{Rate: *rate, Warmup: *warmup, Retain: retain} }
+func steady(d time.Duration) []phase { return []phase{calm("calm", d)} }
 
-func calm(r *rig) error {
-	config, needless := peak(), map[uint64]bool{}
-	config.Readers = *readers
-	_, err := r.load(config, func(*bench.Load) error {
-		for end := time.Now().Add(scaled(5 * time.Minute)); time.Now().Before(end); r.sleep(2 * time.Second) {
-			chain, err := r.log.Chain(r.ctx)
-			if err != nil {
-				return err
-			}
-			for _, s := range chain.Segments {
-				if s.Number > 0 && s.Reason != "the segment was full" {
-					needless[s.Number] = true
-				}
-			}
-		}
-		return nil
-	})
-	r.add("needless_handovers", float64(len(needless)))
-	return err
-}
-
-func light(r *rig) error {
-	_, err := r.steady(bench.Config{Rate: 1000, Warmup: 2 * time.Second}, 30*time.Second)
-	r.add("idle_percent", r.idlePercent(3*time.Second, 10*time.Second))
-	return err
-}
-
-// cost reads back only afterwards, so nothing is trimmed and it must be short.
-func cost(r *rig) error {
-	_, err := r.steady(bench.Config{Rate: *rate, Warmup: 2 * time.Second}, 20*time.Second)
-	return err
-}
-
-func flatOut(r *rig, oneDown bool) error {
-	if oneDown {
-		r.cluster.Node("n5").Kill()
-	}
-	_, err := r.steady(bench.Config{Clients: 4, Warmup: *warmup / 2, Retain: retain / 2}, time.Minute)
-	return err
-}
-
-func tails(r *rig) error {
-	config := peak()
-	config.TailRate = 100_000
-	result, err := r.steady(config, 30*time.Second)
-	if result != nil {
-		r.add("tail_rate", float64(int(result.TailChecksPerSecond)))
-		r.addQuantiles("tail", result.TailWait)
-	}
-	return err
-}
-
-func mixed(r *rig) error {
-	config := peak()
-	config.Mixed, config.Clients, config.Skew, config.Readers = true, 32, 1, 1
-	_, err := r.steady(config, time.Minute)
-	return err
-}
-
-func bursts(r *rig) error {
-	config := peak()
-	config.Burst, config.Clients = 100*time.Millisecond, 4
-	_, err := r.steady(config, 30*time.Second)
-	return err
-}
-
-func overload(r *rig) error {
-	_, err := r.load(bench.Config{Rate: 20 * *rate, Clients: 4, Warmup: *warmup / 2, Retain: retain / 2}, func(load *bench.Load) error {
-		open, err := r.openSegment()
-		if err != nil {
-			return err
-		}
-		next, stop := iter.Pull2(r.log.ReadChunks(r.ctx, client.Follow()))
-		defer stop()
-		next() // and never again
-		from := time.Now()
-		modest, err := bench.Run(r.ctx, bench.Config{
-			Endpoints: r.cluster.Endpoints(), Options: r.clientOptions(), Log: "modest", Rate: 1000, Duration: scaled(30 * time.Second),
-			Layout: &api.Layout{Nodes: open.Nodes},
-		})
-		if modest != nil {
-			r.add("refused_a_second", float64(int(float64(load.Window(from, time.Now()).Refused)/time.Since(from).Seconds())))
-			r.add("modest_rate", float64(int(modest.AppendsPerSecond)))
-			r.add("modest_p99", modest.Wait.P99)
-		}
-		return err
-	})
-	return err
-}
-
-func manyLogs(r *rig) error {
-	const logs = 1000
-	_, err := r.load(bench.Config{Rate: 5 * logs, Logs: logs, Clients: logs, Warmup: 3 * time.Second}, func(load *bench.Load) error {
-		from := time.Now()
-		r.sleep(5 * time.Second)
-		r.add("calm_p99", load.Window(from, time.Now()).Wait.P99)
-		from = time.Now()
-		r.mark("failure")
-		r.cluster.Node("n5").Kill()
-		r.add("node_lost", load.Window(from, from.Add(5*time.Second)).Wait.Max)
-		return nil
-	})
-	r.add("idle_percent", r.idlePercent(40*time.Second, 10*time.Second))
-	return err
-}
-
-// idlePercent is the busiest node's share of a core over a window, once it has had time to settle.
-func (r *rig) idlePercent(settle, window time.Duration) float64 {
-	r.sleep(settle)
-	cost := r.meter()
-	r.sleep(window)
-	_, busiest := cost()
-	return 100 * busiest
-}
+func twenty(pick role, harm fault) []phase { return []phase{faults("fault", 20, pick, harm)} }

@@ -116,7 +116,7 @@ func (l *links) plug(name string, pid int, subnet string) error {
 		`, subnet)))
 }
 
-// machine is a [local.Config.Machine].
+// machine is a [localcluster.Config.Machine].
 func (l *links) machine(name string) (host string, prefix []string) {
 	return subnet(name) + ".2", enter(l.nodes[name].holder.Process.Pid)
 }

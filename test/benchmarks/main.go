@@ -1,61 +1,49 @@
-// Command benchmarks measures clusters of real processes on this machine. Each
-// case starts a fresh cluster with default settings, loads it open loop through
-// the public API, reads back what it wrote, and prints one line of figures.
+// Command benchmarks measures clusters of real processes on this machine. Each case starts a
+// fresh cluster with default settings, loads it open loop, reads back what it wrote, and prints
+// a line of figures for each of its phases. cases.go has the cases, and README.md the figures.
+//
+// The nodes, the load and the operator's commands all come from the binary under test. So one
+// build of this program measures any build of Switchyard, each with its own client.
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/switchyard-log/switchyard/internal/process/heap"
 )
 
 var (
-	binary      = flag.String("binary", "bin/switchyard", "the build to measure")
-	out         = flag.String("out", "", "a folder for each case's figures and timeline as JSON, their plots, and a table")
-	drawOnly    = flag.Bool("draw", false, "run nothing, and only draw what is already in the -out folder")
-	scale       = flag.Float64("scale", 1, "multiplies each case's length, or its number of faults")
-	rate        = flag.Float64("peak", 150_000, "appends a second at peak")
-	secure      = flag.Bool("secure", false, "use TLS everywhere, and access tokens")
-	onlyGRPC    = flag.Bool("grpc", false, "speak only gRPC, as clients in other languages do")
-	crowdSize   = flag.Int("crowd", 60_000, "how many clients a crowd has")
-	surgeBuffer = flag.String("surge-buffer", "64MiB", "what the writers of each load process may hold unanswered, in the case connections-surge")
-	runs        = flag.Int("runs", 1, "how often to run each case")
-	readers     = flag.Int("readers", 12, "how many readers follow the log, in the cases that have any")
-	warmup      = flag.Duration("warmup", 12*time.Second, "how long a load runs first; by default until trimming has begun, and files are reused")
-	diskRig     = flag.String("diskrig", "bin/diskrig", "the build of tools/diskrig, for the cases with slow disks")
-	verbose     = flag.Bool("v", false, "print each second, each event and each handover")
+	binary   = flag.String("binary", "bin/switchyard", "the build to measure")
+	out      = flag.String("out", "", "a folder for each run's figures and timeline as JSON, their plots, and a table")
+	drawOnly = flag.Bool("draw", false, "run nothing, and only draw what is already in the -out folder")
+	runs     = flag.Int("runs", 1, "how often to run each case")
+	only     = flag.String("phases", "", "run only the phases whose names begin with one of these, separated by commas")
+	scale    = flag.Float64("scale", 1, "multiplies each phase's length, or its number of events")
+	size     = flag.Float64("size", 1, "multiplies the rates, the number of clients where there are thousands, and the cores of confined nodes")
+	secure   = flag.Bool("secure", false, "use TLS everywhere, and an access token for each client")
+	profiles = flag.String("profile", "", "a folder for CPU profiles of every node and load process, in the phases that have no events")
+	nodes    = flag.Int("nodes", 0, "how many nodes to run (default five, or up to nine if the clients need them)")
+	readers  = flag.Int("readers", 12, "how many readers follow the log, in the cases that have any")
+	warmup   = flag.Duration("warmup", 10*time.Second, "how long a heavy load runs first; by default until trimming has begun, and files are reused")
+	loadArgs = flag.String("load-flags", "", "more flags for 'switchyard bench', such as '--grpc' or '--named --mixed'")
+	diskRig  = flag.String("diskrig", "bin/diskrig", "the build of tools/diskrig, for the cases with slow disks")
+	verbose  = flag.Bool("v", false, "print each second, each event and each handover")
 )
 
 func main() {
 	log.SetFlags(0)
-	flag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "usage: benchmarks [flags] [case ...]")
-		flag.PrintDefaults()
-		for _, c := range cases {
-			fmt.Fprintf(os.Stderr, "%-24s %s\n", c.name, c.about)
-		}
-	}
+	flag.Usage = usage
 	flag.Parse()
-	if args := flag.Args(); len(args) > 3 && args[0] == cursorsRole {
-		if err := moveCursors(args[1], args[2], args[3:]); err != nil {
-			log.Fatal(err)
-		}
-		return
-	}
 	for _, name := range flag.Args() {
 		if !slices.ContainsFunc(cases, func(c benchmark) bool { return c.name == name }) {
-			log.Fatalf("there is no case %q", name)
+			log.Fatalf("there is no case %q; see -help", name)
 		}
 	}
 	chosen := slices.DeleteFunc(slices.Clone(cases), func(c benchmark) bool {
@@ -68,57 +56,45 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	if heap.Keep(ctx, heap.Bounds{Floor: 160 << 20, Percent: 400}) { // This process's collections and page faults would count among the waits.
-		heap.Warm(ctx)
-	}
 
-	var (
-		failures error
-		summary  strings.Builder
-	)
+	var failures error
 	for run := range *runs {
 		for _, c := range chosen {
-			failures = errors.Join(failures, measure(ctx, c, run, &summary))
+			report, err := measure(ctx, c)
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s FAILED: %.400s", c.name, err))
+			}
+			if *out != "" && report != nil {
+				failures = errors.Join(failures, report.save(*out, run+1))
+			}
 		}
 	}
 	if *out != "" {
 		failures = errors.Join(failures, drawAll(*out))
 	}
 	if failures != nil {
-		log.Print(failures)
-	}
-	if summary.Len() > 0 {
-		fmt.Printf("\nWorst latency of each event in ms, as median/worst of the events:\n%s", &summary)
-	}
-	if failures != nil {
-		os.Exit(1)
+		log.Fatal(failures)
 	}
 }
 
-func measure(ctx context.Context, c benchmark, run int, summary *strings.Builder) error {
-	r, err := startRig(ctx, c)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.name, err)
+func usage() {
+	fmt.Fprintln(os.Stderr, "usage: benchmarks [flags] [case ...]")
+	flag.PrintDefaults()
+	for _, c := range cases {
+		var names []string
+		for _, p := range slices.Concat(c.before, c.phases, c.after) {
+			if p.name != "" {
+				names = append(names, p.name)
+			}
+		}
+		fmt.Fprintf(os.Stderr, "%-24s %s\n%24s phases: %s\n", c.name, c.about, "", strings.Join(slices.Compact(names), ", "))
 	}
-	err = c.run(r)
-	r.close(err != nil)
-	var line []string
-	for _, f := range r.report.Figures {
-		line = append(line, f.Name+"="+f.rounded())
+}
+
+func scaled[T time.Duration | int](n T) T { return max(1, T(float64(n)**scale)) }
+
+func verbosef(format string, args ...any) {
+	if *verbose {
+		log.Printf(format, args...)
 	}
-	fmt.Printf("%s: %s\n", c.name, strings.Join(line, " "))
-	if err != nil {
-		r.report.summary = append(r.report.summary, "FAILED")
-	}
-	if len(r.report.summary) > 0 {
-		fmt.Fprintf(summary, "%s: %s\n", c.name, strings.Join(r.report.summary, " "))
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w; the nodes' logs are in %s", c.name, err, r.cluster.Dir())
-	}
-	if *out == "" {
-		return nil
-	}
-	text, _ := json.Marshal(r.report)
-	return errors.Join(os.MkdirAll(*out, 0o755), os.WriteFile(filepath.Join(*out, fmt.Sprintf("%s-%d.json", c.name, run+1)), text, 0o644))
 }

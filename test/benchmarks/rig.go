@@ -4,227 +4,145 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
-	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/harness/bench"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
-const (
-	logName = "bench"
-	retain  = 2 * time.Second
-)
+const logName = "bench"
 
-// A report is what one run of a case leaves behind.
-type report struct {
-	Case     string        `json:"case"`
-	Figures  []figure      `json:"figures"`
-	Events   []event       `json:"events"`
-	Timeline []bench.Point `json:"timeline"`
-	// summary is the figures of its trials, in short.
-	summary []string
-}
-
-type figure struct {
-	Name  string  `json:"name"`
-	Value float64 `json:"value"`
-}
-
-func (f figure) rounded() string {
-	return strconv.FormatFloat(math.Round(f.Value*100)/100, 'f', -1, 64)
-}
-
-// An event is a swap or a fault, in seconds from the start of the load.
-type event struct {
-	At   float64 `json:"t"`
-	What string  `json:"what"`
-}
-
-// A rig is five nodes, and the report on them.
+// A rig is one run of a case.
 type rig struct {
-	ctx     context.Context
-	cancel  context.CancelFunc
-	cluster *localcluster.Cluster
-	links   *links // if the case needs them
-	store   *store // likewise
-	client  *client.Client
-	log     *client.Log
-	report  report
-	began   time.Time
+	*cluster
+	ctx    context.Context
+	fleet  *fleet // while the load runs
+	chain  *chainWatch
+	report *report
+	// protocol is the one that the log starts on, and best the highest rate that has been found.
+	protocol string
+	best     float64
 }
 
-func startRig(ctx context.Context, c benchmark) (_ *rig, err error) {
-	config := localcluster.Config{Nodes: 5, Secure: *secure}
-	if config.Dir, err = os.MkdirTemp("", "switchyard-"+c.name+"-"); err != nil {
-		return nil, err
-	}
-	if config.Binary, err = filepath.Abs(*binary); err != nil {
-		return nil, err
-	}
-	r := &rig{report: report{Case: c.name}}
-	defer func() {
-		if err != nil {
-			r.closeSurroundings()
-		}
-	}()
-	switch c.needs {
-	case cuttableLinks:
-		if *secure {
-			return nil, errors.New("a local cluster's certificates are for loopback, so links cannot be cut with -secure")
-		}
-		r.links, err = newLinks(config.Nodes)
-		config.Machine, config.NodeArgs = r.links.machine, []string{"--insecure"}
-	case slowableDisks:
-		config.DiskRig, err = filepath.Abs(*diskRig)
-	case accessControl:
-		config.Secure = true
-	case outsideStore:
-		r.store = &store{dir: filepath.Join(config.Dir, "store"), address: "127.0.0.1:0"}
-		err = r.store.start()
-		config.Metadata = []string{r.store.address}
-	}
+// A phase is one step of a case. It has a line in the report, and can be left out, if it has a name.
+type phase struct {
+	name string
+	run  func(*rig) error
+}
+
+func (p phase) chosen() bool {
+	return p.name == "" || slices.ContainsFunc(strings.Split(*only, ","), func(prefix string) bool { return strings.HasPrefix(p.name, prefix) })
+}
+
+// measure runs a case. Its report has whatever was measured before an error.
+func measure(ctx context.Context, b benchmark) (_ *report, err error) {
+	ctx, cancel := context.WithTimeout(ctx, max(scaled(30*time.Minute), 30*time.Minute))
+	defer cancel()
+	b.load = b.load.sized()
+	c, err := startCluster(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	if r.cluster, err = localcluster.Start(ctx, config); err != nil {
-		return nil, err
+	defer func() {
+		if c.stop(err != nil); err != nil {
+			err = fmt.Errorf("the nodes' logs are in %s: %w", c.dir, err)
+		}
+	}()
+	r := &rig{cluster: c, ctx: ctx, report: &report{Case: b.name}, protocol: "quorum"}
+	fmt.Printf("%s: %d nodes, %d clients, TLS %v\n", b.name, len(c.nodes), max(b.load.clients, 1), *secure)
+	r.sleep(2 * time.Second) // Nodes that have just started are still touching their heaps.
+	if err := r.runAll(b.before); err != nil {
+		return r.report, err
 	}
-	if r.client, err = client.Dial(r.cluster.Endpoints(), r.clientOptions()...); err != nil {
-		r.cluster.Stop()
-		return nil, err
+	if err := r.underLoad(b.load, b.phases); err != nil {
+		return r.report, err
 	}
-	r.ctx, r.cancel = context.WithTimeout(ctx, max(scaled(30*time.Minute), 30*time.Minute))
-	r.log, r.began = r.client.Log(logName), time.Now()
-	r.sleep(3 * time.Second) // Nodes that have just started are still touching their heaps.
-	return r, nil
+	return r.report, r.runAll(b.after)
 }
 
-func (r *rig) clientOptions() []client.Option {
-	if *onlyGRPC {
-		return append(r.cluster.ClientOptions(), client.WithDialOptions())
+func (r *rig) underLoad(l load, phases []phase) (err error) {
+	began := time.Now()
+	if err := r.ensureLog(); err != nil {
+		return err
 	}
-	return r.cluster.ClientOptions()
-}
-
-func (r *rig) close(keepLogs bool) {
-	r.cancel()
-	r.client.Close()
-	r.cluster.Stop()
-	r.closeSurroundings()
-	if !keepLogs {
-		os.RemoveAll(r.cluster.Dir())
+	if r.fleet, err = r.startFleet(l); err != nil {
+		return err
 	}
-	for _, p := range r.cluster.Nodes() {
-		os.RemoveAll(p.Dir)
+	connected := time.Now()
+	r.chain = watchChain(r.ctx, r.cluster)
+	if heavy := l.rate == 0 || l.rate >= peak**size; heavy && !l.untrimmed {
+		r.sleep(*warmup)
+	} else {
+		r.sleep(2 * time.Second)
 	}
-}
+	err = r.runAll(phases)
+	r.chain.stop()
+	files := r.mostFiles()
+	total, checkErr := r.fleet.stop()
 
-func (r *rig) closeSurroundings() {
-	if r.links != nil {
-		r.links.close()
+	r.report.plot(r.fleet.between(connected, time.Now()))
+	r.report.begin("whole")
+	r.add("connect_s", connected.Sub(began).Seconds())
+	r.add("read_back", float64(total.Checked))
+	r.add("violations", float64(total.Violations))
+	r.add("unacknowledged", float64(total.Unacknowledged))
+	r.add("refused", float64(total.Refused))
+	r.add("node_mib", r.peakMemory())
+	r.add("node_files", files)
+	unasked := r.chain.unasked(connected, time.Now())
+	r.add("unasked", float64(len(unasked)))
+	r.report.end()
+	if len(unasked) > 0 {
+		fmt.Printf("  unasked: %.160s\n", strings.Join(slices.Compact(unasked), "; "))
 	}
-	if r.store != nil {
-		r.store.stop()
+	r.fleet, r.chain = nil, nil
+	return errors.Join(err, checkErr)
+}
+
+func (r *rig) runAll(phases []phase) error {
+	for _, p := range phases {
+		if !p.chosen() {
+			continue
+		}
+		began := time.Now()
+		r.report.begin(p.name)
+		err := errors.Join(p.run(r), r.ctx.Err())
+		if r.chain != nil && p.name != "" {
+			r.chain.poll(r.ctx)
+			r.addIfAny("unasked", float64(len(r.chain.unasked(began, time.Now()))))
+		}
+		r.report.end()
+		if err != nil {
+			return fmt.Errorf("%s: %w", p.name, err)
+		}
 	}
+	return nil
 }
 
-// addSummary is add for a figure that belongs in the summary too.
-func (r *rig) addSummary(name string, value float64) {
-	r.add(name, value)
-	r.report.summary = append(r.report.summary, name+"="+figure{Value: value}.rounded())
+// ensureLog creates the log unless an earlier phase has.
+func (r *rig) ensureLog() error {
+	if r.command(r.ctx, nil, "tail", logName) == nil {
+		return nil
+	}
+	return r.command(r.ctx, nil, "log", "create", logName, "--protocol", r.protocol)
 }
 
-func (r *rig) add(name string, value float64) {
-	r.report.Figures = append(r.report.Figures, figure{name, value})
-}
+func (r *rig) add(name string, values ...float64) { r.report.add(name, values) }
 
-func (r *rig) addQuantiles(name string, q bench.Quantiles) {
-	r.add(name+"_p50", q.P50)
-	r.add(name+"_p99", q.P99)
-	r.add(name+"_p999", q.P999)
-	r.add(name+"_max", q.Max)
-}
-
-func (r *rig) addSpread(name string, values []float64) {
-	r.add(name+"_median", median(values))
-	r.add(name+"_max", slices.Max(values))
-}
-
-func (r *rig) mark(what string) {
-	r.report.Events = append(r.report.Events, event{time.Since(r.began).Seconds(), what})
+// addIfAny is add for a figure that is not worth the room when it is zero.
+func (r *rig) addIfAny(name string, values ...float64) {
+	if slices.ContainsFunc(values, func(v float64) bool { return v != 0 }) {
+		r.add(name, values...)
+	}
 }
 
 func (r *rig) sleep(d time.Duration) { sleep.For(r.ctx, d) }
 
-func scaled[T time.Duration | int](n T) T { return max(1, T(float64(n)**scale)) }
-
-// load runs a load for as long as during takes, after its warm-up, and reports
-// its figures and what it cost the nodes.
-func (r *rig) load(config bench.Config, during func(*bench.Load) error) (*bench.Result, error) {
-	config.Endpoints, config.Options, config.Log = r.cluster.Endpoints(), r.clientOptions(), logName
-	load, err := bench.Start(r.ctx, config)
-	if err != nil {
-		return nil, err
-	}
-	r.began = time.Now()
-	r.sleep(config.Warmup)
-	cost := r.meter()
-	err = during(load)
-	cores, _ := cost()
-	load.Stop()
-	result, checkErr := load.Wait()
-	r.report.Timeline = result.Timeline
-	r.add("rate", float64(int(result.AppendsPerSecond)))
-	r.addQuantiles("wait", result.Wait)
-	if config.Readers > 0 {
-		r.add("lag_p99", result.ReaderLag.P99)
-	}
-	r.add("cores", cores)
-	r.add("peak_mib", r.peakMemory())
-	return result, errors.Join(err, checkErr, judge(result))
-}
-
-func judge(result *bench.Result) error {
-	if result.Violations == 0 && result.Unacknowledged == 0 {
-		return nil
-	}
-	return fmt.Errorf("%d violations %q, %d unacknowledged %s", result.Violations, result.Examples, result.Unacknowledged, result.Failure)
-}
-
-// steady is [rig.load] with nothing going on.
-func (r *rig) steady(config bench.Config, d time.Duration) (*bench.Result, error) {
-	return r.load(config, func(*bench.Load) error { r.sleep(scaled(d)); return nil })
-}
-
-// meter returns a function that gives the cores used since now: by all the nodes, and by the busiest.
-func (r *rig) meter() func() (all, busiest float64) {
-	cpu, began := localcluster.CPUMeter{}, time.Now()
-	cpu.Used(localcluster.PIDs(r.cluster.Nodes()))
-	return func() (all, busiest float64) {
-		all, busiest = cpu.Used(localcluster.PIDs(r.cluster.Nodes()))
-		seconds := time.Since(began).Seconds()
-		return all / seconds, busiest / seconds
-	}
-}
-
-// peakMemory is the most that any running node has ever held, in MiB.
-func (r *rig) peakMemory() float64 {
-	_, ever := localcluster.Memory(localcluster.PIDs(r.cluster.Nodes()))
-	return float64(ever >> 20)
-}
-
-func (r *rig) openSegment() (*api.Segment, error) {
-	chain, err := r.log.Chain(r.ctx)
-	if err != nil {
-		return nil, err
-	}
-	return chain.Segments[len(chain.Segments)-1], nil
+// meter returns a function that gives the CPU seconds that the processes have used since now: all, and the busiest.
+func meter(pids []int) func() (all, busiest float64) {
+	cpu := localcluster.CPUMeter{}
+	cpu.Used(pids)
+	return func() (all, busiest float64) { return cpu.Used(pids) }
 }

@@ -1,81 +1,102 @@
 package main
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/bench"
 )
 
-// A window is the slots [first, end) of a load's timeline. An append belongs to the slot in which
-// it was answered, so a window that lasts until the backlog is gone holds all that an event delayed.
-type window struct{ first, end int }
+// An append belongs to the slot in which it was answered. So the window of an event lasts until
+// the backlog is gone and no client is still waiting from before, and then holds all that it delayed.
 
-// longestCalm bounds a calm window, in slots, so that it fits in the rest before an event.
-const longestCalm = 7
+const (
+	// longestDrain is how long a backlog is waited for.
+	longestDrain = time.Minute
+	// longestCalm bounds a calm window, in slots, so that several fit in the rest before an event.
+	longestCalm = 5
+)
 
-// A timeline is what one process of a fleet saw.
-type timeline struct {
-	*bench.Result
-	// rate is appends a second, and backlog how many seconds' worth are unanswered when all is calm.
-	rate, backlog float64
+var errNeverCalm = errors.New("the backlog did not go away")
+
+// A baseline is the slots of a rest, with which an event is compared.
+type baseline bench.Timeline
+
+// drained reports whether a slot ended with a normal backlog, and no client still waiting since before a time.
+func (b baseline) drained(s bench.Slot, since time.Time) bool {
+	backlog := median(each(b, func(s bench.Slot) float64 { return float64(s.Backlog) }))
+	silence := median(each(b, func(s bench.Slot) float64 { return float64(s.Silence) }))
+	return float64(s.Backlog) <= 3*backlog+10 && s.Silence <= s.End().Sub(since)+time.Duration(2*silence)
 }
 
-func newTimeline(result *bench.Result) timeline {
-	var rates, p99s []float64
-	for _, p := range result.Timeline {
-		rates, p99s = append(rates, p.Rate), append(p99s, p.P99)
+// worst returns the worst latency of a typical calm window with as many slots as an event's.
+// It is the lower median, so that a roll during the rest does not flatter the event.
+func (b baseline) worst(slots int) float64 {
+	var worsts []float64
+	for window := range slices.Chunk(bench.Timeline(b), min(slots, longestCalm)) {
+		worsts = append(worsts, worst(window, latency))
 	}
-	return timeline{result, median(rates), median(p99s) / 1000}
+	return median(worsts)
 }
 
-func (t timeline) slot(at time.Time) int {
-	return min(max(int(at.Sub(t.Started)/bench.SlotLength), 0), len(t.Timeline)-1)
-}
-
-// during covers two moments and what lies between.
-func (t timeline) during(from, to time.Time) window { return window{t.slot(from), t.slot(to) + 1} }
-
-// untilDrained covers two moments, and goes on until the answers have caught up with the appends that are due.
-func (t timeline) untilDrained(from, to time.Time) window {
-	w, behind := t.during(from, to), 0.0
-	for i := w.first; i < w.end; i++ {
-		behind += (1 - t.Timeline[i].Rate/t.rate) * bench.SlotLength.Seconds()
-		if i == w.end-1 && behind > t.backlog && w.end < len(t.Timeline) {
-			w.end++
+// await returns the end of the first slot from a time on that meets a condition, or fails after longestDrain.
+func (f *fleet) await(from time.Time, condition func(bench.Slot) bool) (time.Time, error) {
+	at := from.Add(-1)
+	for ; at.Sub(from) < longestDrain; at = at.Add(bench.SlotLength) {
+		slots := f.between(at, at.Add(1))
+		if len(slots) == 0 || f.broken() {
+			return at, errors.New("the load has ended")
+		}
+		if condition(slots[0]) {
+			return slots[0].End(), nil
 		}
 	}
-	return w
+	return at, errNeverCalm
 }
 
-// calmBefore returns the latest window of the same length as w that ends a slot before w and
-// has no handover in it. If the last second has none, it returns the nearest in any case.
-func (t timeline) calmBefore(w window, handovers []time.Time) window {
-	length := min(w.end-w.first, longestCalm)
-	nearest := window{max(w.first-1-length, 0), max(w.first-1, 1)}
-	for calm := nearest; calm.first >= max(w.first-10, 0); calm = (window{calm.first - 1, calm.end - 1}) {
-		if !slices.ContainsFunc(handovers, func(at time.Time) bool {
-			return t.slot(at.Add(handoverMargin)) >= calm.first && t.slot(at.Add(-handoverMargin)) < calm.end
-		}) {
-			return calm
-		}
+func (f *fleet) awaitDrained(calm baseline, since time.Time) (time.Time, error) {
+	return f.await(since, func(s bench.Slot) bool { return calm.drained(s, since) })
+}
+
+// nextSlot waits for a slot to begin, and returns when it did. A short event then has a window of one slot rather than two.
+func (r *rig) nextSlot() time.Time {
+	next := time.Now().Truncate(bench.SlotLength).Add(bench.SlotLength)
+	r.sleep(time.Until(next))
+	return next
+}
+
+// rest lets some time pass, and returns its slots.
+func (r *rig) rest(d time.Duration) bench.Timeline {
+	from := r.nextSlot()
+	return r.fleet.between(from, from.Add(d))
+}
+
+// worst returns the highest of one kind of time, in milliseconds.
+func worst(t bench.Timeline, of func(bench.Slot) bench.Times) (ms float64) {
+	for _, s := range t {
+		ms = max(ms, of(s).Max.Seconds()*1000)
 	}
-	return nearest
+	return ms
 }
 
-// handoverMargin is how far from the time that the chain records a handover may be felt.
-const handoverMargin = 20 * time.Millisecond
+func latency(s bench.Slot) bench.Times   { return s.Latency }
+func readerLag(s bench.Slot) bench.Times { return s.Lag }
+func tailCheck(s bench.Slot) bench.Times { return s.Tail }
+func sendDelay(s bench.Slot) bench.Times { return s.SendDelay }
 
-// worst returns the highest of one of a window's figures.
-func (t timeline) worst(w window, figure func(bench.Point) float64) (worst float64) {
-	for _, p := range t.Timeline[w.first:w.end] {
-		worst = max(worst, figure(p))
+func each(slots []bench.Slot, f func(bench.Slot) float64) []float64 {
+	values := make([]float64, len(slots))
+	for i, s := range slots {
+		values[i] = f(s)
 	}
-	return worst
+	return values
 }
 
-func latency(p bench.Point) float64   { return p.Max }
-func readerLag(p bench.Point) float64 { return p.Lag }
-func tailCheck(p bench.Point) float64 { return p.Tail }
-
-func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
+// median is the lower one, or zero of no values.
+func median(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(values))[(len(values)-1)/2]
+}

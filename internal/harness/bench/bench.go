@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		return nil, err
 	}
 	l := &Load{config: config, id: rand.Uint64() | 1, end: forever, done: make(chan struct{})}
+	l.steering.conns = map[int][]net.Conn{}
 	if config.Duration > 0 {
 		l.end = config.Warmup + config.Duration
 	}
@@ -71,16 +73,19 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		return nil, errors.Join(err, l.deleteCursors(ctx))
 	}
 	runtime.GC() // of what connecting left behind
-	start := time.Now()
+	now := time.Now()
+	start := now.Add(now.Truncate(SlotLength).Add(SlotLength).Sub(now)) // This keeps the monotonic clock.
 	if config.Begin != nil {
 		if start, err = config.Begin(ctx); err != nil {
 			defer l.hangUp()
 			return nil, errors.Join(err, l.deleteCursors(ctx))
 		}
-		sleep.For(ctx, time.Until(start))
 	}
+	sleep.For(ctx, time.Until(start))
+	l.steering.dials.Store(0)
 	l.stopped, l.stop = context.WithCancel(context.Background())
 	l.meter = newMeter(start, config.Warmup, l.end)
+	l.meter.observe = l.observe
 	go func() {
 		defer close(l.done)
 		defer l.hangUp()
@@ -159,9 +164,12 @@ func (l *Load) run(ctx context.Context) error {
 	if l.config.Progress != nil {
 		reporting.Go(l.report)
 	}
-	for tick := time.Tick(SlotLength); ; {
+	if l.config.EachSlot != nil {
+		reporting.Go(l.reportSlots)
+	}
+	for {
 		select {
-		case <-tick:
+		case <-time.After(SlotLength - l.meter.now()%SlotLength):
 			l.meter.collect(l.meter.now())
 		case <-drained:
 			l.meter.finish()
@@ -181,10 +189,35 @@ func (l *Load) report() {
 	}
 }
 
+func (l *Load) reportSlots() {
+	for from := time.Duration(0); ; from += SlotLength {
+		slots := l.meter.between(from, from+SlotLength)
+		if len(slots) == 0 {
+			return
+		}
+		l.config.EachSlot(slots[0])
+	}
+}
+
+// observe notes what the writers are waiting for. If this process has been held up, several slots
+// close at once, and what was true as the earlier ones ended is unknown. They assume that nothing had improved.
+func (l *Load) observe(s *Slot) {
+	end := s.End().Sub(l.meter.start)
+	s.Dials = l.steering.dials.Swap(0)
+	for _, w := range l.writers {
+		if n := w.unanswered.Load(); n > 0 {
+			s.Backlog, s.Silence = s.Backlog+uint64(n), max(s.Silence, end-time.Duration(w.silentSince.Load()))
+		}
+	}
+	if late := l.meter.now() - end; late > SlotLength && len(l.meter.slots) > 0 {
+		previous := l.meter.slots[len(l.meter.slots)-1]
+		s.Backlog, s.Silence = max(s.Backlog, previous.Backlog), max(s.Silence, previous.Silence+SlotLength)
+	}
+}
+
 func (l *Load) summarize() *Result {
 	r := l.meter.result()
 	r.Unacknowledged, r.Failure = l.unacknowledged.Load(), l.failure
-	l.steering.summarize(r)
 	r.LookupsFailed = l.lookups.failed.Load()
 	r.Violations, r.Examples = l.found.count, l.found.examples
 	for _, log := range l.logs {

@@ -47,7 +47,7 @@ func (l *Load) connect(ctx context.Context) error {
 		return err
 	}
 	for i, share := range shares(c.Clients, c.Skew) {
-		opts := l.dialerOf(i)
+		opts := []client.Option{l.dialerOf(i)}
 		if c.TokenEach {
 			opts = append(opts, client.WithAccessToken(tokens[i]))
 		}
@@ -160,18 +160,13 @@ func (l *Load) makeTokens(ctx context.Context, admin *client.Client) ([]string, 
 	})
 }
 
-// dialerOf returns the option that makes a writer's connections, unless the load's own options will do.
-func (l *Load) dialerOf(writer int) []client.Option {
-	c, dial := l.config, tcp.Dial
-	if len(c.Sources) > 0 {
-		dial = from(c.Sources[writer%len(c.Sources)])
-	} else if !c.Steered {
-		return nil
+// dialerOf returns the option that makes a writer's connections.
+func (l *Load) dialerOf(writer int) client.Option {
+	dial := tcp.Dial
+	if sources := l.config.Sources; len(sources) > 0 {
+		dial = from(sources[writer%len(sources)])
 	}
-	if c.Steered {
-		dial = l.steering.track(dial)
-	}
-	return []client.Option{client.WithDialer(dial)}
+	return client.WithDialer(l.steering.track(writer, dial))
 }
 
 func from(source netip.Addr) dialFunc {

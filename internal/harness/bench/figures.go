@@ -38,6 +38,8 @@ type Figures struct {
 	MegabytesPerSecond float64 `json:"megabytes_per_second"`
 	// Refused appends were not sent, because their writer's buffer was full.
 	Refused uint64 `json:"refused"`
+	// Dials counts the connections that the writers tried to open.
+	Dials uint64 `json:"dials"`
 	// Wait runs from when an append was due to its answer.
 	Wait Quantiles `json:"wait_ms"`
 	// ReaderLag runs from when an append was due to its arrival at a reader.
@@ -85,12 +87,6 @@ type Result struct {
 	// so when it is large the load measures its own machine.
 	SendDelay Quantiles `json:"send_delay_ms"`
 
-	// These are of a steered load, the warm-up included: how long the writers took to come back after each
-	// cut, the bytes of the entries that they were given, and the bytes that they wrote to their connections.
-	Reconnects   []float64 `json:"reconnects_ms,omitempty"`
-	OfferedBytes uint64    `json:"offered_bytes,omitempty"`
-	WrittenBytes uint64    `json:"written_bytes,omitempty"`
-
 	Started  time.Time `json:"started"`
 	Timeline []Point   `json:"timeline"` // the warm-up included
 }
@@ -121,35 +117,39 @@ func (h *histogram) quantiles() Quantiles {
 	return Quantiles{P50: at(50), P99: at(99), P999: at(99.9), Max: milliseconds(h.max)}
 }
 
-// packed is a histogram small enough to keep ten of for every second.
-type packed struct {
-	bars []byte // pairs of varints: the step to a value, and its count
-	max  time.Duration
+// Times is a histogram small enough to keep ten of for every second.
+type Times struct {
+	Bars []byte        `json:"bars"` // pairs of varints: microseconds, and a count
+	Max  time.Duration `json:"max"`
 }
 
-// take empties the histogram into a packed one.
-func (h *histogram) take() packed {
-	p := packed{max: h.max}
-	var last int64
+func (t *Times) add(other Times) {
+	t.Bars, t.Max = append(t.Bars, other.Bars...), max(t.Max, other.Max)
+}
+
+// take empties the histogram.
+func (h *histogram) take() Times {
+	t := Times{Max: h.max}
+	if h.TotalCount() == 0 {
+		return t
+	}
 	for _, bar := range h.Distribution() {
 		if bar.Count > 0 {
-			p.bars = binary.AppendUvarint(binary.AppendUvarint(p.bars, uint64(bar.From-last)), uint64(bar.Count))
-			last = bar.From
+			t.Bars = binary.AppendUvarint(binary.AppendUvarint(t.Bars, uint64(bar.From)), uint64(bar.Count))
 		}
 	}
 	h.Reset()
 	h.max = 0
-	return p
+	return t
 }
 
-func (h *histogram) add(p packed) {
-	h.max = max(h.max, p.max)
-	var value int64
-	for rest := p.bars; len(rest) > 0; {
-		step, n := binary.Uvarint(rest)
+func (h *histogram) add(t Times) {
+	h.max = max(h.max, t.Max)
+	for rest := t.Bars; len(rest) > 0; {
+		value, n := binary.Uvarint(rest)
 		count, m := binary.Uvarint(rest[n:])
-		rest, value = rest[n+m:], value+int64(step)
-		_ = h.RecordValues(value, int64(count)) // it came from a histogram of the same range
+		rest = rest[n+m:]
+		_ = h.RecordValues(int64(value), int64(count)) // it came from a histogram of the same range
 	}
 }
 
@@ -169,7 +169,7 @@ func (s *series) record(d time.Duration, warm bool) {
 	}
 }
 
-func (s *series) take() packed {
+func (s *series) take() Times {
 	s.Lock()
 	defer s.Unlock()
 	return s.recent.take()

@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// SlotLength is the timeline's resolution.
-const SlotLength = 100 * time.Millisecond
-
 // A meter turns answers into figures. All its times count from start.
 type meter struct {
 	start  time.Time
@@ -21,17 +18,20 @@ type meter struct {
 	refused, refusedWarm                         atomic.Uint64
 	wait, lag, tailWait, lookupLatency, lateness *series
 
+	// observe, if set, fills in what a slot says of the clients as it ends.
+	observe func(*Slot)
+
 	// The collector's own.
 	samples    []sample
 	lastAnswer time.Duration
 
 	mu       sync.Mutex
 	grew     *sync.Cond
-	slots    []slot
+	slots    Timeline
 	finished bool
 	// When the load stopped sending, and what was acknowledged between the warm-up and then.
 	end      time.Duration
-	measured tally
+	measured Slot
 }
 
 type tray struct {
@@ -43,35 +43,6 @@ type tray struct {
 type sample struct {
 	due, at time.Duration
 	bytes   int // 0 if it was not acknowledged
-}
-
-type tally struct {
-	appends, bytes, refused uint64
-	pause                   time.Duration
-}
-
-func (t *tally) add(other tally) {
-	t.appends += other.appends
-	t.bytes += other.bytes
-	t.refused += other.refused
-	t.pause = max(t.pause, other.pause)
-}
-
-func (t tally) figures(from, to time.Duration, wait, lag *histogram) Figures {
-	f := Figures{
-		From: from.Seconds(), Seconds: (to - from).Seconds(), Appends: t.appends, Refused: t.refused,
-		Wait: wait.quantiles(), ReaderLag: lag.quantiles(), LongestPause: milliseconds(t.pause),
-	}
-	if to > from {
-		f.AppendsPerSecond, f.MegabytesPerSecond = float64(t.appends)/f.Seconds, float64(t.bytes)/1e6/f.Seconds
-	}
-	return f
-}
-
-type slot struct {
-	tally
-	wait, lag packed
-	worstTail time.Duration
 }
 
 func newMeter(start time.Time, warmup, end time.Duration) *meter {
@@ -87,11 +58,13 @@ func (m *meter) now() time.Duration { return time.Since(m.start) }
 
 // answer notes that an append is answered now. The clock is read under the lock,
 // so once the collector has emptied the trays it has every earlier answer.
-func (m *meter) answer(writer int, due time.Duration, bytes int) {
+func (m *meter) answer(writer int, due time.Duration, bytes int) (at time.Duration) {
 	t := &m.trays[writer%len(m.trays)]
 	t.Lock()
-	t.samples = append(t.samples, sample{due, m.now(), bytes})
-	t.Unlock()
+	defer t.Unlock()
+	at = m.now()
+	t.samples = append(t.samples, sample{due, at, bytes})
+	return at
 }
 
 func (m *meter) refuse(due time.Duration) {
@@ -141,7 +114,7 @@ func (m *meter) collect(upTo time.Duration) {
 }
 
 func (m *meter) closeSlot(samples []sample) {
-	s := slot{tally: tally{refused: m.refused.Swap(0)}}
+	s := Slot{Start: m.start.Add(time.Duration(len(m.slots)) * SlotLength), Refused: m.refused.Swap(0)}
 	// Going backwards gives, at each gap between answers, the oldest append that
 	// was waiting. The gap is a pause only from when that one was due.
 	oldest := forever
@@ -151,24 +124,35 @@ func (m *meter) closeSlot(samples []sample) {
 			previous = samples[i-1].at
 		}
 		oldest = min(oldest, sample.due)
-		one := tally{pause: sample.at - max(previous, oldest)}
-		if sample.bytes > 0 {
-			one.appends, one.bytes = 1, uint64(sample.bytes)
-		}
-		s.add(one)
+		pause := sample.at - max(previous, oldest)
+		s.count(sample.bytes, pause)
 		m.wait.record(sample.at-sample.due, sample.due >= m.warmup)
 		if sample.at >= m.end {
-			one.appends, one.bytes = 0, 0 // a backlog adds to the waits, but not to the rate
+			sample.bytes = 0 // A backlog adds to the latencies, but not to the rate.
 		}
 		if sample.at >= m.warmup {
-			m.measured.add(one)
+			m.measured.count(sample.bytes, pause)
 		}
 	}
 	if len(samples) > 0 {
 		m.lastAnswer = samples[len(samples)-1].at
 	}
-	s.wait, s.lag, s.worstTail = m.wait.take(), m.lag.take(), m.tailWait.take().max
+	s.Latency, s.Lag, s.Tail, s.SendDelay = m.wait.take(), m.lag.take(), m.tailWait.take(), m.lateness.take()
+	if m.observe != nil {
+		m.observe(&s)
+	}
+	if s.Start.Sub(m.start) >= m.warmup {
+		m.measured.Dials += s.Dials
+	}
 	m.slots = append(m.slots, s)
+}
+
+// count takes an answer, which is an acknowledgement if it has any bytes.
+func (s *Slot) count(bytes int, pause time.Duration) {
+	if bytes > 0 {
+		s.Appends, s.Bytes = s.Appends+1, s.Bytes+uint64(bytes)
+	}
+	s.Pause = max(s.Pause, pause)
 }
 
 // finish closes the last slot.
@@ -180,50 +164,43 @@ func (m *meter) finish() {
 	m.grew.Broadcast()
 }
 
-// window returns the figures of the slots that overlap [from, to), once they are closed.
-func (m *meter) window(from, to time.Duration) Figures {
+// between returns the slots that overlap [from, to), once they are closed.
+func (m *meter) between(from, to time.Duration) Timeline {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	last := int((max(to, 0) + SlotLength - 1) / SlotLength)
-	for len(m.slots) < last && !m.finished {
+	for time.Duration(len(m.slots))*SlotLength < to && !m.finished {
 		m.grew.Wait()
 	}
-	last = min(last, len(m.slots))
-	return m.sum(min(int(max(from, 0)/SlotLength), last), last)
+	return m.slots.Between(m.start.Add(from), m.start.Add(to))
 }
 
-func (m *meter) sum(first, last int) Figures {
-	var total tally
-	wait, lag := newHistogram(2), newHistogram(2)
-	for _, s := range m.slots[first:last] {
-		total.add(s.tally)
-		wait.add(s.wait)
-		lag.add(s.lag)
-	}
-	return total.figures(time.Duration(first)*SlotLength, time.Duration(last)*SlotLength, &wait, &lag)
+// window is the figures of those slots.
+func (m *meter) window(from, to time.Duration) Figures {
+	f := m.between(from, to).Figures()
+	f.From = max(from, 0).Truncate(SlotLength).Seconds()
+	return f
 }
 
 // result is called after finish, when nothing records any more.
 func (m *meter) result() *Result {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.measured.refused = m.refusedWarm.Load()
 	r := &Result{
-		Figures:       m.measured.figures(m.warmup, max(m.end, m.warmup), &m.wait.whole, &m.lag.whole),
+		Figures: Figures{
+			From: m.warmup.Seconds(), Seconds: max(m.end-m.warmup, 0).Seconds(),
+			Appends: m.measured.Appends, Refused: m.refusedWarm.Load(), Dials: m.measured.Dials,
+			Wait: m.wait.whole.quantiles(), ReaderLag: m.lag.whole.quantiles(), LongestPause: milliseconds(m.measured.Pause),
+		},
 		LookupLatency: m.lookupLatency.whole.quantiles(),
 		TailWait:      m.tailWait.whole.quantiles(),
 		SendDelay:     m.lateness.whole.quantiles(),
 		Started:       m.start,
+		Timeline:      m.slots.Points(),
 	}
 	if r.Seconds > 0 {
+		r.AppendsPerSecond, r.MegabytesPerSecond = float64(r.Appends)/r.Seconds, float64(m.measured.Bytes)/1e6/r.Seconds
 		r.LookupsPerSecond = float64(m.lookupLatency.whole.TotalCount()) / r.Seconds
 		r.TailChecksPerSecond = float64(m.tailWait.whole.TotalCount()) / r.Seconds
-	}
-	for i, s := range m.slots {
-		f := m.sum(i, i+1)
-		r.Timeline = append(r.Timeline, Point{
-			f.From, f.AppendsPerSecond, f.Wait.P50, f.Wait.P99, f.Wait.Max, f.LongestPause, f.ReaderLag.Max, milliseconds(s.worstTail),
-		})
 	}
 	return r
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,9 @@ type writer struct {
 	share  float64 // of the rate
 	sent   uint64
 	told   answers
+	// silentSince is the later of the last answer, and the append that found none unanswered.
+	unanswered, silentSince atomic.Int64
+	calledAgain             time.Duration
 	// With Config.Apart: what was acknowledged, and the position after the last of it.
 	sum  Sum
 	tail uint64
@@ -63,12 +67,13 @@ func (c Config) bufferBytes(share float64) int {
 func (w *writer) prepare(from *source, due time.Duration) (client.Batch, func(uint64, error)) {
 	entries := from.next(header{load: w.load.id, writer: w.number, sequence: w.sent, due: due})
 	size := len(entries[0])
+	w.expect(due)
 	return client.Batch{Entries: entries}, func(position uint64, err error) {
 		if err != nil {
 			w.failed(due, err)
 			return
 		}
-		w.load.meter.answer(w.index, due, size)
+		w.heard(w.load.meter.answer(w.index, due, size))
 		if w.load.config.Apart {
 			w.count(position)
 		}
@@ -79,8 +84,20 @@ func (w *writer) prepare(from *source, due time.Duration) (client.Batch, func(ui
 	}
 }
 
+func (w *writer) expect(due time.Duration) {
+	if w.unanswered.Load() == 0 {
+		w.silentSince.Store(int64(due))
+	}
+	w.unanswered.Add(1)
+}
+
+func (w *writer) heard(at time.Duration) {
+	w.silentSince.Store(int64(at))
+	w.unanswered.Add(-1)
+}
+
 func (w *writer) failed(due time.Duration, err error) {
-	w.load.meter.answer(w.index, due, 0)
+	w.heard(w.load.meter.answer(w.index, due, 0))
 	w.told.fail(errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrAlreadyLanded))
 	if w.load.unacknowledged.Add(1) == 1 {
 		w.load.failure = err.Error()
@@ -119,20 +136,40 @@ func (l *Load) pace(ctx context.Context, writers []*writer) error {
 		upTo[i] = share
 	}
 	from := newSource(l.config.Size, l.config.Mixed)
-	return schedule{rate: share * l.config.Rate, burst: l.config.Burst, end: l.end}.pace(ctx, l.meter, func(due time.Duration) {
-		for range 1 + l.steering.extra.Load() {
-			i, _ := slices.BinarySearch(upTo, rand.Float64()*share)
-			w := writers[i]
-			// A refused append's sequence number is used again, so it would show as a
-			// duplicate if it landed.
-			batch, done := w.prepare(from, due)
-			if w.TrySend(batch, done) != nil {
-				l.meter.refuse(due)
-			} else if w.sent++; l.config.Steered {
-				l.steering.offered.Add(uint64(len(batch.Entries[0])))
+	s := schedule{rate: share * l.config.Rate, burst: l.config.Burst, end: l.end, change: &l.steering.change}
+	if l.config.Clients > ManyClients {
+		s.nap = longNap
+	}
+	var checked time.Duration
+	return s.pace(ctx, l.meter, func(due time.Duration) {
+		i, _ := slices.BinarySearch(upTo, rand.Float64()*share)
+		writers[i].offer(from, due)
+		if l.config.CallAgain > 0 && due-checked >= SlotLength {
+			checked = due
+			for _, w := range writers {
+				w.callAgain(from, due)
 			}
 		}
 	})
+}
+
+// offer sends an append unless the buffer is full. A refused append's sequence
+// number is used again, so it would show as a duplicate if it landed.
+func (w *writer) offer(from *source, due time.Duration) {
+	if w.TrySend(w.prepare(from, due)) != nil {
+		w.unanswered.Add(-1)
+		w.load.meter.refuse(due)
+		return
+	}
+	w.sent++
+}
+
+// callAgain sends one more append if a caller has just given up. See [Config.CallAgain].
+func (w *writer) callAgain(from *source, now time.Duration) {
+	if w.unanswered.Load() > 0 && now-max(time.Duration(w.silentSince.Load()), w.calledAgain) >= w.load.config.CallAgain {
+		w.calledAgain = now
+		w.offer(from, now)
+	}
 }
 
 // flood sends whenever there is room.
@@ -141,6 +178,7 @@ func (w *writer) flood(ctx context.Context) error {
 	for ; ; w.sent++ {
 		batch, done := w.prepare(from, w.load.meter.now())
 		if err := w.Send(ctx, batch, done); err != nil {
+			w.unanswered.Add(-1)
 			if ctx.Err() != nil {
 				return nil
 			}

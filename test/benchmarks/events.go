@@ -1,0 +1,165 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/harness/bench"
+)
+
+// These phases cause events, and report what the clients felt of each.
+
+const (
+	restBeforeSwap  = 500 * time.Millisecond
+	restBeforeFault = 1500 * time.Millisecond
+	// trustAgain is how long the others take to trust a node that has come back.
+	trustAgain = 1500 * time.Millisecond
+)
+
+// felt reports an event's window, which lasts until the backlog is gone after the event's end.
+func (r *rig) felt(calm baseline, began, ended time.Time) (drained time.Time, err error) {
+	drained, err = r.fleet.awaitDrained(calm, ended)
+	window := r.fleet.between(began, drained)
+	r.add("worst", worst(window, latency))
+	r.add("calm", calm.worst(max(len(window), 1)))
+	r.addIfAny("lag", worst(window, readerLag))
+	r.addIfAny("tail", worst(window, tailCheck))
+	verbosef("%s %s: worst %.1f ms in %d slots", stamp(began), r.report.phase(), worst(window, latency), len(window))
+	return drained, err
+}
+
+// repeat causes n events that need no undoing.
+func repeat(name string, n int, rest time.Duration, do func(r *rig, i int) error) phase {
+	return phase{name, func(r *rig) error {
+		for i := range scaled(n) {
+			calm, began := baseline(r.rest(rest)), r.nextSlot()
+			r.report.mark(name)
+			if err := do(r, i); err != nil {
+				return err
+			}
+			if _, err := r.felt(calm, began, time.Now()); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}
+
+// swaps moves the log n times, each to other nodes and another sequencer.
+func swaps(name string, n int) phase {
+	return repeat(name, n, restBeforeSwap, func(r *rig, i int) error {
+		at := func(j int) string { return r.nodes[(4*i+j)%len(r.nodes)].Name }
+		return r.swap(at(0), at(1), at(2))
+	})
+}
+
+// swapsTo swaps n times, to each of the protocols in turn.
+func swapsTo(name string, n int, protocols ...string) phase {
+	return repeat(name, n, time.Second, func(r *rig, i int) error {
+		return r.command(r.ctx, nil, "swap", logName, "--yes", "--to", protocols[i%len(protocols)])
+	})
+}
+
+// cuts breaks every writer's connections at once.
+func cuts(name string, n int) phase {
+	return repeat(name, n, 3*time.Second, func(r *rig, _ int) error {
+		for _, p := range r.fleet.processes {
+			p.tell("cut")
+		}
+		r.sleep(2 * bench.SlotLength)
+		return nil
+	})
+}
+
+// faults makes the node in some role fail n times.
+func faults(name string, n int, pick role, harm fault) phase {
+	return phase{name, func(r *rig) error {
+		for i := range scaled(n) {
+			// The first choice moves the log if the role needs that. A roll may move it again during the rest.
+			if _, err := pick(r, i); err != nil {
+				return err
+			}
+			calm := baseline(r.rest(restBeforeFault))
+			victim, err := pick(r, i)
+			if err != nil {
+				return err
+			}
+			if err := r.fail(r.node(victim), harm, calm); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}
+
+// fail harms a node and heals it. The event's window is the whole fault, since a quiet client
+// finds out only when it next appends. What the node's return costs is a figure of its own.
+func (r *rig) fail(n *node, harm fault, calm baseline) error {
+	if n.hasFailed = true; len(r.fleet.processes) > 1 {
+		r.add("its_files", n.files())
+	}
+	began := r.nextSlot()
+	r.report.mark(r.report.phase())
+	if err := harm.do(r, n); err != nil {
+		return err
+	}
+	r.sleep(harm.hold - bench.SlotLength/2)
+	healed := r.nextSlot()
+	if err := harm.undo(r, n); err != nil {
+		return err
+	}
+	drained, err := r.felt(calm, began, healed)
+	if err := errors.Join(err, r.awaitReady(r.ctx, n)); err != nil {
+		return err
+	}
+	r.sleep(trustAgain)
+	r.add("return", worst(r.fleet.between(drained, time.Now()), latency))
+	r.chain.note(outage{n.Name, began, time.Now()})
+	r.chain.poll(r.ctx)
+	handovers := r.chain.unplanned(began, time.Now())
+	if len(handovers) > 0 && strings.Contains(handovers[0].Reason, "sequencer") {
+		r.add("pause", handovers[0].Pause)
+	}
+	r.add("handovers", float64(len(handovers)))
+	return nil
+}
+
+// blackout freezes every node. It reports the connections that clients opened because of that,
+// how long after its end the last of them had an answer, and the rate at which the backlog went.
+func blackout(name string, d time.Duration) phase {
+	return phase{name, func(r *rig) error {
+		signalAll := func(s syscall.Signal) (err error) {
+			for _, n := range r.nodes {
+				err = errors.Join(err, n.signal(s))
+			}
+			return err
+		}
+		calm, began := baseline(r.rest(restBeforeFault)), r.nextSlot()
+		r.report.mark(name)
+		err := signalAll(syscall.SIGSTOP)
+		r.sleep(d - bench.SlotLength/2)
+		ended := r.nextSlot()
+		if err := errors.Join(err, signalAll(syscall.SIGCONT)); err != nil {
+			return err
+		}
+		defer r.profile(3 * time.Second)()
+		answered, err := r.fleet.await(ended.Add(1), func(s bench.Slot) bool { return s.Silence < s.End().Sub(ended) })
+		drained := answered
+		if err == nil {
+			drained, err = r.fleet.awaitDrained(calm, answered)
+		}
+		r.sleep(2 * time.Second) // for attempts that were put off
+		r.add("dials_each", float64(r.fleet.between(began, time.Now()).Figures().Dials)/float64(r.fleet.clients))
+		r.add("all_answered_s", answered.Sub(ended).Seconds())
+		r.add("drained_s", drained.Sub(ended).Seconds())
+		// The drain is what follows the last client's first answer, unless that leaves too little to measure.
+		if drained.Sub(answered) < time.Second/2 {
+			answered = ended
+		}
+		r.add("drain_rate", r.fleet.between(answered, drained).Figures().AppendsPerSecond)
+		r.add("worst", worst(r.fleet.between(began, drained), latency))
+		return err
+	}}
+}
