@@ -788,10 +788,8 @@ type GetChainResponse struct {
 	TrimPoint  uint64                 `protobuf:"varint,2,opt,name=trim_point,json=trimPoint,proto3" json:"trim_point,omitempty"`
 	Segments   []*Segment             `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	SwappingTo string                 `protobuf:"bytes,4,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
-	// The 16,384 slowest, of cursor_count.
-	Cursors     map[string]uint64 `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	CursorCount uint64            `protobuf:"varint,10,opt,name=cursor_count,json=cursorCount,proto3" json:"cursor_count,omitempty"`
-	Policy      *Policy           `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	Cursors    map[string]uint64      `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Policy     *Policy                `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The segment that is ready to follow the open one, usually the standby's. It has no start yet.
 	Successor *Segment `protobuf:"bytes,11,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Where the trim point goes as the cursors move, if they hold back a trim or the policy.
@@ -867,13 +865,6 @@ func (x *GetChainResponse) GetCursors() map[string]uint64 {
 		return x.Cursors
 	}
 	return nil
-}
-
-func (x *GetChainResponse) GetCursorCount() uint64 {
-	if x != nil {
-		return x.CursorCount
-	}
-	return 0
 }
 
 func (x *GetChainResponse) GetPolicy() *Policy {
@@ -2538,7 +2529,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x16.switchyard.v1.SegmentR\asegment\"H\n" +
 	"\x0fGetChainRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12#\n" +
-	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\x96\x04\n" +
+	"\rcursor_prefix\x18\x02 \x01(\tR\fcursorPrefix\"\xf3\x03\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2546,9 +2537,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bsegments\x18\x03 \x03(\v2\x16.switchyard.v1.SegmentR\bsegments\x12\x1f\n" +
 	"\vswapping_to\x18\x04 \x01(\tR\n" +
 	"swappingTo\x12F\n" +
-	"\acursors\x18\x05 \x03(\v2,.switchyard.v1.GetChainResponse.CursorsEntryR\acursors\x12!\n" +
-	"\fcursor_count\x18\n" +
-	" \x01(\x04R\vcursorCount\x12-\n" +
+	"\acursors\x18\x05 \x03(\v2,.switchyard.v1.GetChainResponse.CursorsEntryR\acursors\x12-\n" +
 	"\x06policy\x18\x06 \x01(\v2\x15.switchyard.v1.PolicyR\x06policy\x124\n" +
 	"\tsuccessor\x18\v \x01(\v2\x16.switchyard.v1.SegmentR\tsuccessor\x12!\n" +
 	"\fpending_trim\x18\x14 \x01(\x04R\vpendingTrim\x12\x16\n" +

@@ -89,8 +89,6 @@ func printChain(w io.Writer, chain *api.GetChainResponse) {
 		for _, name := range slices.Sorted(maps.Keys(chain.Cursors)) {
 			row(w, name, chain.Cursors[name])
 		}
-		if more := chain.CursorCount - uint64(len(chain.Cursors)); more > 0 {
-			fmt.Fprintf(w, "%d more cursors are further ahead.\n", more)
-		}
+
 	}
 }

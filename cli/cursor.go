@@ -25,7 +25,7 @@ func newCursorListCommand() *cobra.Command {
 		Use:   "list LOG",
 		Short: "List a log's cursors, the slowest first",
 		Long: `List a log's cursors, the slowest first, with how many entries each is behind the
-tail. Of more than 16,384 it lists the slowest; --prefix finds the others.`,
+tail.`,
 		Example: `  switchyard cursor list orders
   switchyard cursor list orders --prefix billing- --json`,
 		Args: takes("LOG"),
@@ -54,8 +54,8 @@ tail. Of more than 16,384 it lists the slowest; --prefix finds the others.`,
 				}
 				cursors = append(cursors, cursor)
 			}
-			return flags.print(cmd, map[string]any{"cursors": cursors, "cursor_count": chain.CursorCount}, func(w io.Writer) {
-				printCursors(w, cursors, chain.CursorCount)
+			return flags.print(cmd, map[string]any{"cursors": cursors, "cursor_count": len(cursors)}, func(w io.Writer) {
+				printCursors(w, cursors)
 			})
 		})
 	}
@@ -72,7 +72,7 @@ func slowestFirst(cursors map[string]uint64) []string {
 	return slices.SortedFunc(maps.Keys(cursors), func(a, b string) int { return cmp.Or(cmp.Compare(cursors[a], cursors[b]), cmp.Compare(a, b)) })
 }
 
-func printCursors(w io.Writer, cursors []listedCursor, count uint64) {
+func printCursors(w io.Writer, cursors []listedCursor) {
 	row(w, "CURSOR", "POSITION", "BEHIND")
 	for _, c := range cursors {
 		var behind any = ""
@@ -80,9 +80,6 @@ func printCursors(w io.Writer, cursors []listedCursor, count uint64) {
 			behind = *c.Behind
 		}
 		row(w, c.Name, c.Position, behind)
-	}
-	if more := count - uint64(len(cursors)); more > 0 {
-		fmt.Fprintf(w, "%d more cursors are further ahead.\n", more)
 	}
 }
 

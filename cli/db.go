@@ -122,12 +122,12 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 		return f.explain(reach, err)
 	}
 	failed := make(chan error, 4)
-	var gate *auth.Gate
+	var authorizer *auth.Authorizer
 	if identity != nil {
-		if gate, err = f.guard(reach, cluster, identity, failed); err != nil {
+		if authorizer, err = f.guard(reach, cluster, identity, failed); err != nil {
 			return err
 		}
-		gate.Certified = certified
+		authorizer.Certified = certified
 	}
 	heap.Keep(ctx, dbHeap)
 	db, err := configdb.Start(ctx, config)
@@ -140,7 +140,7 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	server, web, err := newDBServers(db, gate)
+	server, web, err := newDBServers(db, authorizer)
 	if err != nil {
 		return err
 	}
@@ -164,16 +164,16 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	return nil
 }
 
-// newDBServers returns the two servers that share the port. The gate may be nil.
-func newDBServers(db *configdb.DB, gate *auth.Gate) (*grpc.Server, *http.Server, error) {
+// newDBServers returns the two servers that share the port. The authorizer may be nil.
+func newDBServers(db *configdb.DB, authorizer *auth.Authorizer) (*grpc.Server, *http.Server, error) {
 	var inFront, behindGateway []grpc.ServerOption
-	if gate != nil {
-		inFront, behindGateway = gate.Options(), gate.BehindGateway()
+	if authorizer != nil {
+		inFront, behindGateway = authorizer.Options(), authorizer.BehindGateway()
 	}
 	handler, err := db.NewHandler(behindGateway...)
 	web := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10}
-	if err == nil && gate != nil {
-		gate.GuardGateway(web, "/health", "/readyz", "/livez", "/version")
+	if err == nil && authorizer != nil {
+		authorizer.GuardGateway(web, "/health", "/readyz", "/livez", "/version")
 	}
 	return db.NewServer(inFront...), web, err
 }
@@ -219,19 +219,19 @@ func (f *dbFlags) advise(err error) error {
 
 // guard checks the database's callers against the cluster's access tokens, which it
 // follows until the client is closed. If it is no longer allowed to, the replica fails.
-func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *certs.Identity, failed chan<- error) (*auth.Gate, error) {
-	gate := &auth.Gate{Identity: identity, Keyring: new(auth.Keyring), Rules: auth.DatabaseRules, Log: f.log}
-	if err := gate.Keyring.Refresh(ctx, cluster, f.log); err != nil {
+func (f *dbFlags) guard(ctx context.Context, cluster *client.Client, identity *certs.Identity, failed chan<- error) (*auth.Authorizer, error) {
+	authorizer := &auth.Authorizer{Identity: identity, Keyring: new(auth.Keyring), Rules: auth.DatabaseRules, Log: f.log}
+	if err := authorizer.Keyring.Refresh(ctx, cluster, f.log); err != nil {
 		return nil, err
 	}
 	go func() {
 		var err error
 		for err == nil {
-			err = gate.Keyring.Refresh(context.WithoutCancel(ctx), cluster, f.log)
+			err = authorizer.Keyring.Refresh(context.WithoutCancel(ctx), cluster, f.log)
 		}
 		failed <- fmt.Errorf("cannot follow the access tokens: %w", err)
 	}()
-	return gate, nil
+	return authorizer, nil
 }
 
 func (f *dbFlags) config(ctx context.Context) (config configdb.Config, err error) {

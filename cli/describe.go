@@ -95,7 +95,7 @@ func (d *description) askLog(ctx context.Context, log *client.Log) error {
 
 func (d *description) addChain(chain *api.GetChainResponse) {
 	open := chain.Segments[len(chain.Segments)-1]
-	d.TrimPoint, d.Segments, d.Cursors = chain.TrimPoint, len(chain.Segments), chain.CursorCount
+	d.TrimPoint, d.Segments, d.Cursors = chain.TrimPoint, len(chain.Segments), uint64(len(chain.Cursors))
 	d.Layout, d.Policy = apijson.Message(chain.Layout), apijson.Message(chain.Policy)
 	d.SwappingTo, d.Sequencer, d.Nodes = chain.SwappingTo, open.Sequencer, append([]string{}, open.Nodes...)
 	d.Pinned = append([]string{}, chain.Pinned...)

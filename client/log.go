@@ -89,7 +89,7 @@ func (l *Log) DeleteCursor(ctx context.Context, name string) error {
 	return err
 }
 
-// Cursors returns the positions of the cursors whose names have a prefix. Of more than 16,384, it returns the slowest.
+// Cursors returns the positions of the cursors whose names have a prefix.
 func (l *Log) Cursors(ctx context.Context, prefix string) (map[string]uint64, error) {
 	response, err := query(ctx, l.client, func(ctx context.Context, to *conn) (*api.GetChainResponse, error) {
 		return api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, CursorPrefix: prefix})

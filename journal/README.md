@@ -36,7 +36,8 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Classes](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Overload](overload.md) | A node stays under a gigabyte whatever its clients do, and retries have a budget |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
-| [Cursors and access tokens](cursors.md) | Keys of their own, off the loop, and one writer with a budget |
+| [Cursors and access tokens](cursors.md) | Plain keys with a limit and a floor, after a compacting log inside etcd cost more than it bought |
+| [The admission gate](admission.md) | Every call takes a token from its principal's share |
 | [Retention by size](footprint.md) | A limit counts the blocks that a disk writes, and an idle disk keeps one spare file |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [An entry's time, fence and batch](entry-api.md) | The time goes by a majority of the clocks and is in every edge; responses describe entries in spans |

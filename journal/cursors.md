@@ -1,14 +1,30 @@
 # Cursors and access tokens
 
-**Question.** Where do 10,000 moving cursors and 60,000 access tokens live, so that appends and handovers do not notice them?
-**Answer.** In the metadata store still, but under keys of their own, mirrored and decoded off the loop. One node writes all changes to cursors in shared transactions, within a budget.
+**Question.** Where do cursors and 60,000 access tokens live, so that appends and handovers do not notice them?
+**Answer.** In the metadata store, under a key each, outside the chain. A log may have about a thousand cursors.
 **Commits.** `cursors, metastore: cursors and access tokens leave the chain's key and the loop`; `sim, verify: cursors that race with trims, and cursor storms`; `metastore, controller: no log's admin can fill the metadata store`; `client: concurrent changes share a probe`.
 
 **The problem.** Cursors were in a chain's head, which a handover must win by compare-and-swap after it has sealed. With 500 readers moving once a second a failover took
 6.9 s, and with 1,000 a swap never happened. Each move rewrote all the cursors, so one reader filled the store's 2 GiB in 94 s. Each poll of a database replica copied and
 sorted all the access tokens on the loop, and with 60,000 the answer was too large to send.
 
-## Cursors
+## Cursors: a key for each
+
+The first answer, below, was built for 10,000 cursors that each move once a second. It took a compacting log inside etcd with a writer of its own, and still doubled the appends' p99.
+Its limits were counted across the cluster, so the admin of one log could use up the name `snapshots`, which every database needs. And a reader's 32,768 cursors made each `GetChain` a weapon.
+Kestrel has 12 readers, so that target was withdrawn. `acf8db0` is the last commit with the records.
+
+A cursor is now a key, and the [admission gate](admission.md) limits how often they are written. The floor stays. What needed care was who competes for it:
+
+| Option | Result |
+|---|---|
+| Every change compares and writes the floor's key | Simplest, but all of a log's moves then go one at a time, across five nodes |
+| Changes only compare it, and write a second key that a trim compares | Nothing competes, but the limit on their number is no longer exact |
+| **A move forwards compares only its own key. Everything else writes the floor's, and takes turns within a node** | Chosen. The turns are for a thousand readers that start at once, of whom one would otherwise win each round |
+
+One guarantee was given up. A deleted cursor leaves no tombstone, so a node that froze while it was creating a cursor can create it after its reader has deleted it. That holds a trim back, and loses nothing.
+
+## Cursors as records, which were replaced
 
 | Option | Why not, or why |
 |---|---|

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 )
 
@@ -28,9 +29,9 @@ func (r *run) serveGRPC() error {
 	}
 	r.server = grpcapi.New(grpcapi.Config{
 		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.folder.get().Cluster, Connections: r.connections,
-		Ready: r.isReady,
+		Gate: &r.gate, Ready: r.isReady,
 	})
-	handshake, options, guards := r.guardClients(r.connections)
+	handshake, options, guards := r.guardClients(r.connections, &r.gate)
 	guards.Ready = r.admit
 	lines := r.server.Lines(guards)
 	r.onClose(lines.Stop)
@@ -39,13 +40,16 @@ func (r *run) serveGRPC() error {
 			if err := r.admit(ctx, call.FullMethod); err != nil {
 				return nil, err
 			}
-			return handle(ctx, request)
+			return guards.Unary(ctx, request, call, handle)
 		}),
 		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			if err := r.admit(stream.Context(), call.FullMethod); err != nil {
 				return err
 			}
-			return handle(service, stream)
+			if class := grpcapi.ClassOf(call.FullMethod); call.IsClientStream && class != admission.Data {
+				stream = r.gate.EachMessage(stream, class)
+			}
+			return guards.Stream(service, stream, call, handle)
 		}),
 	)...)
 	r.onClose(r.grpc.Stop)
@@ -57,10 +61,10 @@ func (r *run) serveGRPC() error {
 	return nil
 }
 
-// admit keeps out, until the node is ready, all calls but those that help to make it so.
+// admit has a call wait for its turn at the gate. Until the node is ready, it keeps out all calls but those that help to make it so.
 func (r *run) admit(ctx context.Context, method string) error {
-	if r.isReady() {
-		return nil
+	if err := admission.Await(ctx); err != nil || r.isReady() {
+		return err
 	}
 	switch method {
 	case api.Admin_VouchNode_FullMethodName, api.Admin_BackupMetadata_FullMethodName:

@@ -22,6 +22,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/loglets/striped"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
@@ -55,6 +56,7 @@ type run struct {
 	site    *httpapi.Site
 	// connections are the clients', on both ports.
 	connections *overload.Connections
+	gate        admission.Gate
 
 	etcdCluster *etcdcluster.Part
 	book        addressBook

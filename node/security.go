@@ -11,8 +11,10 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/tap"
 
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
@@ -60,20 +62,30 @@ func (r *run) rememberSecurity() error {
 }
 
 // guardClients returns what guards the clients' port: the handshake, and the options for each transport.
-func (s security) guardClients(connections *overload.Connections) (credentials.TransportCredentials, []grpc.ServerOption, direct.Guards) {
-	handshake, options, guards := insecure.NewCredentials(), []grpc.ServerOption{grpc.InTapHandle(connections.Admit)}, direct.Guards{Admit: connections.Admit}
+func (s security) guardClients(connections *overload.Connections, gate *admission.Gate) (credentials.TransportCredentials, []grpc.ServerOption, direct.Guards) {
+	var (
+		handshake = insecure.NewCredentials()
+		options   = []grpc.ServerOption{experimental.BufferPool(connections.Buffers())}
+		identify  = connections.Admit
+		guards    direct.Guards
+	)
 	if s.identity != nil {
-		gate := &auth.Gate{Identity: s.identity, Keyring: s.keyring, Rules: grpcapi.Rules, Admitted: connections.Admit}
-		handshake, options, guards = s.identity.ForGRPC(), gate.Options(), gate.Guards()
+		authorizer := &auth.Authorizer{Identity: s.identity, Keyring: s.keyring, Rules: grpcapi.Rules}
+		handshake, guards.Unary, guards.Stream = s.identity.ForGRPC(), authorizer.Unary, authorizer.Stream
+		identify = func(ctx context.Context, call *tap.Info) (context.Context, error) {
+			ctx, err := authorizer.Authenticate(ctx, call)
+			if err != nil {
+				return nil, err
+			}
+			return connections.Admit(ctx, call)
+		}
 		// Through TLS gRPC keeps a read buffer for each connection for life, and TLS has one of its own.
 		options = append(options, grpc.ReadBufferSize(1<<10))
 	}
+	guards.Admit = gate.Tap(grpcapi.ClassOf, identify)
 	guards.Unary, guards.Stream, guards.Reserve = overload.Unary(guards.Unary), overload.Stream(guards.Stream), overload.Reserve
 	guards.Park = func(call context.Context, hangUp func()) direct.Meter { return overload.From(call).Park(hangUp) }
-	metering := []grpc.ServerOption{
-		experimental.BufferPool(connections.Buffers()), grpc.ChainUnaryInterceptor(overload.Unary(nil)), grpc.ChainStreamInterceptor(overload.Stream(nil)),
-	}
-	return handshake, append(metering, options...), guards
+	return handshake, append(options, grpc.InTapHandle(guards.Admit)), guards
 }
 
 type connKey struct{}

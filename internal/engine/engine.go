@@ -96,6 +96,8 @@ func New(config Config) *Engine {
 	e.Notebook = recovery.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
 	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush
 	e.Keeper.BeforeSharedDelete = e.Notebook.FlushEverywhere
+	e.sweepCursors()
+	e.sweepAccessTokens()
 	e.AddWarnings(e.Keeper.Warnings)
 	e.AddProblems(recovery.Start(e.Notebook, config.Disk, config.Compared).Problems)
 

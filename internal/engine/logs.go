@@ -83,7 +83,7 @@ func (e *Engine) Trim(t *loop.Task, ref Ref, before batch.Position) (batch.Posit
 	}
 	var floor batch.Position
 	if err == nil && log.Chain.Trim < before && !log.Chain.TrimPaused {
-		floor, err = e.Keeper.Release(t, log)
+		floor, err = e.Store.RaiseFloor(t, log.Chain)
 	}
 	if err == nil {
 		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(min(floor, c.TrimWish)), nil })

@@ -17,7 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
-var stormCursors = flag.Int("storm-cursors", 1000, "how many cursors TestACursorStormHoldsUpNoHandover moves each second")
+var stormCursors = flag.Int("storm-cursors", 936, "how many cursors TestACursorStormHoldsUpNoHandover moves each second; with 64 greedy ones they are all that a principal may have")
 
 // Readers with no more than read access move their cursors: many once a second, and some with the longest names
 // as fast as they can. Cursors were once in the key that a handover must write, and a swap then never happened.

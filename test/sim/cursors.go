@@ -17,6 +17,21 @@ type heldCursor struct {
 	position  *batch.Position
 }
 
+// A cursorChange creates or moves a cursor, or deletes it.
+type cursorChange struct {
+	Log      engine.Ref
+	Name     string
+	Position batch.Position
+	Delete   bool
+}
+
+func (c cursorChange) make(t *loop.Task, e *engine.Engine) error {
+	if c.Delete {
+		return e.DeleteCursor(t, c.Log, c.Name)
+	}
+	return e.SetCursor(t, c.Log, c.Name, c.Position)
+}
+
 // keepCursors starts some readers that set, move and delete their cursors in the way of the trims.
 func (l *workload) keepCursors() {
 	for i := range 2 {
@@ -30,12 +45,12 @@ func (l *workload) keepCursors() {
 // takes effect, if ever, so it relies on nothing and goes on under another name.
 func (l *workload) changeCursor(t *loop.Task, held *heldCursor) {
 	// A cursor just above the trim point is the likeliest to race with a trim.
-	change := engine.CursorChange{Log: engine.Ref{Name: l.name}, Name: held.name, Delete: l.chance(0.4), Position: pick(l.dice, l.chain().Trim, l.tail)}
+	change := cursorChange{Log: engine.Ref{Name: l.name}, Name: held.name, Delete: l.chance(0.4), Position: pick(l.dice, l.chain().Trim, l.tail)}
 	if held.position != nil && (change.Delete || change.Position > *held.position) {
 		held.position = nil
 	}
 	_, err := ask(t, l.anyMachine(), l.patience(), func(t *loop.Task, n *node) (any, error) {
-		return nil, n.engine.ChangeCursors(t, []engine.CursorChange{change})[0]
+		return nil, change.make(t, n.engine)
 	})
 	l.tracef(Calls, l.name, "cursor change %+v: error %v", change, err)
 	switch {

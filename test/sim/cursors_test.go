@@ -5,29 +5,47 @@ import (
 	"testing"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-func (s *story) changeCursor(t *loop.Task, m *machine, change engine.CursorChange) error {
+func (s *story) changeCursor(t *loop.Task, m *machine, change cursorChange) error {
 	change.Log.Name = s.name
 	_, err := ask(t, m, forever, func(t *loop.Task, n *node) (any, error) {
-		return nil, n.engine.ChangeCursors(t, []engine.CursorChange{change})[0]
+		return nil, change.make(t, n.engine)
 	})
 	return err
 }
 
+// The transaction of a deletion is held up. The reader retries at another node, and goes on.
 func TestADeletionThatWasHeldUpSparesTheCursorThatIsSetAfterIt(t *testing.T) {
 	tell(t, setting{}, func(s *story) {
-		s.succeed(s.changeCursor(s.task, s.n1, engine.CursorChange{Name: "reader"}))
-		arrive := s.hold(messages("keeper.cursors", "n1", "n3")) // So n1 gives up on the writer, and writes by itself.
-		s.succeed(s.changeCursor(s.task, s.n1, engine.CursorChange{Name: "reader", Delete: true}))
-		s.succeed(s.changeCursor(s.task, s.n2, engine.CursorChange{Name: "reader"}))
+		s.succeed(s.changeCursor(s.task, s.n1, cursorChange{Name: "reader"}))
+		arrive := s.hold(messages("store.commit", "n1", ""))
+		s.inBackground(func(t *loop.Task) error { return s.changeCursor(t, s.n1, cursorChange{Name: "reader", Delete: true}) })
+		s.wait(20 * time.Millisecond)
+		s.succeed(s.changeCursor(s.task, s.n2, cursorChange{Name: "reader", Delete: true}))
+		s.succeed(s.changeCursor(s.task, s.n2, cursorChange{Name: "reader"}))
 
 		arrive()
 		s.wait(time.Second)
 		s.succeed(s.trim(s.task, s.n2, s.tail, forever))
 		s.expect(s.chain().Trim == 0, "the log was trimmed past its cursor")
+	})
+}
+
+func TestOfATrimAndACursorThatRaceOnlyOneWins(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		arrive, refusal := s.hold(messages("store.commit", "n1", "")), error(nil)
+		s.inBackground(func(t *loop.Task) error {
+			refusal = s.changeCursor(t, s.n1, cursorChange{Name: "reader"})
+			return nil
+		})
+		s.wait(20 * time.Millisecond)
+		s.succeed(s.trim(s.task, s.n2, s.tail, forever))
+		arrive()
+		s.wait(time.Second)
+		s.expect(api.AsError(refusal).GetCode() == api.Error_TRIMMED, "a cursor below the trim point was answered with %v", refusal)
 	})
 }
 
@@ -37,7 +55,7 @@ func TestASwapDoesNotCompeteWithCursors(t *testing.T) {
 		for i := range 64 {
 			defer s.inBackground(func(t *loop.Task) error {
 				for {
-					if s.changeCursor(t, s.machines[i%3], engine.CursorChange{Name: fmt.Sprint("reader.", i)}) == nil {
+					if s.changeCursor(t, s.machines[i%3], cursorChange{Name: fmt.Sprint("reader.", i)}) == nil {
 						moves++
 					}
 				}

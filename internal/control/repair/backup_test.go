@@ -10,7 +10,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
-	"github.com/switchyard-log/switchyard/internal/meta/cursors"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore/metastoretest"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -33,7 +32,7 @@ func TestABackupKeepsTheCursorsAndTheAccessTokens(t *testing.T) {
 		require.NoError(t, metastore.Restore(r.Task, kv, "backup", backup))
 		restored := metastore.New(rpc.NewEndpoint(r.Loop, "new", nil), kv, slog.New(slog.DiscardHandler))
 		r.Sleep(time.Second)
-		require.Equal(t, []cursors.Cursor{{Name: "reader", Position: 7}}, restored.Cursors.Of(r.chain().ID, ""))
+		require.Equal(t, []metastore.Cursor{{Name: "reader", Position: 7}}, restored.Cursors.Of(r.chain().ID, ""))
 		require.Equal(t, "shop", restored.Tokens.Page(0).Tokens[0].Principal)
 	})
 }

@@ -41,7 +41,7 @@ func TestCursorsHoldATrimBackAndItFollowsThem(t *testing.T) {
 		require.Equal(t, requests, r.requests, "a trim that is held back keeps asking the store")
 
 		step(set("a", 9), 3)
-		r.kill("n3") // It was writing the cursors.
+		r.kill("n3")
 		step(r.home().DeleteCursor(r.Task, theLog, "b"), 5)
 		step(set("a", 5), 5)
 		refusal := api.AsError(set("a", 4))
@@ -50,62 +50,52 @@ func TestCursorsHoldATrimBackAndItFollowsThem(t *testing.T) {
 	})
 }
 
-// 10,000 cursors each move once a second, and hold back a trim that follows them.
-func TestACursorStormLeavesTheChainAloneAndFillsNoStore(t *testing.T) {
-	for name, width := range map[string]int{"short names": 5, "the longest names": 121} {
-		t.Run(name, func(t *testing.T) {
-			story(t, repair.Options{}, nodes(5), func(r *rig) {
-				const seconds = 10
-				r.create(chain.Layout{}, "n1")
-				r.append(2 * seconds)
-				require.NoError(t, r.home().SetCursor(r.Task, theLog, fmt.Sprintf("reader.%0*d", width, 0), 0))
-				r.trim(r.tail)
-				r.Sleep(3 * time.Second)
+// A thousand readers make their cursors in the same instant, at every node. They then move once a second, and hold back a trim that follows them.
+func TestACursorStormLeavesTheChainAlone(t *testing.T) {
+	story(t, repair.Options{}, nodes(5), func(r *rig) {
+		const seconds, readers = 10, 1000
+		r.create(chain.Layout{}, "n1")
+		r.append(2 * seconds)
+		setAll := func(p batch.Position) {
+			require.NoError(t, loop.Each(r.Task, make([]int, readers), func(task *loop.Task, i, _ int) error {
+				return r.nodes[fmt.Sprint("n", 1+i%5)].SetCursor(task, theLog, fmt.Sprint("reader.", i), p)
+			}))
+		}
+		requests := r.requests
+		setAll(0)
+		require.Less(t, r.requests-requests, 15*readers, "the calls of one node competed with each other for the floor")
+		r.trim(r.tail)
+		r.Sleep(3 * time.Second)
 
-				began, from := r.Now(), len(r.store.History)
-				err := loop.Each(r.Task, make([]int, 100), func(task *loop.Task, group, _ int) error {
-					for second := range seconds {
-						task.Sleep(began.Add(time.Duration(100*second+group) * 10 * time.Millisecond).Sub(task.Now()))
-						var moves []engine.CursorChange
-						for i := range 100 {
-							moves = append(moves, engine.CursorChange{Log: theLog, Name: fmt.Sprintf("reader.%0*d", width, 100*group+i), Position: batch.Position(seconds + second)})
-						}
-						if errs := r.nodes[fmt.Sprint("n", 1+group%5)].ChangeCursors(task, moves); errs[0] != nil && second > 0 {
-							return errs[0]
-						}
-					}
-					return nil
-				})
-				require.NoError(t, err)
-				took := r.Since(began).Seconds()
-
-				var heads, bytes float64
-				for _, pair := range slices.Concat(r.store.History[from:]...) {
-					if bytes += float64(len(pair.Value)); strings.HasSuffix(pair.Key, "/head") {
-						heads++
-					}
-				}
-				transactions := float64(len(r.store.History) - from)
-				t.Logf("in %.1f s: %.0f transactions, %.0f of them on the chain, and %.0f KiB", took, transactions, heads, bytes/1024)
-				require.Less(t, transactions/took, 55.0)
-				require.Less(t, heads/took, 1.5)
-				require.Less(t, bytes/took, 1.05*(1<<20))
-				if width == 5 {
-					require.Less(t, took, seconds+0.5, "the moves did not keep up")
-				}
-				r.await("the trim has followed", func() bool { return r.chain().Trim == 2*seconds-1 })
-			})
-		})
-	}
+		began, from := r.Now(), len(r.store.History)
+		for second := range seconds {
+			r.Sleep(began.Add(time.Duration(second) * time.Second).Sub(r.Now()))
+			setAll(batch.Position(seconds + second))
+		}
+		require.Less(t, r.Since(began), seconds*time.Second, "the moves did not keep up")
+		heads := slices.DeleteFunc(slices.Concat(r.store.History[from:]...), func(p metastore.Pair) bool { return !strings.HasSuffix(p.Key, "/head") })
+		require.Less(t, len(heads), seconds*3/2)
+		r.await("the trim has followed", func() bool { return r.chain().Trim == 2*seconds-1 })
+	})
 }
 
-func TestTheCursorsOfADeletedLogAreRemoved(t *testing.T) {
+func TestCursorsAreLimitedForEachLogAndGoWithIt(t *testing.T) {
 	story(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
 		require.NoError(t, r.home().CreateLog(r.Task, "other", chain.Wish{ID: r.NewID()}))
-		for _, log := range []string{"log", "other"} {
-			require.NoError(t, r.home().SetCursor(r.Task, engine.Ref{Name: log}, "reader", 0))
+		fill := func(log, owner string) (made int) {
+			for ; ; made++ {
+				if err := r.home().SetCursor(r.Task, engine.Ref{Name: log}, fmt.Sprint(owner, ".", made), 0); err != nil {
+					require.ErrorContains(t, err, "too many cursors")
+					return made
+				}
+			}
 		}
+		require.Equal(t, 1000, fill("log", "greedy"))
+		require.Equal(t, 24, fill("log", "modest"))
+		require.NoError(t, r.home().SetCursor(r.Task, theLog, "greedy.0", 1), "those that exist can move")
+		require.Equal(t, 1000, fill("other", "greedy"))
+
 		require.NoError(t, r.home().DeleteLog(r.Task, "other", r.NewID()))
 		r.await("one log has cursors", func() bool { return slices.Equal(r.home().Store.Cursors.Logs(), []uint64{r.chain().ID}) })
 	})
@@ -115,7 +105,7 @@ func TestLapsedAccessTokensAreDeletedByAMajorityOfTheClocks(t *testing.T) {
 	for name, clockError := range map[string]time.Duration{"right": 0, "ahead": month, "behind": -month} {
 		t.Run(name, func(t *testing.T) {
 			story(t, repair.Options{}, nodes(3), func(r *rig) {
-				r.restartWithClock("n1", clockError) // It is the first to do the chore.
+				r.restartWithClock("n1", clockError) // It is the first to do the job.
 				store := r.home().Store
 				put := func(token metastore.AccessToken) (err error) {
 					_, err = store.PutAccessToken(r.Task, token)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/background"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -21,14 +22,14 @@ func (k *Keeper) collectGarbage() {
 	empty := func(bin metastore.Bin) func(*loop.Task) error {
 		return func(t *loop.Task) error { return k.empty(t, bin) }
 	}
-	chores := map[metastore.Bin]*chore{
-		metastore.Unsorted: k.newChore("sorting garbage", k.inTurn, k.logs.Store.SortGarbage),
-		metastore.Shared:   k.newChore("deleting garbage", k.inTurn, empty(metastore.Shared)),
-		own:                k.newChore("deleting garbage", after(100*time.Millisecond), empty(own)),
+	jobs := map[metastore.Bin]*background.Job{
+		metastore.Unsorted: k.newJob("sorting garbage", k.peers.InTurn, k.logs.Store.SortGarbage),
+		metastore.Shared:   k.newJob("deleting garbage", k.peers.InTurn, empty(metastore.Shared)),
+		own:                k.newJob("deleting garbage", background.After(100*time.Millisecond), empty(own)),
 	}
 	k.logs.Store.OnGarbage(func(bin metastore.Bin) {
-		if c := chores[bin]; c != nil {
-			c.poke()
+		if c := jobs[bin]; c != nil {
+			c.Trigger()
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/flow/background"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -71,23 +72,20 @@ type Keeper struct {
 	// notOwned is set if the last attempt to delete garbage met some that another cluster owns.
 	notOwned *loglet.NotOwnerError
 
-	survey, audit, retirement *chore
-	// orphans removes the cursors of deleted logs, and tokens the access tokens that have lapsed.
-	orphans, tokens *chore
-	cursorWriter    cursorWriter
+	survey, audit, retirement *background.Job
 }
 
 // A ward is the keeper's state for one log.
 type ward struct {
 	*virtuallog.Log
 	changed  time.Time // when this node last heard of a change to its chain
-	trimming *chore
-	dating   *chore
+	trimming *background.Job
+	dating   *background.Job
 	followed time.Time // when the trim point was last brought up to the cursors
 	// setbacks are the segments on which this node's last step did not finish the work, by number.
 	setbacks map[uint64]*setback
 	// alarms are set for the segments that time alone will give a job, by number.
-	alarms map[uint64]*alarm
+	alarms map[uint64]*background.Timer
 	// head is that of the chain before the last change.
 	head chain.Head
 }
@@ -114,19 +112,14 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 		wards: map[*virtuallog.Log]*ward{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
 	}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
-	k.survey = k.newChore("surveying the nodes", after(0), k.surveyNodes)
-	k.audit = k.newChore("checking copies", after(auditDelay), k.auditSuspects)
-	k.retirement = k.newChore("retiring a node", k.inTurn, k.finishRetirements)
-	k.orphans = k.newChore("removing a deleted log's cursors", k.inTurn, k.forgetCursors)
-	k.tokens = k.newChore("deleting access tokens", k.inTurn, k.deleteLapsedTokens)
+	k.survey = k.newJob("surveying the nodes", background.After(0), k.surveyNodes)
+	k.audit = k.newJob("checking copies", background.After(auditDelay), k.auditSuspects)
+	k.retirement = k.newJob("retiring a node", k.peers.InTurn, k.finishRetirements)
 	k.collectGarbage()
-	k.orphans.poke()
 
 	logs.OnChange(k.chainChanged)
-	logs.Store.OnNodes(k.survey.poke)
-	peers.OnChange(k.survey.poke)
-	logs.Store.OnAccessTokens(k.tokens.poke)
-	cursorsMethod.Handle(e, k.takeCursors)
+	logs.Store.OnNodes(k.survey.Trigger)
+	peers.OnChange(k.survey.Trigger)
 	disk.OnMiss(k.suspect)
 	confirmMethod.Serve(e, k.serveConfirm)
 	lacksMethod.Handle(e, k.takeLack)
@@ -134,8 +127,11 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	e.Go(k.scrub)
 	e.Go(k.settleExtents)
 	e.Go(k.scrubArchives)
-	e.Go(k.writeCursors)
 	return k
+}
+
+func (k *Keeper) newJob(what string, delay func() time.Duration, do func(*loop.Task) error) *background.Job {
+	return background.NewJob(k.Loop, k.logger, what, delay, do)
 }
 
 func (k *Keeper) chainChanged(log *virtuallog.Log) {
@@ -145,13 +141,12 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 			k.review(w) // so that the lanes let go of it
 		}
 		delete(k.wards, log)
-		k.orphans.poke()
 	} else {
 		w := k.wards[log]
 		if w == nil {
-			w = &ward{Log: log, head: log.Chain.Head, alarms: map[uint64]*alarm{}}
-			w.trimming = k.newChore("trimming a log", after(0), func(t *loop.Task) error { return k.trim(t, w) })
-			w.dating = k.newChore("dating segments", after(0), func(t *loop.Task) error { return k.date(t, w) })
+			w = &ward{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}}
+			w.trimming = k.newJob("trimming a log", background.After(0), func(t *loop.Task) error { return k.trim(t, w) })
+			w.dating = k.newJob("dating segments", background.After(0), func(t *loop.Task) error { return k.date(t, w) })
 			k.wards[log] = w
 		}
 		w.changed = k.Now()
@@ -167,14 +162,14 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 		k.review(w)
 	}
 	if k.view.retiring {
-		k.retirement.poke()
+		k.retirement.Trigger()
 	}
 }
 
 // forget lets go of the segments below a number.
 func (w *ward) forget(below uint64) {
 	for number := w.head.First; number < below; number++ {
-		w.alarms[number].cancel()
+		w.alarms[number].Stop()
 		delete(w.alarms, number)
 		delete(w.setbacks, number)
 	}

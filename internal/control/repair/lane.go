@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/background"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -175,8 +176,8 @@ func (l *lane) jobAt(w *ward, number uint64) job {
 		}
 	}
 	if wait > 0 {
-		w.alarms[number] = cmp.Or(w.alarms[number], new(alarm))
-		w.alarms[number].set(k.Loop, wait, func() { k.reviewSegment(w, number) })
+		w.alarms[number] = cmp.Or(w.alarms[number], new(background.Timer))
+		w.alarms[number].Set(k.Loop, wait, func() { k.reviewSegment(w, number) })
 	}
 	return job{}
 }

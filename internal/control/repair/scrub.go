@@ -147,7 +147,7 @@ func (k *Keeper) awaitJoined(t *loop.Task) metastore.Node {
 
 func (k *Keeper) suspect(copy uint64) {
 	k.suspects[copy] = true
-	k.audit.poke()
+	k.audit.Trigger()
 }
 
 func (k *Keeper) auditSuspects(t *loop.Task) error {
@@ -200,7 +200,7 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 	}
 	// Look again until it is mended: whoever fills it may have asked before the damage was found.
 	k.suspects[h.copy] = true
-	k.audit.pokeIn(auditAgain)
+	k.audit.TriggerIn(auditAgain)
 	return nil
 }
 

@@ -23,10 +23,10 @@ const (
 func (k *Keeper) reviewTrim(w *ward) {
 	c := w.Chain
 	if k.trims(w) && (k.watchful(w) || c.Drop(c.Open().Number) != nil) {
-		w.trimming.poke()
+		w.trimming.Trigger()
 	}
 	if c.Undated() < c.Open().Number && k.trims(w) {
-		w.dating.poke()
+		w.dating.Trigger()
 	}
 }
 
@@ -69,9 +69,23 @@ func (k *Keeper) trim(t *loop.Task, w *ward) error {
 	// A sequencer that is starting will soon be able to drop one more.
 	own := k.sequencers.Sequencer(w.Log)
 	if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.Mark().Checkpointed() {
-		w.trimming.pokeIn(retainEvery)
+		w.trimming.TriggerIn(retainEvery)
 	}
 	return err
+}
+
+// followCursors trims a log as far as its cursors have moved. It asks this node's mirror
+// first, so that a trim which a cursor holds back for days costs the store nothing.
+func (k *Keeper) followCursors(t *loop.Task, w *ward) error {
+	c := w.Chain
+	if c.TrimWish <= c.Trim || c.TrimPaused || k.logs.Store.Cursors.Reach(c) <= c.Trim {
+		return nil
+	}
+	floor, err := k.logs.Store.RaiseFloor(t, c)
+	if err != nil {
+		return err
+	}
+	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.TrimBefore(min(floor, c.TrimWish)) }) // The policy may have changed meanwhile.
 }
 
 var errNoDate = errors.New("no majority of the nodes' clocks agrees")

@@ -54,7 +54,7 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 			v.up = append(v.up, n.Name)
 		}
 		if v.zoned = v.zoned || n.Zone != ""; !s.leaving && (!p.Up || s.sick) {
-			k.survey.pokeIn(k.options.RepairAfter / 16)
+			k.survey.TriggerIn(k.options.RepairAfter / 16)
 		}
 		if s.target {
 			v.targets = append(v.targets, n.Name)
@@ -63,7 +63,7 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 	}
 	changed := !maps.Equal(v.nodes, k.view.nodes)
 	if k.view = v; v.retiring {
-		k.retirement.poke()
+		k.retirement.Trigger()
 	}
 	if changed {
 		k.view.changes++

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/meta/cursors"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -15,8 +14,8 @@ func (s *Store) AddFeeds(t *loop.Task, b *Backup, storeLost bool) (err error) {
 	table, tokens := s.Cursors, s.Tokens
 	if storeLost {
 		if pairs, revision := s.cursorFeed.salvage(t); revision > 0 {
-			table = new(cursors.Table)
-			s.Aside(t, func() { err = applyCursors(table, pairs, revision, true) })
+			table = new(Cursors)
+			s.Aside(t, func() { err = table.apply(pairs, revision, true) })
 		}
 		if pairs, revision := s.tokenFeed.salvage(t); revision > 0 && err == nil {
 			tokens = new(Tokens)
@@ -47,11 +46,10 @@ func (b *Backup) feedPairs() (pairs []Pair) {
 	if len(pairs) > 0 {
 		pairs = append(pairs, versionPair(accessPrefix))
 	}
-	var sets []cursors.Op
 	for _, log := range b.Logs {
 		for _, name := range slices.Sorted(maps.Keys(log.Cursors)) {
-			sets = append(sets, cursors.Op{Kind: cursors.Set, Log: log.Chain.ID, Name: name, Position: log.Cursors[name]})
+			pairs = append(pairs, Pair{Key: cursorKey(log.Chain.ID, name), Value: encode(log.Cursors[name])})
 		}
 	}
-	return append(append(pairs, recordPairs(cursors.Restored(sets))...), versionPair(cursorPrefix))
+	return append(pairs, versionPair(cursorPrefix))
 }

@@ -154,7 +154,7 @@ func (f *feed) salvage(t *loop.Task) ([]Pair, Revision) {
 	return nil, 0
 }
 
-// Aside runs work that takes time in proportion to the number of cursors or access tokens, and waits for
+// Aside runs work that takes time in proportion to the number of access tokens, or of all cursors, and waits for
 // it. The work must not touch what the loop may. It runs on the loop only if there is no [Store.Offload].
 func (s *Store) Aside(t *loop.Task, work func()) {
 	if s.Offload == nil {

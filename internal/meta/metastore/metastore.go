@@ -16,7 +16,8 @@
 //	dead/nodes/NAME/ID         the part of that which a node holds
 //	dead/shared/ID             the part which no node holds
 //	dead/logs/ID               a deleted log whose segments are still listed
-//	cursors/records/NUMBER     some changes to cursors: see package cursors
+//	cursors/ID/                the floor of the log with that ID: see cursors.go
+//	cursors/ID/NAME            one of its cursors
 //	access/tokens/DIGEST       an access token
 //	access/purged              the last revocation whose token has been deleted
 //	cursors/version, access/version   written with each of the above: see feed.go
@@ -37,7 +38,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
-	"github.com/switchyard-log/switchyard/internal/meta/cursors"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -56,8 +56,8 @@ const (
 
 // A Store is one node's view of the metadata store.
 type Store struct {
-	// Cursors and Tokens may be used from any goroutine. On the loop, use them through [Store.Aside].
-	Cursors *cursors.Table
+	// Cursors and Tokens may be used from any goroutine. On the loop, use Tokens through [Store.Aside].
+	Cursors *Cursors
 	Tokens  *Tokens
 	// MaxSegments is how many segments all the chains together should have. See room.go.
 	MaxSegments int
@@ -87,8 +87,7 @@ type Store struct {
 	segments int // of all the chains
 
 	cursorFeed, tokenFeed *feed
-	// cursorsWritten is the revision of this node's last change to cursors.
-	cursorsWritten Revision
+	lastFloorTurns        map[uint64]*floorTurn // by log
 
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
@@ -102,15 +101,13 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	s := &Store{
 		kv: kv, endpoint: e, logger: logger, MaxSegments: defaultMaxSegments,
 		chains: map[string]*chain.Chain{}, versions: map[string]Revision{}, nodes: map[string]Node{},
-		Cursors: new(cursors.Table), Tokens: new(Tokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
-		unrecorded: map[string]unrecorded{},
+		Cursors: new(Cursors), Tokens: new(Tokens), deletions: map[string][]uint64{}, staged: map[string][]Pair{},
+		unrecorded: map[string]unrecorded{}, lastFloorTurns: map[uint64]*floorTurn{},
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)
 	s.tokenFeed = &feed{store: s, prefix: accessPrefix, apply: s.Tokens.apply}
-	s.cursorFeed = &feed{store: s, prefix: cursorPrefix, apply: func(pairs []Pair, revision Revision, whole bool) error {
-		return applyCursors(s.Cursors, pairs, revision, whole)
-	}}
+	s.cursorFeed = &feed{store: s, prefix: cursorPrefix, apply: s.Cursors.apply}
 	e.Go(s.mirror)
 	e.Go(s.cursorFeed.run)
 	e.Go(s.tokenFeed.run)

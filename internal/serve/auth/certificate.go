@@ -21,23 +21,23 @@ import (
 // config database lets them in by the common name of a client certificate.
 
 // identify finds the caller by its access token, or if it sent none by its certificate.
-func (g *Gate) identify(token string, certificate *x509.Certificate) (*Caller, error) {
-	if token != "" || certificate == nil || g.Certified[certificate.Subject.CommonName] == nil {
-		return g.Keyring.Authenticate(token)
+func (a *Authorizer) identify(token string, certificate *x509.Certificate) (*Caller, error) {
+	if token != "" || certificate == nil || a.Certified[certificate.Subject.CommonName] == nil {
+		return a.Keyring.Authenticate(token)
 	}
 	// The handshake checked the date, but a connection can last longer than a certificate.
 	name := certificate.Subject.CommonName
 	if time.Now().After(certificate.NotAfter) {
 		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "the certificate of %s has expired", name)
 	}
-	return &Caller{name, g.Certified[name], context.Background()}, nil
+	return &Caller{name, a.Certified[name], context.Background()}, nil
 }
 
 // certificateHeader carries a verified certificate from a gateway to the server behind it.
 const certificateHeader = "switchyard-certificate"
 
-func (g *Gate) certificateOf(ctx context.Context, call *tap.Info) *x509.Certificate {
-	if g.behindGateway {
+func (a *Authorizer) certificateOf(ctx context.Context, call *tap.Info) *x509.Certificate {
+	if a.behindGateway {
 		if values := call.Header[certificateHeader]; len(values) == 1 {
 			raw, _ := base64.StdEncoding.DecodeString(values[0])
 			certificate, _ := x509.ParseCertificate(raw)
@@ -51,17 +51,17 @@ func (g *Gate) certificateOf(ctx context.Context, call *tap.Info) *x509.Certific
 	return nil
 }
 
-// BehindGateway puts the gate on a server that only a grpc-gateway in this process can
-// reach. That gateway must be served through [Gate.GuardGateway].
-func (g *Gate) BehindGateway() []grpc.ServerOption {
-	inner := *g
+// BehindGateway puts the authorizer on a server that only a grpc-gateway in this process can
+// reach. That gateway must be served through [Authorizer.GuardGateway].
+func (a *Authorizer) BehindGateway() []grpc.ServerOption {
+	inner := *a
 	inner.behindGateway = true
-	return []grpc.ServerOption{grpc.InTapHandle(inner.admit), grpc.ChainUnaryInterceptor(inner.unary), grpc.ChainStreamInterceptor(inner.stream)}
+	return []grpc.ServerOption{grpc.InTapHandle(inner.Authenticate), grpc.ChainUnaryInterceptor(inner.Unary), grpc.ChainStreamInterceptor(inner.Stream)}
 }
 
 // GuardGateway has an HTTP server turn away whoever may not read the database, except
-// from the open paths, and pass each caller's certificate on to the gate behind it.
-func (g *Gate) GuardGateway(server *http.Server, open ...string) {
+// from the open paths, and pass each caller's certificate on to the authorizer behind it.
+func (a *Authorizer) GuardGateway(server *http.Server, open ...string) {
 	type connKey struct{}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connKey{}, conn)
@@ -72,12 +72,12 @@ func (g *Gate) GuardGateway(server *http.Server, open ...string) {
 	}
 	guarded.HandleFunc("/", func(w http.ResponseWriter, req *http.Request) {
 		certificate := certs.Shown(req.Context().Value(connKey{}).(net.Conn))
-		caller, err := g.identify(req.Header.Get("Authorization"), certificate)
+		caller, err := a.identify(req.Header.Get("Authorization"), certificate)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
 		}
-		if err := caller.Require(DBRead, g.Log); err != nil {
+		if err := caller.Require(DBRead, a.Log); err != nil {
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}

@@ -1,7 +1,7 @@
 // Package auth decides who may do what.
 //
 // A caller shows an access token, which stands for a principal and carries
-// grants. A [Keyring] holds the digests of all tokens in memory, and a [Gate]
+// grants. A [Keyring] holds the digests of all tokens in memory, and an [Authorizer]
 // checks every gRPC call against it.
 package auth
 

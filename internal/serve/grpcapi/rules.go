@@ -3,13 +3,14 @@ package grpcapi
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -48,10 +49,29 @@ var Rules = map[string]auth.Need{
 	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: auth.Known,
 }
 
+// ClassOf returns a method's class at the admission gate.
+func ClassOf(method string) admission.Class {
+	switch method {
+	case api.Log_Append_FullMethodName, api.Log_AppendStream_FullMethodName, api.Log_AwaitTakeover_FullMethodName,
+		api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName,
+		grpc_health_v1.Health_Check_FullMethodName, grpc_health_v1.Health_Watch_FullMethodName,
+		api.Access_CreateAccessToken_FullMethodName: // Each client may need one, and only the cluster's admin can make them.
+		return admission.Data
+	case grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName, grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName:
+		return admission.Local
+	case api.Log_Identify_FullMethodName, api.Log_SetCursor_FullMethodName, api.Log_DeleteCursor_FullMethodName,
+		api.Log_Trim_FullMethodName, api.Log_ResetFence_FullMethodName,
+		api.Admin_CreateLog_FullMethodName, api.Admin_DeleteLog_FullMethodName, api.Admin_SetPolicy_FullMethodName,
+		api.Access_MirrorAccessTokens_FullMethodName:
+		return admission.Metadata
+	}
+	return admission.Report
+}
+
 // ownCursor keeps a reader from moving another's cursor, and so letting the log be trimmed under it.
 func ownCursor(ctx context.Context, log, cursor string) error {
 	caller := auth.From(ctx)
-	if owner, _, _ := strings.Cut(cursor, "."); owner == caller.Principal() || caller.May(auth.Admin, log) {
+	if metastore.CursorOwner(cursor) == caller.Principal() || caller.May(auth.Admin, log) {
 		return nil
 	}
 	return api.Errorf(api.Error_FORBIDDEN, "without admin on the log, %[1]s may change only the cursors named %[1]s or %[1]s.SOMETHING", caller.Principal())

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -16,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
@@ -33,6 +35,8 @@ type Config struct {
 	Cluster string
 	// Connections are the clients'.
 	Connections *overload.Connections
+	// Gate is the one that calls have passed.
+	Gate *admission.Gate
 	// Ready, if set, reports whether the node lets calls in yet.
 	Ready func() bool
 }
@@ -49,9 +53,8 @@ type Server struct {
 	parallelReads                    parallelReads
 	writers                          writerPool
 	routing                          atomic.Pointer[routing]
-
-	lookups       rounds[engine.Ref, engine.Lookup]
-	cursorChanges rounds[engine.CursorChange, error]
+	// misses paces the lookups of logs that this node has not heard of.
+	misses *rate.Limiter
 }
 
 // New returns a server for an engine.
@@ -61,7 +64,8 @@ func New(config Config) *Server {
 		startingReads:     newBudget("reads", maxStarting, maxWaitingReads, maxReadWait),
 		startingFollowers: newBudget("new followers", maxStarting, maxWaitingReads, maxReadWait),
 	}
-	s.lookups.serve, s.cursorChanges.serve = s.lookUp, s.changeCursors
+	limit := admission.Limits[admission.Metadata]
+	s.misses = rate.NewLimiter(rate.Limit(limit.PerSecond), limit.Burst)
 	if s.Engine != nil { // Without one, a server can only list its methods.
 		s.Loop.Post(func() { s.Loop.Go(s.publishRoutes) })
 	}
@@ -128,14 +132,23 @@ func (s *Server) find(t *loop.Task, name string) (*virtuallog.Log, error) {
 	if err := controller.CheckName("log", name); err != nil {
 		return nil, err
 	}
-	return s.Engine.Logs.Find(t, name)
+	return s.lookUpMiss(t, name)
+}
+
+// lookUpMiss asks the store for a log that the mirror lacks. An append or a read passes the gate
+// at a rate that the store could not bear, so those that would reach it have a limit of their own.
+func (s *Server) lookUpMiss(t *loop.Task, name string) (*virtuallog.Log, error) {
+	if !s.misses.Allow() {
+		return nil, api.Errorf(api.Error_REFUSED, "too many calls name logs that this node has not heard of; try again")
+	}
+	return s.Engine.Logs.Latest(t, name)
 }
 
 // findPinned is find for a request that may say which log of the name it means.
 func (s *Server) findPinned(t *loop.Task, ref engine.Ref) (*virtuallog.Log, error) {
 	log, err := s.find(t, ref.Name)
 	if err == nil && ref.Check(log) != nil {
-		log, err = s.Engine.Logs.Latest(t, ref.Name) // It may be this node that is behind.
+		log, err = s.lookUpMiss(t, ref.Name) // It may be this node that is behind.
 	}
 	if err == nil {
 		err = ref.Check(log)

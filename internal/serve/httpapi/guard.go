@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 )
 
@@ -18,13 +19,36 @@ import (
 type route struct {
 	pattern string
 	need    auth.Need
+	class   admission.Class
 	handle  http.HandlerFunc
 }
 
 // public is for what gives away nothing but whether the node is well.
 const public auth.Need = -1
 
-// guard is the one way in: every route is behind it.
+// admit has every request pass the gate, including those that match no route.
+func (s *Site) admit(mux *http.ServeMux, classes map[string]admission.Class) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, pattern := mux.Handler(r)
+		class, principal := classes[pattern], ""
+		if s.config.Keyring != nil {
+			caller, err := s.config.Keyring.Authenticate(r.Header.Get("Authorization"))
+			principal = caller.Principal()
+			if err != nil { // It gets a public page, or a refusal.
+				class = admission.Local
+			}
+		}
+		ticket, err := s.config.Gate.Enter(principal, class, func() string { return r.RemoteAddr })
+		if err != nil {
+			s.config.Gate.Refuse(principal)
+			fail(w, err)
+		} else if ticket.Wait(r.Context()) == nil {
+			mux.ServeHTTP(w, r)
+		}
+	})
+}
+
+// guard checks the caller's origin and grants. Every route is behind it.
 func (s *Site) guard(need auth.Need, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'")

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 )
 
@@ -57,7 +58,7 @@ func TestEveryRouteAdmitsOnlyWhomItShould(t *testing.T) {
 		"expired": issue(&api.AccessToken{Grants: everything, Expires: timestamppb.New(time.Now().Add(-time.Second))}),
 		"revoked": issue(&api.AccessToken{Grants: everything, Revoked: true}),
 	}
-	site := New(Config{Keyring: keyring, Logger: slog.Default()})
+	site := New(Config{Keyring: keyring, Gate: new(admission.Gate), Logger: slog.Default()})
 	handler := site.Server().Handler
 
 	for _, route := range site.routes() {

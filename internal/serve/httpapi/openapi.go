@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"maps"
 	"net/http"
 	"regexp"
@@ -27,7 +28,18 @@ type operation struct {
 	body, answer         object
 }
 
-func serveOpenAPI(w http.ResponseWriter, _ *http.Request) { reply(w, http.StatusOK, openAPI()) }
+func serveOpenAPI(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(openAPIText()) // It fails only if the client has gone.
+}
+
+var openAPIText = sync.OnceValue(func() []byte {
+	var text bytes.Buffer
+	if err := apijson.NewEncoder(&text).Encode(openAPI()); err != nil {
+		panic(err)
+	}
+	return text.Bytes()
+})
 
 var openAPI = sync.OnceValue(func() object {
 	schemas, paths := handwrittenSchemas(), map[string]object{}

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 	"github.com/switchyard-log/switchyard/internal/serve/metrics"
@@ -46,6 +47,8 @@ type Config struct {
 	// Identity and Keyring are set if the node has TLS and access control.
 	Identity *certs.Identity
 	Keyring  *auth.Keyring
+	// Gate is passed by every request.
+	Gate *admission.Gate
 	// Card, if set, answers the nodes that are looking for the cluster, at [CardPath]. It guards itself.
 	Card   http.HandlerFunc
 	Logger *slog.Logger
@@ -101,55 +104,65 @@ func (s *Site) Drain() { s.draining.Store(true) }
 
 // Server returns an HTTP server for the site.
 func (s *Site) Server() *http.Server {
-	mux := http.NewServeMux()
+	mux, classes := http.NewServeMux(), map[string]admission.Class{}
 	for _, r := range s.routes() {
 		mux.Handle(r.pattern, s.guard(r.need, r.handle))
+		classes[r.pattern] = r.class
 	}
 	return &http.Server{
-		Handler:     mux,
+		Handler:     s.admit(mux, classes),
 		ReadTimeout: readPatience, WriteTimeout: writePatience, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
+}
+
+// Routes returns the pattern and the class of every route.
+func Routes() map[string]admission.Class {
+	classes := map[string]admission.Class{}
+	for _, r := range New(Config{Card: http.NotFound}).routes() {
+		classes[r.pattern] = r.class
+	}
+	return classes
 }
 
 // routes lists every door, and what it takes to pass.
 func (s *Site) routes() []route {
 	files, _ := fs.Sub(dashboard, "dashboard")
 	routes := []route{
-		{"GET /livez", public, s.probe(s.live)},
-		{"GET /readyz", public, s.probe(s.ready)},
-		{"GET /healthz", public, s.probe(s.healthy)},
-		{"GET /metrics", auth.Metrics, promhttp.HandlerFor(prometheus.Gatherers{s.registry, prometheus.GathererFunc(gatherEtcd)}, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP},
+		{"GET /livez", public, admission.Local, s.probe(s.live)},
+		{"GET /readyz", public, admission.Local, s.probe(s.ready)},
+		{"GET /healthz", public, admission.Local, s.probe(s.healthy)},
+		{"GET /metrics", auth.Metrics, admission.Report, promhttp.HandlerFor(prometheus.Gatherers{s.registry, prometheus.GathererFunc(gatherEtcd)}, promhttp.HandlerOpts{MaxRequestsInFlight: 8}).ServeHTTP},
 
-		{"GET /debug/pprof/", auth.Cluster, pprof.Index},
-		{"GET /debug/pprof/profile", auth.Cluster, pprof.Profile},
-		{"GET /debug/pprof/trace", auth.Cluster, pprof.Trace},
+		{"GET /debug/pprof/", auth.Cluster, admission.Report, pprof.Index},
+		{"GET /debug/pprof/profile", auth.Cluster, admission.Report, pprof.Profile},
+		{"GET /debug/pprof/trace", auth.Cluster, admission.Report, pprof.Trace},
 
-		{"GET /{$}", public, http.FileServerFS(files).ServeHTTP},
-		{"GET /dashboard/{file}", public, http.FileServerFS(dashboard).ServeHTTP},
+		{"GET /{$}", public, admission.Local, http.FileServerFS(files).ServeHTTP},
+		{"GET /dashboard/{file}", public, admission.Local, http.FileServerFS(dashboard).ServeHTTP},
 
-		{"GET /v1/openapi.json", public, serveOpenAPI},
-		{"GET /v1/status", auth.Known, s.call(status)},
-		{"GET /v1/logs", auth.Known, s.call(listLogs)},
-		{"PUT /v1/logs/{log}", auth.Admin, s.call(createLog)},
-		{"DELETE /v1/logs/{log}", auth.Admin, s.call(deleteLog)},
-		{"GET /v1/logs/{log}/activity", auth.Read, s.call(activity)},
-		{"GET /v1/logs/{log}/chain", auth.Read, s.call(chain)},
-		{"POST /v1/logs/{log}/swap", auth.Admin, s.call(swap)},
-		{"POST /v1/logs/{log}/entries", auth.Append, s.ifRoom(s.call(appendEntries))},
-		{"GET /v1/logs/{log}/entries", auth.Read, s.readEntries},
-		{"GET /v1/logs/{log}/tail", auth.Look, s.call(tail)},
-		{"POST /v1/logs/{log}/reset-fence", auth.Admin, s.call(resetFence)},
-		{"POST /v1/logs/{log}/trim", auth.Admin, s.call(trim)},
-		{"PUT /v1/logs/{log}/cursors/{cursor}", auth.Read, s.call(setCursor)},
-		{"DELETE /v1/logs/{log}/cursors/{cursor}", auth.Read, s.call(deleteCursor)},
-		{"POST /v1/nodes/{node}/retire", auth.Cluster, s.call(retire)},
-		{"DELETE /v1/nodes/{node}/retire", auth.Cluster, s.call(retire)},
-		{"GET /v1/nodes/{node}/retire", auth.Cluster, s.call(retirement)},
-		{"/v1/", public, noSuchCall},
+		{"GET /v1/openapi.json", public, admission.Local, serveOpenAPI},
+		{"GET /v1/status", auth.Known, admission.Report, s.call(status)},
+		{"GET /v1/logs", auth.Known, admission.Report, s.call(listLogs)},
+		{"PUT /v1/logs/{log}", auth.Admin, admission.Metadata, s.call(createLog)},
+		{"DELETE /v1/logs/{log}", auth.Admin, admission.Metadata, s.call(deleteLog)},
+		{"GET /v1/logs/{log}/activity", auth.Read, admission.Report, s.call(activity)},
+		{"GET /v1/logs/{log}/chain", auth.Read, admission.Report, s.call(chain)},
+		{"POST /v1/logs/{log}/swap", auth.Admin, admission.Report, s.call(swap)},
+		{"POST /v1/logs/{log}/entries", auth.Append, admission.Data, s.ifRoom(s.call(appendEntries))},
+		{"GET /v1/logs/{log}/entries", auth.Read, admission.Data, s.readEntries},
+		{"GET /v1/logs/{log}/tail", auth.Look, admission.Data, s.call(tail)},
+		{"POST /v1/logs/{log}/reset-fence", auth.Admin, admission.Metadata, s.call(resetFence)},
+		{"POST /v1/logs/{log}/trim", auth.Admin, admission.Metadata, s.call(trim)},
+		{"PUT /v1/logs/{log}/cursors/{cursor}", auth.Read, admission.Metadata, s.call(setCursor)},
+		{"DELETE /v1/logs/{log}/cursors/{cursor}", auth.Read, admission.Metadata, s.call(deleteCursor)},
+		{"POST /v1/nodes/{node}/retire", auth.Cluster, admission.Report, s.call(retire)},
+		{"DELETE /v1/nodes/{node}/retire", auth.Cluster, admission.Report, s.call(retire)},
+		{"GET /v1/nodes/{node}/retire", auth.Cluster, admission.Report, s.call(retirement)},
+		{"/v1/", public, admission.Local, noSuchCall},
 	}
 	if s.config.Card != nil {
-		routes = append(routes, route{"GET " + CardPath, public, s.config.Card})
+		routes = append(routes, route{"GET " + CardPath, public, admission.Local, s.config.Card})
 	}
 	return routes
 }

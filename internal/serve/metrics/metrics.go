@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -33,6 +34,7 @@ var (
 	appendBytes   = counter("append_bytes_total", "Bytes in acknowledged appends.")
 	appendWait    = prometheus.NewDesc("switchyard_append_wait_seconds", "How long the gateway held an append, handovers included.", nil, nil)
 	refusals      = counter("refusals_total", "Appends and reads turned away because the node was overloaded.")
+	calls         = counter("calls_total", "Calls at the admission gate. Those of the class refusal were turned away there, for any reason.", "class", "outcome")
 	evictions     = counter("evictions_total", "Connections of clients that were closed for the memory that they held.")
 	tailChecks    = counter("tail_checks_total", "Tail checks asked of this node's gateway.")
 	readEntries   = counter("read_entries_total", "Entries given to readers.")
@@ -112,6 +114,11 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	add(&s, connections, m.server.Connections.Count())
 	add(&s, evictions, m.server.Connections.Evictions())
 	add(&s, refusals, m.server.Refusals())
+	for class, counts := range m.server.Gate.Counts() {
+		name := admission.Limits[class].Name
+		add(&s, calls, counts.Admitted, name, "admitted")
+		add(&s, calls, counts.Delayed, name, "delayed")
+	}
 	add(&s, metadataRequests, m.metadata.Requests())
 	var fromLoop sample
 	survey, err := m.survey()
@@ -244,11 +251,7 @@ func (m *Monitor) sampleLogs(t *loop.Task, survey *engine.Survey) (s sample) {
 				add(&s, logCopies, *l.Copies, c.Name)
 			}
 		}
-		var (
-			slowest batch.Position
-			held    bool
-		)
-		if e.Store.Aside(t, func() { slowest, held = e.Store.Cursors.Slowest(c.ID) }); held {
+		if slowest, held := e.Store.Cursors.Slowest(c.ID); held {
 			add(&s, cursorLag, tail-min(tail, slowest), c.Name)
 		}
 	}

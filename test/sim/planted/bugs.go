@@ -365,27 +365,19 @@ var bugs = []bug{
 
 	// Cursors.
 	{"cursor-set-below-the-floor", "", []edit{
-		{"internal/meta/cursors/plan.go", "op.Position < d.floor(op.Log) {", "false {"},
+		{"internal/meta/metastore/cursors.go", "*to < log.floor.position:", "false:"},
 	}},
 	{"trim-goes-by-the-mirror", "", []edit{
-		{
-			"internal/control/repair/cursors.go", "results, err := k.ChangeCursors(t, releaseOf(log.Chain).Append(nil))",
-			"results, err := []cursors.Result{{Floor: k.logs.Store.Cursors.Reach(releaseOf(log.Chain))}}, error(nil)",
-		},
+		{"internal/meta/metastore/cursors.go", "if floor == log.floor.position {", "if true {"},
 	}},
 	{"cursors-written-blindly", "", []edit{
-		{"internal/meta/metastore/cursors.go", "[]Pair{{Key: feed.versionKey(), Revision: Revision(plan.Revision)}},", "nil,"},
+		{"internal/meta/metastore/cursors.go", "s.kv.Commit(t, *txn)", "s.kv.Commit(t, Txn{Then: txn.Then})"},
 	}},
 	{"late-cursor-change-lands", "", []edit{
-		{"internal/meta/cursors/plan.go", "known && old.written >= since {", "known && old.written >= since && false {"},
+		{"internal/meta/metastore/cursors.go", "case old.revision > began:", "case false:"},
 	}},
 	{"cursors-write-the-chain", "", []edit{
-		{"internal/engine/cursors.go", "	results, err := e.Keeper.ChangeCursors(t, ops)", `for _, i := range sent {
-			if log := e.Logs.Get(changes[i].Log.Name); log != nil {
-				_ = log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return &chain.Change{Head: c.Head}, nil })
-			}
-		}
-		results, err := e.Keeper.ChangeCursors(t, ops)`},
+		{"internal/engine/cursors.go", "	return log.Chain, nil", "return log.Chain, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return &chain.Change{Head: c.Head}, nil })"},
 	}},
 	{"raised-limit-still-trims", "", []edit{
 		{"internal/meta/chain/policy.go", "if p.Retain != c.Policy.Retain || p.Cursors != c.Policy.Cursors {", "if false {"},

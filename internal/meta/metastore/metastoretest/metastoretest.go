@@ -114,13 +114,16 @@ func (c *Client) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, er
 
 // Watch implements [metastore.KV].
 func (c *Client) Watch(t *loop.Task, since metastore.Revision, apply func([]metastore.Pair)) error {
-	for ; ; since++ {
+	for {
 		for since >= c.Revision() {
 			c.changed.Wait(t)
 		}
+		sent := c.Revision()
 		for t.Sleep(2 * latency); c.Deaf; {
 			t.Sleep(100 * latency)
 		}
-		apply(c.History[since])
+		for ; since < sent; since++ {
+			apply(c.History[since])
+		}
 	}
 }

@@ -49,7 +49,7 @@ function drawReaders(chain, tail, activity) {
     ...activity.nodes.flatMap((node) => node.readers.map((r) => ({ name: r.client, at: node.name, position: r.position }))),
   ];
   const rows = all.map((r) => [r.name, quiet(r.at), count(Math.max(0, tail - r.position))]);
-  const unlisted = activity.nodes.reduce((n, node) => n + node.reader_count - node.readers.length, Math.max(0, chain.cursor_count - maxCursors));
+  const unlisted = activity.nodes.reduce((n, node) => n + node.reader_count - node.readers.length, Math.max(0, Object.keys(chain.cursors).length - maxCursors));
   if (unlisted > 0) rows.push([quiet(`and ${plural(unlisted, "reader")} further ahead`), "", ""]);
   if (rows.length === 0) rows.push([quiet("Nobody is reading."), "", ""]);
   show($("readers"), table(["Reader", "At", "Entries behind"], rows));

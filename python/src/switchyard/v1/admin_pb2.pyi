@@ -409,7 +409,6 @@ class GetChainResponse(_message.Message):
     SEGMENTS_FIELD_NUMBER: _builtins.int
     SWAPPING_TO_FIELD_NUMBER: _builtins.int
     CURSORS_FIELD_NUMBER: _builtins.int
-    CURSOR_COUNT_FIELD_NUMBER: _builtins.int
     POLICY_FIELD_NUMBER: _builtins.int
     SUCCESSOR_FIELD_NUMBER: _builtins.int
     PENDING_TRIM_FIELD_NUMBER: _builtins.int
@@ -418,15 +417,12 @@ class GetChainResponse(_message.Message):
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
-    cursor_count: _builtins.int
     pending_trim: _builtins.int
     """Where the trim point goes as the cursors move, if they hold back a trim or the policy."""
     @_builtins.property
     def segments(self) -> _containers.RepeatedCompositeFieldContainer[Global___Segment]: ...
     @_builtins.property
-    def cursors(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
-        """The 16,384 slowest, of cursor_count."""
-
+    def cursors(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]: ...
     @_builtins.property
     def policy(self) -> Global___Policy: ...
     @_builtins.property
@@ -449,7 +445,6 @@ class GetChainResponse(_message.Message):
         segments: _abc.Iterable[Global___Segment] | None = ...,
         swapping_to: _builtins.str = ...,
         cursors: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
-        cursor_count: _builtins.int = ...,
         policy: Global___Policy | None = ...,
         successor: Global___Segment | None = ...,
         pending_trim: _builtins.int = ...,
@@ -458,7 +453,7 @@ class GetChainResponse(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["layout", b"layout", "policy", b"policy", "successor", b"successor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursor_count", b"cursor_count", "cursors", b"cursors", "layout", b"layout", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cursors", b"cursors", "layout", b"layout", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

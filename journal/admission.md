@@ -1,0 +1,30 @@
+# One admission gate
+
+**Question.** How does a node keep one caller's flood of calls from slowing every other log?
+**Answer.** Every call takes a token from its principal's bucket for that class of call. A call beyond its share waits, and refusals are rationed too.
+
+## The problem
+
+Only appends and reads had budgets. A token that could only read one log stopped another for 3 to 13 s, by making 32,768 cursors and then flooding `GetChain`.
+A flood of `Status` raised the appends' p99 from 2 to 253 ms, and one of `/v1/openapi.json`, with no token, to 99 ms. Each earlier flood had been met by a limit of its own, so
+the next method always lacked one.
+
+## The options
+
+Only the last was built. The others fail a requirement on paper.
+
+| Option | Why not, or why |
+|---|---|
+| A limit on concurrent calls, as in Kubernetes' API priority and fairness | Streams, long polls and a `status` that waits for a dead node all hold a seat for long while costing nothing. And four seats of a cheap call still keep the loop busy all the time |
+| A rate, with a refusal beyond it | The attacker asks again at once, and the node spends whole cores on refusals |
+| A rate, waited for in the goroutine that reads the connection | It needs no queue. But a Python client's append stream shares that connection, and would stall behind a `status` that someone else's flood had delayed |
+| One bucket for each principal, with a cost for each method | Without access control everyone shares it, so a flood of `status` would keep writers from reconnecting after a failover |
+| **A bucket for each principal and class, a fair queue behind it, and a bucket for refusals** | A caller that waits for answers is slowed for nothing. One that does not fills the queue, and its connection is then held up for each refusal |
+
+Three ways round the gate were closed. A cancelled call keeps its place in the queue, or starting and resetting calls would be free. Each request on a stream of reflection counts as a call.
+And an append or a read that names an unknown log asks the metadata store, so such lookups have the metadata class's rate, for the whole node.
+
+The data class's burst is set by the clients, and not by what is safe: 60,000 that share a token must be able to open their streams at once. So an attacker also has 65,536 calls
+at full speed, and then 50,000 a second at each node.
+
+`TestEveryCallPassesTheAdmissionGate` takes its floods from the servers' own lists of methods and routes.
