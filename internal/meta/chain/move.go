@@ -20,11 +20,14 @@ func (s *Segment) Revised(edit func(*Segment)) *Segment {
 // Revise changes where sealed segments live, and condemns whatever that leaves
 // unnamed. It skips a segment that has been dropped, or revised by someone else:
 // what was decided about one edition says nothing of the next.
+//
+// It also skips one that is open or shorter here. The reviser then saw it sealed by a handover that the store
+// never recorded, and that an operator has since given up.
 func (c *Chain) Revise(editions []*Segment) *Change {
 	change := &Change{Head: c.Head}
 	for _, next := range editions {
 		old := c.Segment(next.Number)
-		if old == nil || old.Edition+1 != next.Edition {
+		if old == nil || old.Edition+1 != next.Edition || old.ID != next.ID || old.End == nil || old.End.Offset < next.End.Offset {
 			continue
 		}
 		revised := *next

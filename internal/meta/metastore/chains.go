@@ -134,6 +134,9 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 }
 
 func (s *Store) encodeChange(name string, c *chain.Chain, change *chain.Change) (*Txn, error) {
+	if _, err := c.Apply(name, 0, change); err != nil { // No node could read the log's chain again.
+		return nil, fmt.Errorf("refusing a change that would break the chain: %w", err)
+	}
 	txn, err := s.guard(c, change)
 	if err != nil {
 		return nil, err
