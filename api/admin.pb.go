@@ -620,7 +620,7 @@ type SwapRequest struct {
 	Layout *Layout                `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Any random number. A retry that repeats it waits for the same swap.
 	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Going down to one replica needs this, and so does a protocol that cannot carry the load. See Error.UNCONFIRMED.
+	// A protocol that cannot carry the load needs this. See Error.UNCONFIRMED.
 	Confirmed     bool `protobuf:"varint,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2407,7 +2407,11 @@ type AcceptLossResponse struct {
 	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
 	// How many batches of a sealed segment are lost. Some batches hold no entries, so this may be above
 	// zero although no position is lost. The log waits for those too, until they have been given up.
-	Batches       uint64 `protobuf:"varint,3,opt,name=batches,proto3" json:"batches,omitempty"`
+	Batches uint64 `protobuf:"varint,3,opt,name=batches,proto3" json:"batches,omitempty"`
+	// So many entries were intact but could not be proven final. Before they were given up they were
+	// written to a file, which is named as NODE:PATH. Both are set only by the call that gives them up.
+	SavedEntries  uint64 `protobuf:"varint,4,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
+	SavedTo       string `protobuf:"bytes,5,opt,name=saved_to,json=savedTo,proto3" json:"saved_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2461,6 +2465,20 @@ func (x *AcceptLossResponse) GetBatches() uint64 {
 		return x.Batches
 	}
 	return 0
+}
+
+func (x *AcceptLossResponse) GetSavedEntries() uint64 {
+	if x != nil {
+		return x.SavedEntries
+	}
+	return 0
+}
+
+func (x *AcceptLossResponse) GetSavedTo() string {
+	if x != nil {
+		return x.SavedTo
+	}
+	return ""
 }
 
 var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
@@ -2661,11 +2679,13 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fgive_up_from\x18\x04 \x01(\x04H\x00R\n" +
 	"giveUpFrom\x88\x01\x01\x12\x15\n" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x0f\n" +
-	"\r_give_up_fromJ\x04\b\x03\x10\x04\"R\n" +
+	"\r_give_up_fromJ\x04\b\x03\x10\x04\"\x92\x01\n" +
 	"\x12AcceptLossResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x18\n" +
-	"\abatches\x18\x03 \x01(\x04R\abatches2\x8f\n" +
+	"\abatches\x18\x03 \x01(\x04R\abatches\x12#\n" +
+	"\rsaved_entries\x18\x04 \x01(\x04R\fsavedEntries\x12\x19\n" +
+	"\bsaved_to\x18\x05 \x01(\tR\asavedTo2\x8f\n" +
 	"\n" +
 	"\x05Admin\x12N\n" +
 	"\tCreateLog\x12\x1f.switchyard.v1.CreateLogRequest\x1a .switchyard.v1.CreateLogResponse\x12N\n" +

@@ -32,6 +32,9 @@ the log goes on at a far higher position, every writer is forgotten, and the fen
 is the last one that can be read. Copies of what was given up are deleted, even on
 nodes that return.
 
+After a restore, the last entries may be intact although nothing proves them final.
+Those are first written to a file on the node that answers, one JSON object a line.
+
 A segment may have lost only batches that hold no entries. The log waits for those
 too. Giving them up loses no position, but may undo a fence that they raised.
 
@@ -80,7 +83,7 @@ A log whose open segment is lost can be deleted only after this.`,
 		for _, s := range found.entryless {
 			entryless = append(entryless, s.Number)
 		}
-		result := map[string]any{"lost": apijson.List(ranges), "segments_with_lost_empty_batches": entryless, "accepted": *yes}
+		result := map[string]any{"lost": apijson.List(ranges), "segments_with_lost_empty_batches": entryless, "accepted": *yes, "saved": apijson.List(found.saved)}
 		return flags.print(cmd, result, func(w io.Writer) { fmt.Fprint(w, found.describe(args[0], *yes)) })
 	}
 	return cmd
@@ -101,6 +104,8 @@ type losses struct {
 	entryless []*api.Segment
 	// empty are the segments that hold no position, perhaps because an earlier attempt gave up all that they had.
 	empty []*api.Segment
+	// saved are the answers that name a file of intact entries.
+	saved []*api.AcceptLossResponse
 }
 
 // An askLoss asks what a segment has lost. Given a position from which all may be given up, it gives that up.
@@ -159,6 +164,9 @@ func (l loss) names(found loss) bool {
 }
 
 func (all *losses) add(s *api.Segment, next *api.AcceptLossResponse) {
+	if next.SavedEntries > 0 {
+		all.saved = append(all.saved, next)
+	}
 	switch n := len(all.ranges) - 1; {
 	case next.From == next.To:
 		if next.Batches > 0 {
@@ -181,6 +189,9 @@ func (all losses) describe(log string, accepted bool) string {
 	advice := all.ranges
 	for _, l := range all.ranges {
 		fmt.Fprintf(&text, "positions %d to %d %s lost\n", l.from, l.to, verb)
+	}
+	for _, file := range all.saved {
+		fmt.Fprintf(&text, "%d of those entries were intact but could not be proven final, and are in %s\n", file.SavedEntries, file.SavedTo)
 	}
 	switch n := len(all.entryless); {
 	case len(all.ranges) > 0: // The batches without entries in and beside a range go with it.

@@ -26,7 +26,7 @@ none is lost. The cluster finishes a swap even if this command is interrupted.`,
 		Args: takes("LOG"),
 	}
 	layout := addLayoutFlags(cmd, "to")
-	confirm := addConfirmation(cmd, "accept the risk of going down to --replicas 1, or of a protocol that cannot carry the load")
+	confirm := addConfirmation(cmd, "accept the risk of a protocol that cannot carry the load")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {

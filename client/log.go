@@ -100,7 +100,7 @@ func (l *Log) Cursors(ctx context.Context, prefix string) (map[string]uint64, er
 // Swap seals the open segment, opens one with the given layout, and returns it
 // once it takes appends. The cluster finishes a swap that it has heard of even
 // if ctx ends. If a node fails during the call, the log may swap twice.
-// Going down to one replica, or to a protocol that cannot carry the present load, must be [Confirmed].
+// A log cannot go down to one replica. Going to a protocol that cannot carry the present load, must be [Confirmed].
 func (l *Log) Swap(ctx context.Context, layout *api.Layout, options ...ChangeOption) (*api.Segment, error) {
 	request := &api.SwapRequest{Log: l.name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
 	response, err := change(ctx, l.client, func(ctx context.Context, to *conn) (*api.SwapResponse, error) {

@@ -103,6 +103,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Mix-ups](mix-ups.md) | Another node's data, and another cluster's backup, are refused |
 | [Archives' owners](archive-owners.md) | A rehearsal of a restore cannot write or delete in the live archive |
 | [The failing seeds of restores](restore-seeds.md) | A seed that passes again proves nothing: three of six were still bugs |
+| [A restore with one machine missing](one-missing-machine.md) | A committed successor is on two machines, so one cannot hide it |
 | [The suite](suite.md) | Few clusters at once, and what a starved machine exposed |
 | [The documents](documents.md) | Their commands are run by the tests |
 | [First use](first-use.md) | Where a newcomer stumbled, on one machine and on five |

@@ -38,8 +38,8 @@ The notes had the cursors too at first. A log can have 131,072 of those, so a re
 ## Who must answer
 
 A committed batch is on a majority, so with three replicas one silent node could be tolerated. But the log may have been swapped to one replica, on that very node, and
-no other disk would say so. Announcing that swap in the segment before would close the hole, at the price of another step in the handover. It was not built: the
-rule is every node, and a log with a silent node gives up only what lies beyond its last recorded commit point. `backup --store-lost` avoids even that.
+no other disk would say so. Announcing that swap in the segment before would close the hole, at the price of another step in the handover. So the first
+rule was every node, and a log with a silent node gave up what lay beyond its last recorded commit point. [That swap is now refused](one-missing-machine.md), and one machine may be missing. `backup --store-lost` avoids even that.
 
 When all have answered, the last segment ends where its bytes stop. The lost chain may have ended it lower, but a successor that left no description had acknowledged nothing.
 An ordinary seal cannot find that end: the segment may have moved, and a seal takes the first majority's word, which may come from copies that a rebuild has only just named.
@@ -87,4 +87,4 @@ The simulator used to drop three promises after an accepted loss. It now reads b
 ## Left out
 
 Once a loss is accepted, the log is not rebuilt again. A node that returns then with missing history needs another restore. Copies of segments that no description names
-are never deleted. A node that joined in the store's last moments, and is in nobody's notes, is not waited for.
+are never deleted.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/google/renameio/v2"
@@ -27,6 +28,8 @@ const (
 	backupFile = "restore.json.gz"
 	// notesFile is what the node remembers of the metadata store, for a restore. It outlives one.
 	notesFile = "notes.json"
+	// unprovenDir has the intact entries that were given up with an accepted loss. Only an operator removes them.
+	unprovenDir = "given-up"
 	// formerMetadataDir keeps the data of the member that a restore has set aside.
 	formerMetadataDir = "metadata.before-restore"
 )
@@ -213,4 +216,18 @@ func (f *folder) notes() (recovery.File, error) {
 	return recovery.File{Found: found, Save: func(notes []byte) error {
 		return errors.Join(renameio.WriteFile(f.path(notesFile), notes, 0o600), disk.SyncDir(f.dir))
 	}}, err
+}
+
+func (f *folder) saveUnproven(name string, lines []byte) (path string, err error) {
+	dir := f.path(unprovenDir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	path = filepath.Join(dir, name)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return "", err
+	}
+	_, err = file.Write(lines)
+	return path, errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(dir), disk.SyncDir(f.dir))
 }

@@ -69,7 +69,10 @@ func (r *run) vouched(run uint64, nodes []string, majority int) bool {
 	return r.witness != nil && r.witness.Vouched(run, nodes, majority)
 }
 
-func (r *run) compared(nodes []string) bool { return r.witness != nil && r.witness.Compared(nodes) }
+// Compared and Intact implement [recovery.Witness]. The engine starts before the witness does.
+func (r *run) Compared(nodes []string) bool { return r.witness != nil && r.witness.Compared(nodes) }
+
+func (r *run) Intact(nodes []string) bool { return r.witness != nil && r.witness.Intact(nodes) }
 
 func (r *run) writing() {
 	if r.witness != nil {

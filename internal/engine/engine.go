@@ -41,8 +41,10 @@ type Config struct {
 	Offload func(work, done func())
 	// Notes is where the node keeps what it must know if the metadata store is lost.
 	Notes recovery.File
-	// Compared, if set, reports whether some nodes have all had their chance to refute the disk, and none has.
-	Compared func(nodes []string) bool
+	// SaveUnproven is for [repair.Keeper].
+	SaveUnproven func(name string, lines []byte) (path string, _ error)
+	// Witness, if set, tells a restore whether the disk may be an older copy.
+	Witness recovery.Witness
 	// Protocols makes the loglets. It may use the engine's Run and Peers.
 	Protocols func(*Engine) virtuallog.Protocols
 }
@@ -95,11 +97,11 @@ func New(config Config) *Engine {
 	e.Keeper = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
 	e.Notebook = recovery.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
 	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush
-	e.Keeper.BeforeSharedDelete = e.Notebook.FlushEverywhere
+	e.Keeper.BeforeSharedDelete, e.Keeper.SaveUnproven = e.Notebook.FlushEverywhere, config.SaveUnproven
 	e.sweepCursors()
 	e.sweepAccessTokens()
 	e.AddWarnings(e.Keeper.Warnings)
-	e.AddProblems(recovery.Start(e.Notebook, config.Disk, config.Compared).Problems)
+	e.AddProblems(recovery.Start(e.Notebook, config.Disk, config.Witness).Problems)
 
 	e.Store.OnNodes(func() {
 		var names []string
@@ -128,18 +130,23 @@ func (e *Engine) DiskMeter() *disk.Meter { return &e.config.Disk.Meter }
 // Join records this node in the metadata store, and waits until it has every chain.
 func (e *Engine) Join(t *loop.Task) (err error) {
 	defer func() { e.joined = err == nil && t.Running() }()
-	return e.Store.UpdateNode(t, e.Name, func(n *metastore.Node) error {
+	err = e.Store.UpdateNode(t, e.Name, func(n *metastore.Node) error {
 		self := e.config.Self
 		if n.State == metastore.Retired {
 			return fmt.Errorf("node %s has been retired: to use this machine again, give it a new name and an empty folder", n.Name)
 		}
 		if n.Name == "" {
 			n.Metadata = self.Metadata // From now on, package members keeps it true.
+			n.Joining = true
 		}
 		n.Swept = cmp.Or(n.Swept, self.Disk)
 		n.Name, n.Address, n.Zone, n.Disk, n.Version = self.Name, self.Address, self.Zone, self.Disk, self.Version
 		return nil
 	})
+	if err == nil {
+		e.Notebook.Admit(t)
+	}
+	return err
 }
 
 // Drain has the logs move off this node, and waits until they have or patience runs out.

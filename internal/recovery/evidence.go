@@ -30,6 +30,10 @@ type evidence struct {
 	remembers bool
 	// blind names the nodes that have a damaged copy of some segment that nothing describes.
 	blind []string
+	// epoch is set if the logs may go on without the one machine that is missing, and unvouched
+	// names the nodes whose disks prevent that. See missing.go.
+	epoch     uint64
+	unvouched []string
 
 	// anyLog are the places that may hold segments of any log.
 	anyLog []chain.Destination
@@ -106,7 +110,7 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 	for _, name := range answering {
 		found := r.nodes[name].answer
 		e.answered[name], e.anyLog = found, append(e.anyLog, found.places...)
-		if n, _ := store.Node(name); n.State == metastore.Serving {
+		if n, _ := store.Node(name); n.State == metastore.Serving && !n.Joining {
 			e.spares = append(e.spares, name)
 		}
 		for _, n := range found.notes.Nodes {

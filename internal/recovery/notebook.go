@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -83,7 +84,7 @@ func OpenNotebook(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, d
 	flushMethod.Serve(e, func(t *loop.Task, _ string, _ *rpc.Nothing) (*rpc.Nothing, error) {
 		err := logs.Store.Sync(t)
 		b.Flush(t)
-		return &rpc.Nothing{}, err
+		return &rpc.Nothing{}, cmp.Or(err, b.err)
 	})
 	e.Go(b.keep)
 	return b
@@ -123,12 +124,22 @@ func (b *Notebook) FlushEverywhere(t *loop.Task) {
 
 // AnnounceDeletion has the nodes note that a log is about to be deleted. Its copies outlive
 // it for a while, and a rebuild would otherwise take them for a log that is still wanted.
-func (b *Notebook) AnnounceDeletion(t *loop.Task, log, open uint64) {
+//
+// It fails unless two nodes have answered, since a restore may do without either of them.
+func (b *Notebook) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 	up := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *health.Peer) bool { return !p.Up && p.Name != b.Name })
+	noted := 0
 	_ = loop.Each(t, up, func(t *loop.Task, _ int, p *health.Peer) error {
 		_, err := deletionMethod.Call(t, b.Endpoint, p.Name, &Deletion{log, open}, announcePatience)
-		return err // One node's note is enough, since a log goes on only when all have answered.
+		if err == nil {
+			noted++
+		}
+		return err
 	})
+	if noted < 2 && len(b.logs.Store.Nodes()) >= 3 {
+		return fmt.Errorf("two nodes must note a log's deletion, and %s reaches only %d", b.Name, noted)
+	}
+	return nil
 }
 
 func (b *Notebook) keep(t *loop.Task) {
@@ -191,11 +202,12 @@ func (b *Notebook) noteNodes(t *loop.Task) {
 	b.notes.Nodes = nodes
 }
 
-// lacksCopies reports whether some chain still counts on an earlier disk of this node.
+// lacksCopies reports whether some chain still counts on an earlier disk of this node. A successor
+// counts too, since it may have taken over and acknowledged appends before the store has heard of that.
 func (b *Notebook) lacksCopies(t *loop.Task) bool {
 	seen := 0
 	for _, c := range b.logs.Store.Chains() {
-		for s := range c.Segments.All() {
+		for s := range c.All() {
 			seen++
 			t.Breathe(seen)
 			if !s.Empty() && slices.ContainsFunc(s.Placement.AllMembers(), func(m loglet.Member) bool { return m.Node == b.Name && m.Disk != b.disk }) {

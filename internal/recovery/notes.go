@@ -33,6 +33,8 @@ type Notes struct {
 	// Complete is set once Nodes has been taken from a store that knew the whole cluster. A restored store
 	// begins with only those that have joined it, so a new or wiped node may have noted nobody but itself.
 	Complete bool `json:"complete,omitempty"`
+	// Epoch is the highest in which a restore has set out to do without one machine. See missing.go.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Logs are in order of ID, and Deletions oldest first.
 	Logs      []LogNote  `json:"logs,omitempty"`
 	Deletions []Deletion `json:"deletions,omitempty"`

@@ -11,11 +11,13 @@
 //	assemble.go            the best placement for a segment, from the copies that were found
 //	walk.go                the chain
 //	tail.go                where its last segment ends, and whether the log may go on from there
+//	missing.go, admit.go   why a log can go on without one machine
+//	unproven.go            what is intact, and would be given up with an accepted loss
 //	converge.go            whether it replaces the chain that another node has stored
 //
 // Two rules keep ghosts out. A segment ends where its successor says, never where its
-// bytes stop. And the last segment found is taken to be the last only if everything that
-// could hold a later one has answered. Until then the log is held: see [chain.Hold].
+// bytes stop. And the last segment found is taken to be the last only if a later
+// one could not have been missed. Until then the log is held: see [chain.Hold].
 //
 // Any node may rebuild, and may stop at any line. Each round starts from the chain that
 // the last one stored, and replaces it by compare-and-swap, so a node that answers late
@@ -27,6 +29,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
@@ -47,12 +50,14 @@ const (
 type Rebuilder struct {
 	*Notebook
 	copies *disk.Store
-	// compared is nil for a node without witnesses.
-	compared func(nodes []string) bool
+	// witness is nil for a node whose disk is taken on trust.
+	witness Witness
 
 	// What the nodes and the places have said is kept between rounds, since a held log's copies do not change.
 	nodes  map[string]*source[*inventory]
 	places map[chain.Destination]*source[[]stored]
+	// lastAnswer is when a node or a place last answered for the first time.
+	lastAnswer time.Time
 	// weighed has, by each log's ID, the view from which this node last stored a chain, or found none to store.
 	weighed map[uint64]uint64
 	// failure says why the last round did not finish.
@@ -75,16 +80,24 @@ type source[T any] struct {
 	stale bool
 }
 
-// Start starts a node's rebuilder, on the store that holds the node's copies. Unless it is nil,
-// compared reports whether the witnesses on some nodes have all answered this one, and none has refuted its disk.
-func Start(notebook *Notebook, copies *disk.Store, compared func(nodes []string) bool) *Rebuilder {
+// A Witness says whether this node's disk may be an older copy of itself.
+type Witness interface {
+	// Compared reports whether some nodes have all answered this one, and none has refuted its disk.
+	Compared(nodes []string) bool
+	// Intact reports whether the disk is known to hold all that it acknowledged together with any of some nodes, even one that is gone.
+	Intact(nodes []string) bool
+}
+
+// Start starts a node's rebuilder, on the store that holds the node's copies.
+func Start(notebook *Notebook, copies *disk.Store, witness Witness) *Rebuilder {
 	r := &Rebuilder{
-		Notebook: notebook, copies: copies, compared: compared,
+		Notebook: notebook, copies: copies, witness: witness,
 		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{}, weighed: map[uint64]uint64{},
 	}
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
 	copiesMethod.Serve(r.Endpoint, r.serveCopies)
 	compareMethod.Serve(r.Endpoint, r.serveCompare)
+	epochMethod.Serve(r.Endpoint, r.serveEpoch)
 	r.peers.OnChange(r.wake)
 	r.logs.Store.OnNodes(r.wake)
 	r.logs.Store.OnChain(func(name string) {
@@ -139,8 +152,16 @@ func (r *Rebuilder) round(t *loop.Task) error {
 		return errors.New("no node that has answered remembers the old cluster: restore and start its nodes, or restore with a backup or with --archive")
 	}
 
+	logs := e.candidates(store)
+	if r.awaitsLateNode(e) {
+		return nil
+	}
+	if len(logs) > 0 {
+		r.openEpoch(t, e)
+	}
+
 	var failures []error
-	for _, l := range e.candidates(store) {
+	for _, l := range logs {
 		if err := r.rebuild(t, e, l); err != nil {
 			failures = append(failures, fmt.Errorf("log %q: %w", l.name, err))
 		}
@@ -167,6 +188,9 @@ func ask[T any](r *Rebuilder, s *source[T], question func(*loop.Task) (T, error)
 		s.answer, s.err = question(t)
 		if s.err == nil && !s.answered || !s.tried {
 			s.tried, s.answered = true, s.err == nil
+			if s.answered {
+				r.lastAnswer = t.Now()
+			}
 			r.wake()
 		}
 	})
@@ -259,6 +283,10 @@ func (r *Rebuilder) Problems() []string {
 	var problems []string
 	if r.notes.Disk != r.disk {
 		r.ask() // An operator who finds the repair done may rely on that at once.
+	}
+	if r.joining() {
+		problems = append(problems, fmt.Sprintf("%s takes no copies until a majority of %s have noted it: start or retire those that are down",
+			r.Name, strings.Join(r.admitters(), ", ")))
 	}
 	if r.err != nil {
 		problems = append(problems, fmt.Sprintf("%s cannot save the notes that a restore would need: %v", r.Name, r.err))

@@ -105,6 +105,10 @@ type scenario struct {
 	unheard bool
 }
 
+func (s *scenario) Compared([]string) bool { return !s.unheard }
+
+func (s *scenario) Intact([]string) bool { return !s.unheard }
+
 // A segment is one that has been made up.
 type segment struct {
 	*shelf
@@ -155,7 +159,7 @@ func (s *scenario) restore() {
 	s.engine = engine.New(engine.Config{
 		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
 		Limits: dedup.DefaultLimits, Notes: recovery.File{Found: notes}, Logger: slog.New(slog.DiscardHandler),
-		Compared: func([]string) bool { return !s.unheard },
+		Witness: s,
 		Protocols: func(*engine.Engine) virtuallog.Protocols {
 			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
 		},

@@ -34,6 +34,10 @@ func (w *walk) doubt(format string, args ...any) {
 // unanswered names the nodes and the places that may hold more of the log.
 func (w *walk) unanswered() []string {
 	names := slices.Clone(w.e.silent)
+	return append(names, w.silentPlaces()...)
+}
+
+func (w *walk) silentPlaces() (names []string) {
 	for _, place := range uniquePlaces(slices.Concat(w.e.anyLog, w.archives)) {
 		if w.e.silentPlace(place) {
 			names = append(names, placeName(place))
@@ -43,8 +47,11 @@ func (w *walk) unanswered() []string {
 }
 
 // ruleOutSuccessor raises a doubt unless everything that could hold a later segment has answered.
-// That is every node, and not just a majority: the log may have been swapped to a single copy.
 func (w *walk) ruleOutSuccessor() {
+	if missing, one := w.e.oneMissing(); one && len(w.e.unvouched) > 0 {
+		w.doubt("%s may hold a later part of it, and without that node the disk of %s cannot be told from an older copy "+
+			"(if you are sure that it is none, run 'switchyard node vouch %[2]s')", missing, w.e.unvouched[0])
+	}
 	if names := w.unanswered(); len(names) > 0 {
 		w.hold.Unanswered = names
 		w.doubt("%s may hold a later part of it, and has not answered (a node must be restored and started)", strings.Join(names, " or "))
@@ -69,28 +76,32 @@ func (w *walk) ruleOutSuccessor() {
 // endLast begins the chain with its last segment, which stays open, and finds how far that may be read.
 func (w *walk) endLast(last *chain.Segment) {
 	w.segments = []*chain.Segment{last}
-	known := w.inKnown(last.Number, last.ID)
+	known, found := w.inKnown(last.Number, last.ID), w.e.segment(last.ID)
+	w.reopening = w.reopening && w.canReopen(found)
 	if known != nil && known.End == nil && known.ID == w.hold.Last && !w.deleted() {
+		w.reopening = false
 		last.Restored = nil // By the operator's word it is as the lost store had it, and an ordinary seal ends it.
 		return
 	}
 	end := w.committed(last)
 	last.End, last.Restored, last.Sealed = nil, &end, time.Time{}
 	if known != nil && w.known.Hold.Surveyed && w.known.Hold.Doubt == "" {
+		w.reopening = false
 		return // An earlier round has decided, and its witnesses need not answer again.
 	}
 
 	original := last.Placement
-	found := w.e.segment(last.ID)
 	if found.description != nil {
 		original = found.description.Segment.Placement
 	}
 	a := w.locate(last, endless)
-	w.ruleOutSuccessor()
-	if slices.ContainsFunc(w.described, func(s *traces) bool { return s != found && !later(last, &s.description.Segment) }) {
+	if !w.reopening {
+		w.ruleOutSuccessor()
+	}
+	if w.mayHaveBeenPassedOver(last) || slices.ContainsFunc(w.described, func(s *traces) bool { return s != found && !later(last, &s.description.Segment) }) {
 		w.doubt("two segments claim to be its last")
 	}
-	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !w.e.sound(original, end.Offset > 0) {
+	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !w.e.sound(original, end.Offset > 0 && !w.reopening) {
 		w.doubt("too few copies of its last segment were found")
 	}
 	if len(w.notes) == 0 && a.stored != nil && a.stored.Protocol == api.ArchiveProtocol {
@@ -102,6 +113,9 @@ func (w *walk) endLast(last *chain.Segment) {
 	tail, err := w.edgeAt(last, a.tail(1))
 	if err == nil && tail.Position < max(w.reached(), w.head.Trim) {
 		w.doubt("it had reached position %d, and its copies end at %d", max(w.reached(), w.head.Trim), tail.Position)
+		return
+	}
+	if w.reopening {
 		return
 	}
 	if err == nil {
@@ -124,8 +138,7 @@ func (w *walk) endLast(last *chain.Segment) {
 // committed says nothing of where its predecessor ends, and that one is read only up to its commit point.
 func (w *walk) setAsideUnproven() {
 	last := w.segments[0]
-	noted := func(note LogNote) bool { return note.Open.ID == last.ID }
-	if w.hold.Doubt == "" || last.Restored.Offset > 0 || slices.ContainsFunc(w.notes, noted) {
+	if w.hold.Doubt == "" || w.tookOver(last) {
 		return
 	}
 	// A link to an earlier segment only repeats the chain, and what is below the trim point is not shown.
@@ -146,6 +159,11 @@ func (w *walk) setAsideUnproven() {
 	w.segments[0] = before
 	// The begin may have committed after all, so the log must go on beyond the positions that followed it.
 	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(last.Start, w.Since(cmp.Or(last.Origin.Time, w.Now()))))
+}
+
+// tookOver reports whether a commit point or a node's notes show that the last segment's begin has committed.
+func (w *walk) tookOver(last *chain.Segment) bool {
+	return last.Restored.Offset > 0 || slices.ContainsFunc(w.notes, func(note LogNote) bool { return note.Open.ID == last.ID })
 }
 
 // moved reports whether a segment has a copy outside its first placement. Only a sealed
@@ -271,6 +289,7 @@ func (r *Rebuilder) forget(p loglet.Placement) {
 func (w *walk) judge() {
 	last := w.segments[0]
 	w.hold.Surveyed = true
+	heardEnough := len(w.unanswered()) == 0 || w.e.epoch > 0 && len(w.silentPlaces()) == 0
 	switch {
 	case w.hold.Confirmed || last.Restored == nil:
 	case w.deleted():
@@ -279,7 +298,7 @@ func (w *walk) judge() {
 		w.hold.Disabled = onlyArchived
 	case len(w.described) == 0 && len(w.unanswered()) == 0:
 		w.hold.Disabled = "no copy of it was found, so it may have been deleted"
-	case len(w.notes) == 0 && len(w.unanswered()) == 0 && w.e.remembers:
+	case len(w.notes) == 0 && heardEnough && w.e.remembers:
 		// Every node notes a log as soon as it hears of it. The notes of its deletion may have gone with nodes that were replaced since.
 		w.hold.Disabled = "no node remembers it, so it may have been deleted"
 	}

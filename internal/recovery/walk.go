@@ -19,19 +19,36 @@ type walk struct {
 
 	head chain.Head
 	hold chain.Hold
+	// reopening is set in a walk that tries to do without one machine, and stays set if the last segment allows that.
+	reopening bool
 	// segments are those so far, last first.
 	segments []*chain.Segment
 }
 
-// rebuild stores the best chain that the evidence allows, if that is better than the one in the store.
-func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
-	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t}
+// walkLog walks one log's chain.
+func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening bool) *walk {
+	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, reopening: reopening}
 	last := w.findLast()
 	w.makeHead(last)
 	w.endLast(last)
 	w.setAsideUnproven()
 	w.walkBack()
 	w.judge()
+	w.noteUnproven()
+	return w
+}
+
+// rebuild stores the best chain that the evidence allows, if that is better than the one in the store.
+func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
+	w := r.walkLog(t, e, l, true)
+	if w.reopening {
+		// A log that is held for another reason stays in doubt too, since the missing machine may return meanwhile.
+		if _, err := w.chain(); err != nil || w.held() {
+			w = r.walkLog(t, e, l, false)
+		} else {
+			w.reopen()
+		}
+	}
 	next, err := w.chain()
 	if err != nil { // The other logs must not wait for this one.
 		w.segments, w.hold.Doubt = w.segments[:1], "its segments do not fit together ("+err.Error()+")"
@@ -350,12 +367,16 @@ func (w *walk) prepend(s *chain.Segment) {
 	w.segments = append(w.segments, s)
 }
 
+func (w *walk) held() bool {
+	return w.hold.Disabled != "" || w.hold.Doubt != "" || w.hold.Missing != nil
+}
+
 // chain puts the walk's result together.
 func (w *walk) chain() (*chain.Chain, error) {
 	change := &chain.Change{Head: w.head, Segments: slices.Clone(w.segments)}
 	slices.Reverse(change.Segments)
 	change.Head.First, change.Head.Hold = change.Segments[0].Number, nil
-	if w.hold.Disabled != "" || w.hold.Doubt != "" || w.hold.Missing != nil {
+	if w.held() {
 		change.Head.Hold, w.hold.By = &w.hold, w.Name
 	}
 	// Only a last segment that an ordinary handover is to end still needs its successor ended too.

@@ -101,9 +101,9 @@ func TestNoAppendEndsADatabase(t *testing.T) {
 
 func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 4})
+	c := start(t, localcluster.Config{Nodes: 5})
 	cmd, file, snapshots := c.command(t), filepath.Join(t.TempDir(), "backup"), blob.Folder(t.TempDir())
-	c.createLog(t, "config", nil)
+	c.createLog(t, "config", on("n1", "n2", "n3"))
 	start := func() *configdb.DB {
 		config := replica.Config{Log: dial(t, c.Endpoints()).Log("config"), Snapshots: snapshots, SingleReplica: true, SnapshotBytes: 1}
 		db := must(configdb.Start(bounded(t), configdb.Config{Replica: config}))(t)
@@ -115,9 +115,10 @@ func TestADatabaseStartsAgainAfterARestore(t *testing.T) {
 	must(log.Append(bounded(t), []byte("an entry")))(t)
 
 	cmd.ok("metadata", "backup", file)
-	c.restore(t, c.Nodes()[:3], file) // Without n4 the log cannot go on by itself.
+	c.restore(t, c.Nodes()[:3], file) // Without n4 and n5 the log cannot go on by itself.
 	cmd.acceptLoss("config")
 	cmd.ok("log", "confirm", "config")
+	cmd.ok("node", "retire", "n5")
 	cmd.finishes("node", "retire", "n4", "--wait")
 	c.awaitHealthy(t)
 	resumed := must(log.Tail(bounded(t)))(t)

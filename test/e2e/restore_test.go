@@ -116,7 +116,7 @@ func TestARestoreFindsWhatHasMovedOrBeenAppendedSinceTheBackup(t *testing.T) {
 	require.Contains(t, cmd.fails("metadata", "restore", file, "--name", "n9", "--dir", t.TempDir()), "not a whole backup")
 }
 
-func TestWritersOutlastARebuildThatWaitsForALateNode(t *testing.T) {
+func TestWritersOutlastARebuildThatWaitsForLateNodes(t *testing.T) {
 	t.Parallel()
 	c := start(t, five())
 	log := c.createLog(t, "orders", on("n4", "n5", "n3"))
@@ -130,12 +130,12 @@ func TestWritersOutlastARebuildThatWaitsForALateNode(t *testing.T) {
 
 	c.Kill()
 	c.prepareRestore(t, c.Nodes())
-	c.restart(t, c.Nodes()[:4]...)
-	c.awaitProblem(t, "because n5 may hold a later part of it")
-	running := command{t: t, endpoints: c.Endpoints()[:4]}
+	c.restart(t, c.Nodes()[:3]...)
+	c.awaitProblem(t, "because n4 or n5 may hold a later part of it")
+	running := command{t: t, endpoints: c.Endpoints()[:3]}
 	require.Contains(t, running.fails("trim", "orders", "--before", "1", "--timeout", undecided.String()), "read-only")
 	require.Contains(t, running.fails("log", "create", "other", "--timeout", undecided.String()), "a node that has not answered")
-	c.restart(t, c.Node("n5"))
+	c.restart(t, c.Nodes()[3:]...)
 	load.advance()
 	c.requireAgreement(t, "orders", load.finish())
 
@@ -159,14 +159,14 @@ func (c *cluster) awaitNotes(t *testing.T, texts ...string) {
 	}
 }
 
-// The log's last segment is on two machines that are gone, and on one that had not yet been sent it.
+// The log's last segment is on one machine, which is gone.
 func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 	t.Parallel()
 	c := start(t, five())
 	cmd, file := command{t: t, endpoints: c.Endpoints()[:3]}, filepath.Join(t.TempDir(), "backup")
 	c.createLog(t, "scratch", nil, "unwanted")
-	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}, "sealed")
-	must(log.Swap(bounded(t), &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))(t)
+	log := c.createLog(t, "orders", &api.Layout{Replicas: 1, Nodes: []string{"n1"}}, "sealed")
+	must(log.Swap(bounded(t), &api.Layout{Nodes: []string{"n1"}}))(t)
 	requireAppend(t, log, "open", 1)
 	cmd.ok("metadata", "backup", file)
 	must(log.Swap(bounded(t), &api.Layout{Replicas: 1, Nodes: []string{"n5"}}, client.Confirmed))(t)
@@ -202,8 +202,8 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 		require.Contains(t, [][]string{{"after the restore"}, {"too soon", "after the restore"}, {"after the restore", "too soon"}}, want)
 		require.Equal(t, resumed+uint64(slices.Index(want, "after the restore")), position)
 		highest = position
-		must(log.Swap(bounded(t), &api.Layout{Replicas: 3}))(t)
 	}
+	must(log.Swap(bounded(t), &api.Layout{Replicas: 3}))(t)
 	cmd.finishes("node", "retire", "n5", "--wait")
 	c.awaitHealthy(t)
 }
@@ -213,9 +213,8 @@ func TestARestoreDoesNotGoOnByTheWordOfAnOlderDisk(t *testing.T) {
 	t.Parallel()
 	c := start(t, patient(5))
 	c.awaitAllHealthy(t)
-	log, n5 := c.createLog(t, "orders", on("n1", "n2", "n3"), "first"), c.Node("n5")
 	alone := &api.Layout{Replicas: 1, Nodes: []string{"n4"}}
-	must(log.Swap(bounded(t), alone, client.Confirmed))(t)
+	log, n5 := c.createLog(t, "orders", alone, "first"), c.Node("n5")
 	c.awaitNotes(t, `"orders"`, `"n5"`)
 	rollBack := must(n5.Snapshot())(t)
 	alone.Nodes = []string{"n5"}

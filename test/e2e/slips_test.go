@@ -21,7 +21,6 @@ func TestASlipSaysWhatWouldBeLostAndChangesNothing(t *testing.T) {
 		"with 8 entries (positions 0 to 8)":          {"log", "delete", "orders"},
 		"trim up to 8 entries (positions 0 to 8)":    {"log", "policy", "orders", "--retain-bytes", "1B"},
 		"already beyond the limits":                  {"log", "policy", "orders", "--retain-age", "1ms"},
-		`acknowledged entries of log "orders"`:       {"swap", "orders", "--replicas", "1"},
 		`acknowledged entries of log "a-single-one"`: {"log", "create", "a-single-one", "--replicas", "1"},
 	} {
 		refusal := sy.fails(slip...)
@@ -50,9 +49,11 @@ func TestASlipSaysWhatWouldBeLostAndChangesNothing(t *testing.T) {
 	sy.ok("log", "policy", "orders", "--cursor-bytes", "1B", "--yes")
 	await(t, "the trim passes the cursor", func() bool { return must(log.Bounds(bounded(t)))(t).TrimPoint == 4 })
 
-	sy.ok("swap", "orders", "--replicas", "1", "--yes")
-	sy.ok("swap", "orders", "--replicas", "1")
-	require.Contains(t, sy.fails("migrate", "orders", "--to", "striped"), "older segments with one copy")
+	require.Contains(t, sy.fails("swap", "orders", "--replicas", "1", "--yes"), "cannot go down to one")
+	sy.ok("log", "create", "single", "--replicas", "1", "--yes")
+	sy.ok("swap", "single", "--replicas", "1")
+	require.Contains(t, sy.fails("migrate", "single", "--to", "striped"), "older segments with one copy")
+	sy.ok("log", "delete", "single", "--yes")
 	sy.ok("log", "delete", "orders", "--yes")
 	require.Empty(t, must(c.client.ListLogs(bounded(t)))(t))
 }

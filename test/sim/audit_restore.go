@@ -62,6 +62,10 @@ func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
 	if log != nil && log.chain.TrimPaused && c.Rebuild == log.chain.Rebuild && c.Open().Restored == nil && c.Trim > log.chain.Trim {
 		a.w.violate("restored log %s is trimmed before an operator has confirmed its cursors", c.Name)
 	}
+	if log != nil && c.Rebuild != log.chain.Rebuild && c.Open().Restored == nil {
+		a.reopened(log, c)
+		return true
+	}
 	if log == nil || log.chain.Open().Restored == nil && c.Open().Restored == nil {
 		return log != nil && log.forfeited && a.follow(log, c)
 	}
@@ -85,6 +89,28 @@ func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
 	return true
 }
 
+// reopened checks a chain whose last segment a rebuild has left open for an ordinary seal, since one machine was missing.
+func (a *auditor) reopened(log *auditedLog, c *chain.Chain) {
+	w, open := a.w, c.Open()
+	w.reach(RebuiltWithoutOne)
+	if log.chain = c; log.forfeited {
+		return
+	}
+	a.rebuilt(c)
+	d := a.bySegment[open.ID]
+	if d == nil || d.placement.ID != open.Placement.ID {
+		w.violate("a rebuild has reopened segment %d of log %s on another placement than its own", open.Number, c.Name)
+		return
+	}
+	if d.segment.End != nil {
+		w.violate("a rebuild has reopened segment %d of log %s, which had been ended", open.Number, c.Name)
+	}
+	if link := d.previous; link != nil && !a.replay(log, a.bySegment[link.ID], link.End) {
+		w.violate("log %s goes on from a begin that ends the segment before it lower than a chain had", c.Name)
+	}
+	a.opened(log)
+}
+
 // follow keeps up with a log that has a gap, and checks nothing of it.
 func (a *auditor) follow(log *auditedLog, c *chain.Chain) bool {
 	opened := c.Open().ID != log.chain.Open().ID
@@ -97,13 +123,13 @@ func (a *auditor) follow(log *auditedLog, c *chain.Chain) bool {
 // rebuilt checks a chain that a rebuild has stored.
 func (a *auditor) rebuilt(c *chain.Chain) {
 	w, open := a.w, c.Open()
-	w.tracef(Story, c.Name, "is rebuilt: segments %d to %d, positions %d to %d: %v", c.First, open.Number, c.Trim, open.Restored.Position, c.Refusal())
+	w.tracef(Story, c.Name, "is rebuilt: segments %d to %d, from position %d to %+v: %v", c.First, open.Number, c.Trim, open.Restored, c.Refusal())
 	lost := a.lost[c.Name]
-	if (lost == nil || lost.ID != c.ID) && c.Readable() == nil && (c.Hold == nil || !c.Hold.Confirmed && len(c.Hold.Unanswered) == 0 && !slices.ContainsFunc(w.machines, w.excusesHold)) {
+	if (lost == nil || lost.ID != c.ID) && c.Readable() == nil && (c.Hold == nil || !c.Hold.Confirmed && len(c.Hold.Unanswered) == 0 && !slices.ContainsFunc(w.machines, w.mayBeMissing)) {
 		w.violate("log %s had been deleted, and a restore has enabled it", c.Name)
 	}
 	decided := c.Hold == nil || c.Hold.Doubt == ""
-	if i := slices.IndexFunc(a.older, func(m *machine) bool { return !m.leaving }); i >= 0 && decided {
+	if i := slices.IndexFunc(a.older, func(m *machine) bool { return !m.leaving }); i >= 0 && decided && (open.Restored != nil || len(a.older) > 1) {
 		w.violate("log %s goes on by the word of %s, whose disk is an older copy", c.Name, a.older[i].name)
 	}
 	for s := range c.Segments.All() {
@@ -132,7 +158,10 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 			end = s.Restored
 		}
 		switch {
+		case end == nil:
+			a.checkNoLater(c)
 		case s.End == nil && decided:
+			a.checkNoLater(c)
 			a.checkLast(c, d, truth)
 		case s.End != nil && !decided && end.Position <= c.Trim:
 			// A begin that may not have committed is believed here, since what it adds has no entries, and cannot be read.
@@ -187,14 +216,22 @@ func (a *auditor) tookOver(d *dossier) {
 	}
 }
 
-// checkLast checks the end that a rebuild has decided for the last segment that it found, of which so many batches were in the log.
-func (a *auditor) checkLast(c *chain.Chain, d *dossier, truth loglet.Offset) {
+// checkNoLater checks that a log which goes on has missed no segment that committed anything.
+func (a *auditor) checkNoLater(c *chain.Chain) {
 	w, open := a.w, c.Open()
 	for _, other := range a.proposals {
-		if other.logID == c.ID && other.segment.Number > open.Number && other.segment.Start >= open.Start && other.acknowledged() {
+		if other.logID != c.ID || other.segment.ID == open.ID || !other.acknowledged() {
+			continue
+		}
+		if other.segment.Number >= open.Number && other.segment.Era() >= open.Era() {
 			w.violate("log %s goes on from segment %d, and segment %d had committed", c.Name, open.Number, other.segment.Number)
 		}
 	}
+}
+
+// checkLast checks the end that a rebuild has decided for the last segment that it found, of which so many batches were in the log.
+func (a *auditor) checkLast(c *chain.Chain, d *dossier, truth loglet.Offset) {
+	w, open := a.w, c.Open()
 	if open.Restored.Offset < max(truth, d.decided) && (d.acknowledged() || d.segment.End != nil) {
 		w.violate("log %s goes on from offset %d of segment %d, which had reached %d", c.Name, open.Restored.Offset, open.Number, truth)
 	}

@@ -124,7 +124,7 @@ func (m *machine) start() {
 		Self:     metastore.Node{Name: m.name, Address: m.name, Zone: m.zone, Disk: m.disk},
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
-		Notes: m.notesFile(), Compared: n.compared,
+		Notes: m.notesFile(), SaveUnproven: w.saveUnproven, Witness: n,
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
 			replica.Serve(e.Endpoint)
@@ -222,7 +222,9 @@ func (n *node) vouched(run uint64, nodes []string, majority int) bool {
 	return n.witness != nil && n.witness.Vouched(run, nodes, majority)
 }
 
-func (n *node) compared(nodes []string) bool {
+func (n *node) Intact(nodes []string) bool { return n.witness != nil && n.witness.Intact(nodes) }
+
+func (n *node) Compared(nodes []string) bool {
 	return !n.w.plan.Vouching || n.witness != nil && n.witness.Compared(nodes)
 }
 

@@ -81,6 +81,8 @@ var (
 	ReadOnly          = mark("a restored log was held short of what had been acknowledged")
 	Disabled          = mark("a restored log was disabled")
 	OlderDiskRestored = mark("a restore began with a disk that a witness could refute")
+	RebuiltWithoutOne = mark("a restored log went on by itself although one machine was missing")
+	UnprovenSaved     = mark("an intact entry was given up, and saved for the operator")
 	LossAccepted      = mark("a restored log went on after its loss was accepted")
 
 	MinorityAway  = mark("a minority stayed away in the liveness phase")

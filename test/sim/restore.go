@@ -13,20 +13,31 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/recovery"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// rebuildLimit is how long a healed cluster may take to rebuild its logs. It outlasts a question that was lost.
-const rebuildLimit = 40 * time.Second
+const (
+	// rebuildLimit is how long a healed cluster may take to rebuild its logs. It outlasts a question that was lost.
+	rebuildLimit = 40 * time.Second
+	// excusedLimit is how long an operator waits for logs that need not go on by themselves.
+	excusedLimit = 10 * time.Second
+)
 
 func (m *machine) notesFile() recovery.File {
 	return recovery.File{Found: m.notes, Save: func(notes []byte) error {
 		m.notes = notes
 		return nil
 	}}
+}
+
+func (w *world) saveUnproven(name string, lines []byte) (string, error) {
+	w.unproven[name] = append(w.unproven[name], lines...)
+	return name, nil
 }
 
 // loseMetadata loses and restores the store as often as the plan says, in the middle of
@@ -55,14 +66,19 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 		wentOn := true
 		if left == 1 || w.chance(0.7) { // Or else the store is lost again before the logs have gone on.
 			n.relent()
-			if w.chance(0.8) {
+			if w.chance(0.6) {
 				w.bringBack(late)
+			} else if len(late) > 1 && w.chance(0.5) {
+				w.bringBack(late[1:])
 			}
 			wentOn = w.awaitRebuild(t)
 			w.reachIf(RebuiltFromBackup, wentOn && backup != nil)
 			w.reachIf(RebuiltFromCopies, wentOn && backup == nil)
 			if wentOn {
 				w.bringBack(late)
+				if w.chance(0.7) { // Or else the store may be lost again before a machine that was missing has been heard.
+					w.awaitRebuild(t)
+				}
 				n = w.startNemesis()
 			}
 		} else {
@@ -75,7 +91,7 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 			w.acceptLosses(t, loads, late)
 			return nil
 		}
-		if !w.audit.truth.Restoring() {
+		if w.rebuilt() {
 			for _, l := range loads {
 				l.record.Restored(lost, w.now)
 			}
@@ -109,9 +125,9 @@ func (w *world) restoreMetadata(restored *store) (late []*machine) {
 		m.restore(m.backup)
 	}
 	w.audit.findOlderDisks()
-	share := pick(w.dice, 0, 0.3, 0.6)
-	for _, m := range w.machines {
-		if !m.absent && w.chance(share) {
+	share, victim := pick(w.dice, 0, 0, 0.3, 0.6), w.IntN(2*len(w.machines))
+	for i, m := range w.machines {
+		if !m.absent && (w.chance(share) || i == victim) {
 			m.absent, late = true, append(late, m)
 		}
 		w.after(w.between(time.Millisecond, 300*time.Millisecond), m.start)
@@ -165,8 +181,8 @@ func (w *world) command(t *loop.Task, f func(*loop.Task, *engine.Engine) error) 
 	return err
 }
 
-// awaitRebuild heals the machines that are not absent, and reports whether the logs went on by
-// themselves. They must, unless some machine is absent or may lack what it had.
+// awaitRebuild heals the machines that are not absent, and reports whether the logs went on by themselves.
+// They must, unless two machines are absent or may lack what they had, or one is and another is not vouched for.
 func (w *world) awaitRebuild(t *loop.Task) (wentOn bool) {
 	for _, m := range w.machines {
 		if m.node != nil && m.node.diskFailed {
@@ -174,29 +190,27 @@ func (w *world) awaitRebuild(t *loop.Task) (wentOn bool) {
 		}
 		m.start()
 	}
-	truth, excused := w.audit.truth, slices.ContainsFunc(w.machines, w.excusesHold)
-	limit := rebuildLimit
-	if excused {
-		limit = 5 * time.Second
-	}
-	for began := w.now; truth.Restoring(); t.Sleep(20 * time.Millisecond) {
+	truth, missing := w.audit.truth, slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.mayBeMissing(m) })
+	for began := w.now; !w.rebuilt(); t.Sleep(20 * time.Millisecond) {
 		for _, c := range truth.Chains() {
 			if c.Hold != nil && c.Hold.Disabled != "" && w.audit.mayBeDeleted(c) {
 				w.reach(Disabled)
 				_ = w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, c.Name, t.NewID()) })
 			}
 		}
-		if w.now-began < limit {
+		if w.now-began < excusedLimit {
 			continue
 		}
-		if !excused {
+		if len(missing) > 1 || len(missing) == 1 && !w.canRestoreWithout(missing[0]) {
+			return false
+		}
+		if w.now-began > rebuildLimit {
 			var reasons []error
 			for _, c := range truth.Chains() {
 				reasons = append(reasons, c.Refusal())
 			}
-			w.violate("%s: every node is up with all that it had, and the logs are not rebuilt: %v", checker.ServiceResumes, reasons)
+			w.violate("%s: %d machines are missing, and the logs are not rebuilt: %v", checker.ServiceResumes, len(missing), reasons)
 		}
-		return false
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.audit.lost)) {
 		if lost := w.audit.lost[name]; !w.audit.mayBeDeleted(lost) && (truth.Chain(name) == nil || truth.Chain(name).ID != lost.ID) {
@@ -214,8 +228,52 @@ func (w *world) awaitRebuild(t *loop.Task) (wentOn bool) {
 	return true
 }
 
-// excusesHold reports whether a machine is reason enough for a restored log to wait for an operator.
-func (w *world) excusesHold(m *machine) bool {
+// rebuilt reports whether the restore is over, or has only an absent machine left to hear from.
+func (w *world) rebuilt() bool {
+	truth := w.audit.truth
+	for name, lost := range w.audit.lost {
+		if truth.Restoring() && truth.Chain(name) == nil && !w.audit.mayBeDeleted(lost) {
+			return false
+		}
+	}
+	return !truth.Restoring() || !truth.Holding() && slices.ContainsFunc(w.machines, func(m *machine) bool { return m.absent && w.mayBeMissing(m) })
+}
+
+// canRestoreWithout reports whether the logs must go on although one machine is missing. Every other must be vouched
+// for, and each log must have committed a segment with several replicas, of which a majority are on the disks that it names.
+// An earlier restore that was cut short must not have copied that segment elsewhere.
+func (w *world) canRestoreWithout(missing *machine) bool {
+	var names []string
+	for _, m := range w.machines {
+		if m == missing || !m.absent && w.listed(m.name) {
+			names = append(names, m.name)
+		}
+	}
+	for _, name := range names {
+		if m := w.machine(name); m != missing && (m.node == nil || !m.node.Intact(names)) {
+			return false
+		}
+	}
+	return len(names) >= 3 && !slices.ContainsFunc(w.audit.truth.Chains(), func(c *chain.Chain) bool {
+		if c.Hold == nil {
+			return false
+		}
+		d := w.audit.bySegment[c.Open().ID]
+		for _, u := range c.Open().Unproven {
+			if other := w.audit.bySegment[u.ID]; d == nil || other.segment.Attempt > d.segment.Attempt {
+				d = other // Its begin has been set aside.
+			}
+		}
+		return c.Layout.Replicas == 1 || d == nil || len(d.batches) == 0 || d.filled > 0 || d.segment.Number == 0 && !d.acknowledged() ||
+			slices.ContainsFunc(stripes(d.placement), func(p loglet.Placement) bool {
+				sound := p.Filter(func(m loglet.Member) bool { return m.Node != missing.name && w.machine(m.Node).disk == m.Disk })
+				return len(sound.Members) <= len(p.Members)/2
+			})
+	})
+}
+
+// mayBeMissing reports whether a machine is absent from a restore, or may lack what it had.
+func (w *world) mayBeMissing(m *machine) bool {
 	notes, _ := recovery.ReadNotes(m.notes)
 	if !m.absent {
 		return m.lossy || notes.Disk != m.disk && (m.node == nil || w.listed(m.name))
@@ -281,6 +339,10 @@ func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine)
 			f.task.Cancel()
 		}
 	}
+	remnants := map[string][]*remnant{}
+	for _, l := range loads {
+		remnants[l.name] = w.audit.remnants(l.name)
+	}
 	for range 5 {
 		w.addMachine()
 	}
@@ -304,6 +366,7 @@ func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine)
 			}
 			kept := l.acceptLoss(t)
 			if round == 0 {
+				w.audit.checkLoss(l.name, remnants[l.name])
 				l.readKept(t, kept)
 			}
 			landed := l.goOnAfterLoss(t)

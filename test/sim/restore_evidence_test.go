@@ -46,6 +46,7 @@ func TestARestoreFindsTheOnlyBatchOfACopyInTheMiddleOfItsStripe(t *testing.T) {
 		s.n1.start()
 		mend()
 		s.awaitAnswer(last)
+		s.awaitSegment(striped.Number + 1)
 		s.expect(last.position() < s.chain().Segment(striped.Number).End.Position, "the seal has not found the last batch")
 		s.write(s.n1)
 		s.wait(time.Second)
@@ -82,7 +83,7 @@ func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
 		deleter.wipe()
 		s.restore(nil)
 		s.wait(5 * time.Second)
-		s.expect(s.chain().Trim == s.tail && s.chain().Hold.Missing == nil, "the log is trimmed to %d of %d: %v", s.chain().Trim, s.tail, s.chain().Refusal())
+		s.expect(s.chain().Trim == s.tail && (s.chain().Hold == nil || s.chain().Hold.Missing == nil), "the log is trimmed to %d of %d: %v", s.chain().Trim, s.tail, s.chain().Refusal())
 		s.record.GaveUp(0)
 		s.over = true
 	})

@@ -29,7 +29,7 @@ func TestNodesThatListedACopyAtDifferentTimesSettleOnOneChain(t *testing.T) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.write(s.n1)
 		s.wait(15 * time.Second)
-		s.restore(nil, s.n5)
+		s.restore(nil, s.n4, s.n5)
 		s.wait(time.Second) // So far n1 alone has listed the copies. The others will find its own damaged.
 		s.n1.corrupt(1)
 		s.wait(20 * time.Second)
@@ -51,7 +51,7 @@ func (s *story) loseABatchWithoutEntries() {
 	w := s.newWriter(true)
 	w.add(checker.Batch{Entries: 1, ExpectTail: new(uint64(7))}, 0)
 	s.expect(w.flush(s.task, s.n1, forever), "the append has no answer")
-	wish := chain.Wish{Layout: chain.Layout{Protocol: "quorum", Replicas: 1}, Nodes: []string{"n4"}}
+	wish := chain.Wish{Nodes: []string{"n4", "n5", "n1"}}
 	s.n3.kill()
 	mend()
 	s.succeed(s.swap(s.task, s.n1, wish, forever))
@@ -77,7 +77,7 @@ func TestStatusNamesTheLossThatAHandoverWaitsFor(t *testing.T) {
 		w := s.newWriter(true)
 		w.add(checker.Batch{Entries: 1, ExpectTail: new(uint64(7))}, 0)
 		s.expect(w.flush(s.task, s.n1, forever), "the append has no answer")
-		s.swapToOnly(s.n1)
+		s.swapTo("quorum", "n1")
 		s.wait(time.Second)
 		backup := s.backUpMetadata(s.task)
 		s.addMachine()

@@ -42,7 +42,7 @@ func (s *story) awaitDeletion(p loglet.Placement) {
 	})
 }
 
-// swapToOnly moves the log to a single copy.
+// swapToOnly moves a log that has one replica to a machine.
 func (s *story) swapToOnly(m *machine) {
 	wish := chain.Wish{Layout: chain.Layout{Protocol: "quorum", Replicas: 1}, Nodes: []string{m.name}}
 	s.succeed(s.swap(s.task, m, wish, forever))
@@ -74,7 +74,7 @@ func TestARestoreRightAfterATrimDoesNotMissWhatWasTrimmed(t *testing.T) {
 }
 
 func TestAReaderOfAHeldLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *story) {
 		s.write(s.n1)
 		s.swapToOnly(s.n4)
 		s.write(s.n1)
@@ -118,7 +118,7 @@ func TestAHeldLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
 }
 
 func TestSegmentsThatWereGivenUpDoNotReturnInASecondRestore(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *story) {
 		for range 4 { // Their numbers are higher than any that the log will have reached again.
 			s.swapToOnly(s.n4)
 			s.write(s.n1)
@@ -246,7 +246,7 @@ func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.
 }
 
 func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{replicas: 1}, func(s *story) {
 		earlier := s.n1.backUp()
 		s.n2.kill() // It hears no more of n1's disk.
 		s.swapToOnly(s.n1)

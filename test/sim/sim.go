@@ -68,6 +68,8 @@ type world struct {
 	unpacked int
 	// badClientLinks counts the faults that make the clients' links fail.
 	badClientLinks int
+	// unproven has the files that nodes have written for the operator, by name.
+	unproven map[string][]byte
 
 	history checker.History
 	audit   *auditor
@@ -75,7 +77,7 @@ type world struct {
 }
 
 func newWorld(p plan, random *rand.Rand, trace tracer) *world {
-	w := &world{dice: dice{random}, tracer: trace, plan: p, result: Result{Reached: map[Mark]int{}}}
+	w := &world{dice: dice{random}, tracer: trace, plan: p, unproven: map[string][]byte{}, result: Result{Reached: map[Mark]int{}}}
 	w.net, w.store, w.central = newNetwork(w), &store{w: w}, newCentral(w)
 	w.outside = w.newProcess("outside")
 	w.audit = newAuditor(w)

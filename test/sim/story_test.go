@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -68,7 +69,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 		result := w.play(func() {
 			w.await(w.outside.loop.Go(func(task *loop.Task) {
 				defer task.After(5*time.Minute, func() { w.violate("the story is stuck") })()
-				s := begin(w, task, max(3, in.replicas))
+				s := begin(w, task, cmp.Or(in.replicas, 3))
 				if script(s); s.over {
 					return
 				}

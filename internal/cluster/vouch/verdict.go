@@ -67,6 +67,12 @@ func (l *Ledger) Compared(names []string) bool {
 	return l.refutedBy == "" && !slices.ContainsFunc(names, func(name string) bool { return name != l.name && !l.answered(name) })
 }
 
+// Intact reports whether the disk holds all that it acknowledged together with any one of some nodes. Either
+// those nodes vouch for it as a group, or a quorum of witnesses has found no count beyond that of its last run.
+func (l *Ledger) Intact(names []string) bool {
+	return l.Verdict(Group{Members: names, Majority: 2}).Vouched || len(l.own) > 1 && l.Proven(l.own[len(l.own)-2].Run)
+}
+
 // Ran reports whether the disk remembers a run.
 func (l *Ledger) Ran(run uint64) bool {
 	return slices.ContainsFunc(l.own, func(m Mark) bool { return m.Run == run })

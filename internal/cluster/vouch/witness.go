@@ -135,6 +135,9 @@ func (w *Witness) Vouched(run uint64, members []string, majority int) bool {
 // Compared is [Ledger.Compared].
 func (w *Witness) Compared(names []string) bool { return w.ledger.Compared(names) }
 
+// Intact is [Ledger.Intact].
+func (w *Witness) Intact(names []string) bool { return w.ledger.Intact(names) }
+
 // Err says why the count is not advancing, if it is not.
 func (w *Witness) Err() error { return w.err }
 

@@ -45,7 +45,7 @@ type Controller struct {
 	choke     choke
 
 	// BeforeDelete is called before each attempt to delete the log with an ID, whose open segment has that number.
-	BeforeDelete func(t *loop.Task, log, open uint64)
+	BeforeDelete func(t *loop.Task, log, open uint64) error
 }
 
 // A steward is the controller's state for one log.

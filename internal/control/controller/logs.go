@@ -51,6 +51,8 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, e
 	switch {
 	case l.Replicas != 1 && l.Replicas != 3 && l.Replicas != 5:
 		return nil, api.Errorf(api.Error_INVALID, "a log has 3 or 5 replicas, or 1 if it need not survive; not %d", l.Replicas)
+	case l.Replicas == 1 && base.Replicas > 1:
+		return nil, api.Errorf(api.Error_INVALID, "a log that has %d replicas cannot go down to one: a restore relies on every later segment being on two machines", base.Replicas)
 	case l.SegmentBytes < minSegmentBytes || l.SegmentBytes > maxSegmentBytes:
 		return nil, api.Errorf(api.Error_INVALID, "a segment holds between 4 KiB and 16 GiB, not %d bytes", l.SegmentBytes)
 	case len(wish.Nodes) > maxWishedNodes:
@@ -61,6 +63,8 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, e
 	for _, name := range wish.Nodes {
 		if n, ok := c.logs.Store.Node(name); !ok || n.State != metastore.Serving {
 			return nil, api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %q that takes segments", name)
+		} else if n.Joining {
+			return nil, fmt.Errorf("%s is still joining, and takes no copies yet", name)
 		}
 	}
 	if err := settlePin(wish, base.Pin); err != nil {
@@ -111,7 +115,9 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 		if anywhere {
 			wish.Nodes = c.leastLoaded()
 		}
-		candidates, err = c.settle(&wish, defaultLayout)
+		base := defaultLayout
+		base.Replicas = cmp.Or(wish.Layout.Replicas, base.Replicas) // A new log may have any number.
+		candidates, err = c.settle(&wish, base)
 		return err
 	})
 	if err != nil {
@@ -237,7 +243,9 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		if err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
 		}
-		c.BeforeDelete(t, log.Chain.ID, open.Number)
+		if err := c.BeforeDelete(t, log.Chain.ID, open.Number); err != nil {
+			return err
+		}
 		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, successor.Identity(), request); err != nil {
 			return err
 		}

@@ -23,16 +23,17 @@ const (
 	distrusted
 	onProbation
 	unwell
-	// A node whose disk is full or has failed can only make up the number of a segment's members.
+	// A node that is still joining, or whose disk is full or has failed, can only make up the number of a segment's members.
 	unwritable
 	down
 )
 
 func (c *Controller) fitness(name string) fitness {
+	node, _ := c.logs.Store.Node(name)
 	switch p := c.peers.Get(name); {
 	case !p.Up:
 		return down
-	case p.DiskState == health.DiskFull || p.DiskState == health.DiskFailed:
+	case node.Joining || p.DiskState == health.DiskFull || p.DiskState == health.DiskFailed:
 		return unwritable
 	case c.unwell(name) != nil:
 		return unwell
@@ -170,6 +171,9 @@ func (c *Controller) plan(layout chain.Layout, candidates []Candidate, origin ch
 	}
 	request := loglet.Request{Replicas: layout.Replicas, Stripes: layout.Stripes, Zones: map[string]string{}}
 	for i, candidate := range candidates {
+		if node, _ := c.logs.Store.Node(candidate.Node); node.Joining {
+			candidate.Run = 0 // The segment is sealed to it from the start, as to a node that is down.
+		}
 		// A segment that spread onto an unwell node would be replaced at once, by another that did.
 		if i < layout.Replicas || candidate.fitness == fit && pinAllows(layout.Pin, candidate.Node) {
 			request.Candidates, request.Zones[candidate.Node] = append(request.Candidates, candidate.Member), candidate.Zone

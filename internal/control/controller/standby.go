@@ -131,6 +131,9 @@ func (s *steward) planNext(cause *cause, wish *chain.Wish) (*chain.Successor, er
 	if wish != nil {
 		layout, preferred = wish.Layout, append(preferred, wish.Nodes...)
 	}
+	if layout.Replicas == 1 { // The wish may have been made before an earlier one gave the log more.
+		layout.Replicas = s.log.Chain.Layout.Replicas
+	}
 	candidates := s.candidatesFor(layout.Pin, preferred...)
 	if len(candidates) == 0 || candidates[0].Node != s.Name {
 		return nil, errors.New("this node is not in the cluster")

@@ -48,6 +48,8 @@ type Keeper struct {
 	// BeforeDelete is called before this node deletes garbage, once its mirror shows why that is garbage.
 	// BeforeSharedDelete takes its place for garbage that is on no node, such as an archive's.
 	BeforeDelete, BeforeSharedDelete func(*loop.Task)
+	// SaveUnproven durably appends to the operator's file with a name, and returns its path. It is called away from the loop.
+	SaveUnproven func(name string, lines []byte) (path string, _ error)
 
 	logs       *virtuallog.Logs
 	peers      *health.Table

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -28,6 +29,9 @@ type Loss struct {
 	// Batches counts those of a sealed segment. A batch without entries holds no position, so there may
 	// be some although From equals To. Replay, repair and readers wait for those like for any others.
 	Batches uint64
+	// Saved counts the entries that were intact but could not be proven final, and File says on which node and where they now are.
+	Saved uint64
+	File  string
 }
 
 // Any reports whether there is something to give up.
@@ -67,6 +71,13 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 	if end.Position < *giveUp {
 		return Loss{}, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", end.Position, *giveUp, s.Number)
 	}
+	saved, path, err := k.saveUnproven(t, log.Chain, s)
+	if err != nil {
+		return Loss{}, err
+	}
+	if saved > 0 {
+		lost.Saved, lost.File = saved, k.Name+":"+path
+	}
 	err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
 		switch now := c.Segment(s.Number); {
 		case now == nil && c.Rebuild == rebuild, now != nil && now.End != nil && *now.End == end:
@@ -82,7 +93,7 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 		return c.Cut(s, end), nil
 	})
 	if err == nil {
-		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To)
+		k.logger.Warn("an operator has accepted a loss", "log", log.Name(), "segment", s.Number, "from", lost.From, "to", lost.To, "saved", saved, "file", path)
 	}
 	return lost, err
 }
@@ -146,14 +157,26 @@ func (k *Keeper) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, co
 	if s.End == nil && s.Forfeit != nil {
 		limit.Offset = min(limit.Offset, s.Forfeit.Offset) // What has been given up does not come back.
 	}
-	for failures := 0; read.Offset < limit.Offset && failures < salvageAttempts; {
-		batches, err := k.read(t, s, loglet.Range{From: read.Offset, To: limit.Offset, Limit: chunkBytes}, 0)
-		if err != nil {
-			failures++
-			t.Sleep(salvagePause)
-			continue
-		}
-		read, failures = batches[len(batches)-1].End(), 0
+	for batches := range k.readable(t, s, 0, limit.Offset) {
+		read = batches[len(batches)-1].End()
 	}
 	return read
+}
+
+// readable yields a range of a segment's batches in order, up to the first that cannot be read.
+func (k *Keeper) readable(t *loop.Task, s *chain.Segment, from, to loglet.Offset) iter.Seq[[]batch.Batch] {
+	return func(yield func([]batch.Batch) bool) {
+		for failures := 0; from < to && failures < salvageAttempts; {
+			batches, err := k.read(t, s, loglet.Range{From: from, To: to, Limit: chunkBytes}, 0)
+			if err != nil {
+				failures++
+				t.Sleep(salvagePause)
+				continue
+			}
+			if !yield(batches) {
+				return
+			}
+			from, failures = batches[len(batches)-1].End().Offset, 0
+		}
+	}
 }

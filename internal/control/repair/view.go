@@ -50,7 +50,7 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 		s := standing{up: p.Up, zone: n.Zone, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
 		if p.Up {
 			s.disk, s.sick, s.failed = p.Disk, p.Sick != "", p.DiskState == health.DiskFailed
-			s.target = !s.leaving && !s.sick && !p.Draining
+			s.target = !s.leaving && !s.sick && !p.Draining && !n.Joining
 			v.up = append(v.up, n.Name)
 		}
 		if v.zoned = v.zoned || n.Zone != ""; !s.leaving && (!p.Up || s.sick) {

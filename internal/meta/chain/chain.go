@@ -140,6 +140,8 @@ type Segment struct {
 	// Restored is how far the segment is known to go, if a rebuild has not found its successor. For the
 	// open segment of a log that is no longer held, that is its end. See restore.go.
 	Restored *batch.Edge `json:"restored,omitempty"`
+	// Unproven is what a restore has found besides, and what would be given up with this segment's loss.
+	Unproven []Unproven `json:"unproven,omitempty"`
 
 	// Sequencer is the only process that may append, and only in this Run.
 	Sequencer string `json:"sequencer"`

@@ -15,7 +15,7 @@ const forfeitGap = 1_000_000_000_000
 
 // Cut ends a sealed segment early.
 func (c *Chain) Cut(s *Segment, end batch.Edge) *Change {
-	change := c.Revise([]*Segment{s.Revised(func(s *Segment) { s.End, s.Moving, s.Whole, s.Restored = &end, nil, false, nil })})
+	change := c.Revise([]*Segment{s.Revised(func(s *Segment) { s.End, s.Moving, s.Whole, s.Restored, s.Unproven = &end, nil, false, nil, nil })})
 	if change != nil {
 		change.Head.LostTo = max(c.LostTo, s.End.Position)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 )
 
 // A chain that comes from a backup, or from the copies on some of the disks, may have
@@ -40,6 +41,17 @@ type Hold struct {
 	Last uint64 `json:"last,omitempty"`
 	// Beyond is above every position that the log can have given out.
 	Beyond batch.Position `json:"beyond,omitempty"`
+}
+
+// Unproven is a range of a segment's batches that are intact, and that nothing shows to be final. No reader
+// gets their entries, but those are saved for the operator before they are given up.
+type Unproven struct {
+	// Number and ID are those of the segment that has the batches.
+	Number    uint64           `json:"number"`
+	ID        uint64           `json:"id"`
+	Placement loglet.Placement `json:"placement"`
+	From      loglet.Offset    `json:"from"`
+	To        loglet.Offset    `json:"to"`
 }
 
 // Beyond is further than a log can have got in some time, from a position.

@@ -96,7 +96,7 @@ func (c *Chain) Extend(h *Handover) *Change {
 	if h.End.Position < sealed.Start || next.Start < c.Trim {
 		panic(fmt.Sprintf("chain: log %q would end at %d, below what it has shown", c.Name, h.End.Position))
 	}
-	sealed.End, sealed.Sealed, sealed.Restored = &h.End, next.Origin.Time, nil
+	sealed.End, sealed.Sealed, sealed.Restored, sealed.Unproven = &h.End, next.Origin.Time, nil, nil
 	change := &Change{Head: c.Head, Segments: []*Segment{&sealed, &next}}
 	change.Head.Layout, change.Head.Successor, change.Head.Hold = h.Next.Layout, nil, nil
 	if next.Start > h.End.Position {

@@ -19,7 +19,7 @@ import (
 // CreateLog implements [api.AdminServer].
 func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api.CreateLogResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.CreateLogResponse, error) {
-		if err := warnOfReplicas(req.Log, req.Layout, safeReplicas); err != nil && !req.Confirmed {
+		if err := warnOfReplicas(req.Log, req.Layout); err != nil && !req.Confirmed {
 			return nil, err
 		}
 		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, wish(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout))
@@ -47,9 +47,6 @@ func (s *Server) ListLogs(ctx context.Context, _ *api.ListLogsRequest) (*api.Lis
 // Swap implements [api.AdminServer].
 func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.SwapResponse, error) {
-		if err := s.warnOfSwap(t, req.Log, req.Layout); err != nil && !req.Confirmed {
-			return nil, err
-		}
 		if !req.Confirmed {
 			if err := s.warnOfCapacity(t, req.Log, req.Layout.GetProtocol(), false); err != nil {
 				return nil, err

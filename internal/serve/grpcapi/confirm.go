@@ -98,24 +98,12 @@ func (s *Server) warnOfPolicy(t *loop.Task, name string, policy chain.Policy) er
 	return nil
 }
 
-// warnOfReplicas fails if a layout has too few replicas to survive a machine, and fewer than the log has had.
-func warnOfReplicas(name string, layout *api.Layout, had int) error {
-	if n := int(layout.GetReplicas()); n == 1 && n < had {
+// warnOfReplicas fails if a new log would have too few replicas to survive a machine.
+func warnOfReplicas(name string, layout *api.Layout) error {
+	if layout.GetReplicas() == 1 {
 		return unconfirmed("with one replica, the loss of one disk destroys acknowledged entries of log %q, and the loss of one node stops it", name)
 	}
 	return nil
-}
-
-// warnOfSwap is warnOfReplicas for a log that exists.
-func (s *Server) warnOfSwap(t *loop.Task, name string, layout *api.Layout) error {
-	if warnOfReplicas(name, layout, safeReplicas) == nil {
-		return nil
-	}
-	log, err := s.Engine.Logs.Latest(t, name)
-	if err != nil {
-		return err
-	}
-	return warnOfReplicas(name, layout, log.Chain.Layout.Replicas)
 }
 
 // warnOfMigration fails if a log has one replica, since that is what its older segments would be left with too.

@@ -123,6 +123,6 @@ func (s *Server) ConfirmLog(ctx context.Context, req *api.ConfirmLogRequest) (*a
 func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.AcceptLossResponse, error) {
 		lost, err := s.Engine.AcceptLoss(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom))
-		return &api.AcceptLossResponse{From: uint64(lost.From), To: uint64(lost.To), Batches: lost.Batches}, err
+		return &api.AcceptLossResponse{From: uint64(lost.From), To: uint64(lost.To), Batches: lost.Batches, SavedEntries: lost.Saved, SavedTo: lost.File}, err
 	})
 }

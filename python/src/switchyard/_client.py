@@ -225,7 +225,7 @@ class Log:
     async def swap(self, layout: admin_pb2.Layout, *, confirmed: bool = False) -> admin_pb2.Segment:
         """Opens a segment with this layout, and returns it once it takes appends.
 
-        Going down to one replica raises `Unconfirmed`, unless it is `confirmed`.
+        Going to a protocol that cannot carry the load raises `Unconfirmed`, unless it is `confirmed`.
         """
         request = admin_pb2.SwapRequest(
             log=self.name, layout=layout, request_id=secrets.randbits(64) | 1, confirmed=confirmed

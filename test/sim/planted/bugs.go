@@ -447,6 +447,31 @@ var bugs = []bug{
 	{"rebuild-does-without-a-silent-node", "", []edit{
 		{"internal/recovery/tail.go", "names := slices.Clone(w.e.silent)", "var names []string"},
 	}},
+	{"restore-forgets-the-last-commit-points", "", []edit{
+		{"internal/recovery/tail.go", "	end := w.committed(last)\n", "end := last.Beginning()\n"},
+	}},
+	{"intact-entries-are-given-up-unsaved", "", []edit{
+		{"internal/recovery/walk.go", "	w.noteUnproven()\n", ""},
+	}},
+	{"restore-does-without-two-machines", "", []edit{
+		{"internal/recovery/missing.go", "len(missing) != 1", "len(missing) == 0 || len(missing) > 2"},
+		{"internal/recovery/missing.go", "return name == missing })", "return name == missing || e.answered[name] == nil })"},
+	}},
+	{"restore-does-without-the-only-replica", "", []edit{
+		{"internal/recovery/missing.go", " || !w.replicated(last.description)", ""},
+	}},
+	{"restore-believes-an-unvouched-disk", "", []edit{
+		{"internal/recovery/missing.go", "!r.witness.Intact(req.Roster)", "false"},
+	}},
+	{"hidden-begin-wins-the-next-restore", "", []edit{
+		{"internal/recovery/missing.go", "max(w.head.Attempts, w.e.epoch<<epochShift)", "w.head.Attempts"},
+	}},
+	{"restore-does-not-wait-for-the-last-node", "", []edit{
+		{"internal/recovery/missing.go", "r.Since(r.lastAnswer) < lateNodeTimeout", "false"},
+	}},
+	{"node-takes-copies-unnoted", "", []edit{
+		{"internal/engine/engine.go", "			n.Joining = true\n", ""},
+	}},
 	{"held-log-shows-what-is-not-committed", "", []edit{
 		{"internal/recovery/tail.go", "commit := min(a.commit(), a.tail(1))", "commit := a.tail(1)"},
 	}},
@@ -490,7 +515,7 @@ var bugs = []bug{
 		{"internal/recovery/assemble.go", "size = len(groups(p)[0])", "_ = p"},
 	}},
 	{"cursor-is-set-on-a-held-log", "", []edit{
-		{"internal/engine/cursors.go", "case log.Chain.Held():", "case false:"},
+		{"internal/engine/cursors.go", "case c.Held():", "case false:"},
 	}},
 	{"log-that-nobody-remembers-goes-on", "", []edit{
 		{"internal/recovery/tail.go", "case len(w.notes) == 0 &&", "case false &&"},

@@ -316,7 +316,7 @@ class SwapRequest(_message.Message):
     request_id: _builtins.int
     """Any random number. A retry that repeats it waits for the same swap."""
     confirmed: _builtins.bool
-    """Going down to one replica needs this, and so does a protocol that cannot carry the load. See Error.UNCONFIRMED."""
+    """A protocol that cannot carry the load needs this. See Error.UNCONFIRMED."""
     @_builtins.property
     def layout(self) -> Global___Layout: ...
     def __init__(
@@ -1132,20 +1132,29 @@ class AcceptLossResponse(_message.Message):
     FROM_FIELD_NUMBER: _builtins.int
     TO_FIELD_NUMBER: _builtins.int
     BATCHES_FIELD_NUMBER: _builtins.int
+    SAVED_ENTRIES_FIELD_NUMBER: _builtins.int
+    SAVED_TO_FIELD_NUMBER: _builtins.int
     to: _builtins.int
     batches: _builtins.int
     """How many batches of a sealed segment are lost. Some batches hold no entries, so this may be above
     zero although no position is lost. The log waits for those too, until they have been given up.
     """
+    saved_entries: _builtins.int
+    """So many entries were intact but could not be proven final. Before they were given up they were
+    written to a file, which is named as NODE:PATH. Both are set only by the call that gives them up.
+    """
+    saved_to: _builtins.str
     def __init__(
         self,
         *,
         to: _builtins.int = ...,
         batches: _builtins.int = ...,
+        saved_entries: _builtins.int = ...,
+        saved_to: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "from", b"from", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "from", b"from", "saved_entries", b"saved_entries", "saved_to", b"saved_to", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,0 +1,144 @@
+package recovery
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A metadata store is seldom lost without a machine. Suppose that machine M is absent, wiped or damaged, and that a
+// log's last segment, as far as the others show, is L. Could M be hiding a later segment that acknowledged something?
+//
+// The first batch of such a segment was on two machines, because a log that has had three replicas never has fewer. Both are
+// in the roster, because a node takes no copy until a majority's notes name it (admit.go). One of the two is not M, and has answered
+// from a disk that is vouched for. It has not deleted that batch, because a segment goes only after a later one has committed,
+// or with its log, whose deletion two nodes have noted. So it would have shown the batch, and there is no such segment.
+//
+// The log is then as the lost store had it, with L open, and an ordinary seal and handover end L. Unlike a rebuild that
+// has heard from everyone, this one decides no end for L itself, and shows nothing beyond L's commit point.
+//
+// That is because M may still hold a begin that never committed, and that ends L elsewhere. If the store is lost again and M is back, that
+// begin must lose to the one that really followed L. So the log's attempts go on in an epoch above any that M can have seen.
+
+const (
+	// lateNodeTimeout is how long after the latest node's answer a rebuild waits for the last one. Nodes are started in turn,
+	// and the copies that repair had put on a node are of no use once the logs have gone on without it.
+	lateNodeTimeout = 5 * time.Second
+	// epochShift puts the epoch in the upper half of [chain.Segment.Attempt].
+	epochShift = 32
+)
+
+var epochMethod = rpc.Method[epochRequest, epochReply]{Name: "rebuild.epoch"}
+
+// An epochRequest asks a node to note an epoch, if its disk is vouched for.
+type epochRequest struct {
+	// Run is the process that gave the inventory.
+	Run    uint64
+	Epoch  uint64
+	Roster []string
+}
+
+type epochReply struct{ Unvouched bool }
+
+// oneMissing names the machine that may have a copy which no inventory shows, if there is exactly one and the rest are a majority.
+func (e *evidence) oneMissing() (name string, ok bool) {
+	missing := slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.silent, e.bereft, e.uncompared, e.blind))))
+	if len(missing) != 1 || len(e.roster) < 3 || !e.remembers {
+		return "", false
+	}
+	return missing[0], true
+}
+
+// awaitsLateNode reports whether the only missing machine may just be the last to start.
+func (r *Rebuilder) awaitsLateNode(e *evidence) bool {
+	_, one := e.oneMissing()
+	return one && len(e.silent)+len(e.uncompared) > 0 && r.Since(r.lastAnswer) < lateNodeTimeout
+}
+
+// notedEpoch is the highest epoch in which a restore may have let a log go on. Each was noted by all the
+// nodes but one, so any two restores that miss one machine each have a node in common.
+func (e *evidence) notedEpoch() (epoch uint64) {
+	for _, found := range e.answered {
+		epoch = max(epoch, found.notes.Epoch)
+	}
+	return epoch
+}
+
+// openEpoch sets [evidence.epoch] if one machine is missing, and each of the others is vouched for and has noted that epoch.
+func (r *Rebuilder) openEpoch(t *loop.Task, e *evidence) {
+	missing, one := e.oneMissing()
+	if !one {
+		return
+	}
+	request := epochRequest{Epoch: e.notedEpoch() + 1}
+	for _, s := range e.segments {
+		if s.description != nil { // The nodes that noted its epoch may all have been replaced since.
+			request.Epoch = max(request.Epoch, s.description.Segment.Attempt>>epochShift+1)
+		}
+	}
+	for _, n := range e.roster {
+		request.Roster = append(request.Roster, n.Name)
+	}
+	others := slices.DeleteFunc(slices.Clone(request.Roster), func(name string) bool { return name == missing })
+	err := loop.Each(t, others, func(t *loop.Task, _ int, name string) error {
+		own := request
+		own.Run = r.nodes[name].run
+		reply, err := epochMethod.Call(t, r.Endpoint, name, &own, 2*compareTimeout)
+		if err == nil && reply.Unvouched {
+			e.unvouched = append(e.unvouched, name)
+		}
+		return err
+	})
+	slices.Sort(e.unvouched)
+	if err == nil && len(e.unvouched) == 0 {
+		e.epoch = request.Epoch
+	}
+}
+
+func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epochReply, error) {
+	if req.Run != r.peers.Get(r.Name).Run {
+		return nil, errors.New("the node has restarted")
+	}
+	if r.witness != nil && !r.witness.Intact(req.Roster) {
+		return &epochReply{Unvouched: true}, nil
+	}
+	r.notes.Epoch = max(r.notes.Epoch, req.Epoch)
+	r.Flush(t)
+	return &epochReply{}, r.err
+}
+
+// replicated reports whether the log is known to have had more than one replica, so that each later segment has too.
+// A description alone would not show that: it may be that of a swap to three replicas which never took effect.
+func (w *walk) replicated(last *chain.Description) bool {
+	return last.Layout.Replicas > 1 && slices.ContainsFunc(w.notes, func(note LogNote) bool { return note.Layout.Replicas > 1 })
+}
+
+// canReopen reports whether the argument above holds of a log, and an ordinary seal can end its last segment.
+func (w *walk) canReopen(last *traces) bool {
+	if w.e.epoch == 0 || last.description == nil || !w.replicated(last.description) {
+		return false
+	}
+	placement := last.description.Segment.Placement
+	return len(w.silentPlaces()) == 0 && !w.deleted() && !w.e.moved(last, placement) && w.e.sound(placement, false)
+}
+
+// reopen leaves the last segment as it was opened, with the runs that wrote it, for a seal to end.
+func (w *walk) reopen() {
+	last := w.segments[0]
+	last.Placement, last.Whole, last.Restored = w.e.segment(last.ID).description.Segment.Placement, false, nil
+	w.head.Successor, w.head.Attempts = nil, max(w.head.Attempts, w.e.epoch<<epochShift)
+}
+
+// mayHaveBeenPassedOver reports whether an earlier restore may have gone on from a rival of the last segment. That restore missed
+// the only machine with this segment's begin, showed the boundary that the rival's begin names, and was lost before its first handover.
+func (w *walk) mayHaveBeenPassedOver(last *chain.Segment) bool {
+	rival := func(s *traces) bool {
+		other := &s.description.Segment
+		return other.ID != last.ID && other.Number == last.Number && other.Era() == last.Era() && other.Start != last.Start
+	}
+	return last.Attempt>>epochShift < w.e.notedEpoch() && !w.tookOver(last) && slices.ContainsFunc(w.described, rival)
+}

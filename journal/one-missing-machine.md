@@ -1,0 +1,53 @@
+# A restore with one machine missing
+
+**Question.** The metadata store is lost together with one machine. Must a log give up its last entries?
+**Answer.** No. A committed successor is on two machines, so one cannot hide it. The last segment is left open, and an ordinary seal ends it.
+**Commits.** `recovery: a restore does without one machine`; `chain, metastore: a revision cannot seal an open segment`
+
+## The problem
+
+[The rebuild](rebuild.md) wanted every node to answer. With the store and one node of five lost under load, and all three replicas intact, 20 of 20 restores needed `accept-loss`, and 7 gave
+up acknowledged entries. The simulator did not object, because it let the restore say what was lost. A planted bug that forgot the last segment's commit points failed none of 541 seeds.
+
+## Making the argument true
+
+| It assumes that | It was false because | Now |
+|---|---|---|
+| A later segment has a majority of two or more | A log could be swapped to one replica | That swap is refused. A log can still be made with one, as on a one-node cluster, and waits for every machine |
+| Both machines are known | A node could take a copy before any other had written its name down | Its record says that it is joining until a majority of the admitted nodes have saved their notes |
+| The other machine shows its copy | Its disk may be an older copy that only the missing one could refute | Each remaining disk must be vouched for, by the group or by its witnesses. `node vouch` ends the wait |
+| A wiped disk counts as the missing machine | Its notes called it whole again while only a successor named its old disk | Successors count |
+| Some node remembers a deletion | One note was enough while all had to answer | A deletion needs two |
+
+## Who ends the last segment
+
+The first design let the rebuild end it at the highest tail found, as it does when all have answered. That fails on paper. The missing machine may hold a begin that never committed, which ends the
+segment lower. The rebuild shows the higher end to readers, and its fill records that as a commit point. If the store is lost again before the next begin commits, and the machine is back,
+the old begin wins and those entries were ghosts. Separate fields for what is shown and what is final would not have helped, because of the fill.
+
+So the rebuild decides no end. It leaves the segment open with its original placement, which is what `restore --store-lost` already did, and the handover's own rules apply: nothing beyond the commit point is shown until a begin has committed.
+The price is that the rule covers only a segment that a seal can end, and only a log that is held for no other reason.
+
+The hidden begin could still win a second restore, since of two successors with one number the later attempt counts, and the rebuild cannot know its attempt. Attempts therefore go on in a new *epoch*, which all the
+remaining nodes note first. The wall clock would have needed no round, but no promise rests on a clock. `TestABeginThatAMissingMachineHidDoesNotWinTheNextRestore` fails without the epoch.
+
+Nodes are started in turn, so every restore passes through a moment with one missing. Going on at once would orphan the last node's repaired copies, so the rebuild waits 5 s after the latest answer.
+
+## Trying to refute it
+
+2,500 seeds that lost the store twice each, with one machine left off on purpose in many, found no wrong answer. One seed narrowed the promise. A restore that had heard from everyone copied the last segment to other nodes, and
+was lost before its first handover. The next restore missed one machine, and could not leave that segment to a seal, since its copies were no longer those of its description. Such a log waits for the machine.
+
+## What is given up in the other cases
+
+The rebuild records, with the open segment or a missing stretch, each range of batches that it found and cannot show. `accept-loss` writes their entries to a file on its node before it changes the chain, whichever door the request came through.
+We first had the command read on beyond the commit point until a read failed. With a silent member that took three timeouts, and the simulator's operator never got an answer. It also missed
+a segment whose commit point lay below the trim point, since no chain names that one.
+
+The simulator now reads the disks that are present and sound, and works out two things for each segment: how far a commit point or a successor's begin proves it, and how far it is intact.
+The log must keep the first, and the file must have the rest.
+
+## Found on the way
+
+A sequencer that was cut off had rolled its segment, and an operator gave that handover up. When the node came back, its repair stored a revision of the segment that it had seen sealed. In the store that segment was
+open, with the same edition, and no node could read the log's chain again. An old scenario test reached this only because joining now takes a few milliseconds longer. A revision now skips such a segment, and no change is sent to the store unless it applies.

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/loglet"
+)
+
+// A restore that forgot every commit point would report a larger loss, and the operator would accept it. So the auditor
+// does not take the restore's word. It reads the disks that are present and sound, and works out what must not be given up.
+
+// A remnant is what those disks hold of a segment that had taken over.
+type remnant struct {
+	segment *chain.Segment
+	// ends has the end of each batch that can be reached from the first, and that was in the log.
+	ends []batch.Edge
+	// proven is how many of those a commit point on the disks, or the begin of a successor which has one, shows to be final.
+	proven loglet.Offset
+}
+
+// remnants reads the disks, while all the machines are down. It leaves out the copies
+// that repair has made, so a restore may keep more than it demands.
+func (a *auditor) remnants(name string) (all []*remnant) {
+	lost := a.lost[name]
+	if lost == nil {
+		return nil
+	}
+	byID := map[uint64]*remnant{}
+	var links []chain.Link
+	for _, id := range slices.Sorted(maps.Keys(a.bySegment)) {
+		d := a.bySegment[id]
+		if d.logID != lost.ID || !d.acknowledged() {
+			continue
+		}
+		batches, commit := a.surviving(d.placement)
+		length := d.committed
+		if d.segment.End != nil {
+			length = d.segment.End.Offset
+		}
+		r := &remnant{segment: d.segment}
+		for _, b := range batches[:min(int(length), len(batches))] {
+			r.ends = append(r.ends, b.End())
+		}
+		r.proven = min(commit, loglet.Offset(len(r.ends)))
+		if all, byID[id] = append(all, r), r; r.proven == 0 {
+			continue
+		}
+		description, err := chain.ReadDescription(batches[0])
+		if must(err); description.Previous != nil {
+			links = append(links, *description.Previous)
+		}
+	}
+	for _, link := range links {
+		if r := byID[link.ID]; r != nil {
+			r.proven = min(link.End.Offset, loglet.Offset(len(r.ends)))
+		}
+	}
+	return all
+}
+
+// surviving returns a placement's batches up to the first that no present and sound disk has, and the commit point on those disks.
+func (a *auditor) surviving(p loglet.Placement) (batches []batch.Batch, commit loglet.Offset) {
+	all := stripes(p)
+	if len(all) == 0 {
+		held := a.w.central.segments[p.ID]
+		if held == nil {
+			return nil, 0
+		}
+		for _, unpack := range held.batches {
+			batches = append(batches, unpack(nil))
+		}
+		return batches, held.commit
+	}
+	width, found := loglet.Offset(len(all)), map[loglet.Offset]batch.Batch{}
+	for i, stripe := range all {
+		var highest loglet.Offset
+		for _, member := range stripe.Members {
+			m := a.w.machine(member.Node)
+			if m.absent || m.lossy {
+				continue
+			}
+			reports, err := disk.CheckFS(m.fs.Crash(nil), disk.CheckOptions{Only: member.Copy, Visit: func(at loglet.Offset, raw []byte) {
+				found[at*width+loglet.Offset(i)] = bytes.Clone(raw)
+			}})
+			must(err)
+			for report := range reports {
+				if len(report.Held) > 1 || len(report.Held) == 1 && report.Held[0].To-report.Held[0].From > 1 {
+					highest = max(highest, report.Commit) // A single batch does not show which stripe its commit point counts.
+				}
+			}
+		}
+		if stops := highest*width + loglet.Offset(i); i == 0 || stops < commit {
+			commit = stops
+		}
+	}
+	for b := found[0]; b != nil; b = found[loglet.Offset(len(batches))] {
+		batches = append(batches, b)
+	}
+	return batches, commit
+}
+
+// checkLoss holds a log whose loss has been accepted against its remnants. It must have kept each entry
+// that they prove to be final, and each of their other entries must be in the log or in an operator's file.
+func (a *auditor) checkLoss(name string, remnants []*remnant) {
+	w, c := a.w, a.truth.Chain(name)
+	type place struct {
+		segment  uint64
+		position batch.Position
+	}
+	saved := map[place]bool{}
+	for file, lines := range w.unproven {
+		for line := range bytes.Lines(lines) {
+			var e repair.UnprovenEntry
+			if must(json.Unmarshal(line, &e)); strings.HasPrefix(file, name+"-") {
+				saved[place{e.Segment, e.Position}] = true
+			}
+		}
+	}
+	trim := min(c.Trim, a.lost[name].Trim)
+	for _, r := range remnants {
+		if len(r.ends) == 0 {
+			continue
+		}
+		kept := r.segment.Start
+		if s := c.Segment(r.segment.Number); s != nil && s.ID == r.segment.ID {
+			if s.End == nil && s.Forfeit == nil {
+				continue // A seal is to end it.
+			}
+			kept = cmp.Or(s.End, s.Forfeit).Position
+		}
+		kept = max(kept, trim)
+		if r.proven > 0 && kept < r.ends[r.proven-1].Position {
+			w.violate("log %s has given up positions from %d on, and the disks prove segment %d up to %d", name, kept, r.segment.Number, r.ends[r.proven-1].Position)
+		}
+		for p := kept; p < r.ends[len(r.ends)-1].Position; p++ {
+			w.reach(UnprovenSaved)
+			if !saved[place{r.segment.Number, p}] {
+				w.violate("log %s has given up position %d, which is intact in segment %d, and no file has it", name, p, r.segment.Number)
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// In these scenarios the metadata store is lost together with one machine.
+
+// restoreWithout loses the store and some machines, and requires the log to go on by itself where it was.
+func (s *story) restoreWithout(absent ...*machine) {
+	tail := s.tail
+	s.restore(nil, absent...)
+	s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Hold == nil })
+	s.expect(s.write(s.n2).position() == tail, "the log does not go on at %d", tail)
+}
+
+// expectHeld gives a restored log time to go on, and requires it not to.
+func (s *story) expectHeld(because string) {
+	s.wait(rebuildLimit)
+	s.expect(s.chain().Held() && strings.Contains(s.chain().Hold.Doubt, because), "the log is not held because %s: %v", because, s.chain().Refusal())
+}
+
+func TestARestoreWithoutAnyOneMachineLosesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes int
+		lost  string
+		wiped bool
+	}{
+		"it had no copy":             {nodes: 5, lost: "n5"},
+		"it was a replica":           {nodes: 5, lost: "n3"},
+		"it was the sequencer":       {nodes: 5, lost: "n1"},
+		"it was one of three":        {nodes: 3, lost: "n1"},
+		"it is back on a blank disk": {nodes: 3, lost: "n1", wiped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: c.nodes}, func(s *story) {
+				s.wait(3 * time.Second)
+				s.write(s.n1) // No disk has a commit point for this one.
+				lost := s.machine(c.lost)
+				if lost.cutPower(); c.wiped {
+					lost.wipe()
+					s.restoreWithout()
+					return
+				}
+				s.restoreWithout(lost)
+				s.bringBack(s.machines)
+			})
+		})
+	}
+}
+
+func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.wait(15 * time.Second)
+		s.write(s.n1)
+		s.restore(nil, s.n4, s.n5)
+		s.expectHeld("n4 or n5 may hold a later part")
+		s.acceptLosses(s.task, []*workload{{client: s.client}}, []*machine{s.n4, s.n5})
+		s.expect(s.result.Reached[UnprovenSaved] == 1, "%d entries were saved", s.result.Reached[UnprovenSaved])
+		s.over = true
+	})
+}
+
+func TestALogCannotGoDownToOneReplica(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (*chain.Segment, error) {
+			return n.engine.Swap(t, s.name, chain.Wish{ID: t.NewID(), Layout: chain.Layout{Replicas: 1}})
+		})
+		s.expect(api.AsError(err).GetCode() == api.Error_INVALID, "the swap was answered: %v", err)
+	})
+}
+
+func TestALogWithOneReplicaWaitsForEveryMachine(t *testing.T) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *story) {
+		s.wait(15 * time.Second)
+		s.swapToOnly(s.n4)
+		s.write(s.n1)
+		s.restore(nil, s.n4)
+		s.expectHeld("n4 may hold a later part")
+		s.bringBack(s.machines)
+		s.expect(s.awaitRebuild(s.task), "the log does not go on")
+	})
+}
+
+// The last segment was on n1 and n2 alone. One is gone, and the other is back from a snapshot that only the first could refute.
+func TestARestoreWithoutOneMachineNeedsTheOthersVouchedFor(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.drop(func(m *message) bool { return across("n3")(m) })
+		s.wait(5 * time.Second)
+		earlier := s.n2.backUp()
+		s.swapTo("quorum", "n1", "n2")
+		s.write(s.n1)
+		s.wait(3 * vouch.Tick)
+		s.n1.cutPower()
+		s.n2.cutPower()
+		s.n2.restore(earlier)
+		s.n1.absent = true
+		s.heal()
+		s.restore(nil, s.n1)
+		s.expectHeld("switchyard node vouch n2")
+		s.record.GaveUp(0)
+		s.over = true
+	})
+}
+
+// A begin reaches only n1, which misses the restore. The log goes on with another segment of the same number.
+func TestABeginThatAMissingMachineHidDoesNotWinTheNextRestore(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.wait(3 * time.Second)
+		hidden := s.chain().Successor
+		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" })
+		s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: []string{"n1"}}, time.Second) })
+		s.soon(time.Second, "n1 has a begin", func() bool {
+			hidden = s.chain().Successor
+			return hidden != nil && hidden.Sequencer == "n1" && len(s.n1.durable(hidden.Placement.Members[0].Copy)) > 0
+		})
+		for _, m := range s.machines {
+			m.cutPower()
+			m.absent = true
+		}
+		s.heal()
+		s.restoreWithout(s.n1)
+		s.expect(s.chain().Open().Number == hidden.Number, "the log has gone on to segment %d", s.chain().Open().Number)
+		s.restoreWithout()
+	})
+}
+
+func TestANodeTakesNoCopyUntilAMajorityHasNotedIt(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		mend := s.drop(func(m *message) bool { return m.method == "rebuild.flush" && (m.to == "n2" || m.to == "n3") })
+		newcomers := []*machine{s.addMachine(), s.addMachine()}
+		for _, m := range newcomers {
+			m.start()
+		}
+		s.wait(10 * time.Second)
+		s.awaitProblemWith(s.n1, "n4 takes no copies until")
+		s.expect(s.swap(s.task, s.n1, chain.Wish{Nodes: []string{"n1", "n4"}}, forever) != nil, "a swap to n4 has succeeded")
+		s.n3.kill() // Neither the next segment nor the repair of this one may use a newcomer.
+		s.wait(time.Minute)
+		s.write(s.n1)
+		for segment := range s.chain().Segments.All() {
+			for _, member := range segment.Placement.Members {
+				m := s.machine(member.Node)
+				s.expect(!slices.Contains(newcomers, m) || len(m.durable(member.Copy)) == 0, "%s has a copy of segment %d", m.name, segment.Number)
+			}
+		}
+		mend()
+		s.wait(5 * time.Second)
+		s.swapTo("quorum", "n1", "n4", "n5")
+		s.write(s.n1)
+		s.expect(slices.Contains(s.chain().Open().Placement.Nodes(), "n4"), "the log is on %v", s.chain().Open().Placement.Nodes())
+	})
+}
+
+func TestALogIsNotDeletedWhileOnlyOneNodeWouldRememberIt(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID()})
+		})
+		s.drop(messages("rebuild.deletion", "n1", "n2"))
+		s.drop(messages("rebuild.deletion", "n1", "n3"))
+		_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, "scratch", t.NewID()) })
+		s.expect(err != nil && s.audit.truth.Chain("scratch") != nil, "the log has been deleted")
+	})
+}
+
+func TestARestoreKeepsTheRepairedCopiesOfANodeThatStartsAMomentLate(t *testing.T) {
+	tell(t, setting{nodes: 4, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *story) {
+		s.swapTo("quorum", "n1", "n2", "n3")
+		s.n3.kill()
+		s.soon(time.Minute, "n4 has a copy", func() bool { return slices.Contains(s.chain().Segment(0).Placement.Nodes(), "n4") })
+		s.n3.start()
+		repaired := s.chain().Segment(0).Placement.On("n4").Members[0]
+		s.awaitDeletion(s.audit.dossiers[s.chain().Segment(0).Placement.ID].placement.On("n3"))
+		s.task.After(3*time.Second, func() { s.bringBack(s.machines) })
+		s.restore(nil, s.n4)
+		s.wait(3 * time.Second)
+		s.expect(s.awaitRebuild(s.task) && s.chain().Segment(0).Placement.Has(repaired), "the segment is on %v", s.chain().Segment(0).Nodes())
+	})
+}
