@@ -467,20 +467,13 @@ type AppendStreamRequest struct {
 	// The writer has the answers to all batches below this sequence number. The log
 	// keeps the others, and refuses a principal whose writers leave too many unsettled.
 	Settled uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
-	// Until the next request, the first sign of life may take 60 ms instead of 20.
-	// Set it while appends are rare: thousands of clients that each want one so
-	// soon can turn a short pause into an overload.
-	Patient bool `protobuf:"varint,5,opt,name=patient,proto3" json:"patient,omitempty"`
 	// The sequence number at which the pipeline of these batches started. Once a
 	// batch fails its condition, every later one of that pipeline is STOPPED, however
 	// often and wherever it is sent. To go on, start a new pipeline at the number
 	// after the failed batch's. Without a writer, any new value starts one.
 	PipelineStart uint64 `protobuf:"varint,6,opt,name=pipeline_start,json=pipelineStart,proto3" json:"pipeline_start,omitempty"`
 	// These batches are no pipeline: each lands or fails by itself.
-	Independent bool `protobuf:"varint,7,opt,name=independent,proto3" json:"independent,omitempty"`
-	// If these batches are being sent again, how long ago the first of them was
-	// first sent. It counts towards the pause that the chain shows for a handover.
-	WaitedMicros  uint64 `protobuf:"varint,8,opt,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
+	Independent   bool `protobuf:"varint,7,opt,name=independent,proto3" json:"independent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,13 +536,6 @@ func (x *AppendStreamRequest) GetSettled() uint64 {
 	return 0
 }
 
-func (x *AppendStreamRequest) GetPatient() bool {
-	if x != nil {
-		return x.Patient
-	}
-	return false
-}
-
 func (x *AppendStreamRequest) GetPipelineStart() uint64 {
 	if x != nil {
 		return x.PipelineStart
@@ -564,31 +550,17 @@ func (x *AppendStreamRequest) GetIndependent() bool {
 	return false
 }
 
-func (x *AppendStreamRequest) GetWaitedMicros() uint64 {
-	if x != nil {
-		return x.WaitedMicros
-	}
-	return 0
-}
-
 type AppendStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answers to the oldest unanswered batches. While any is unanswered, a
-	// response comes within 20 ms (but see patient), empty if need be. Each empty
-	// one in a row doubles that, up to 250 ms. Silence means that the node is
-	// frozen or cut off.
+	// response comes at least once a second, empty if need be.
 	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Where the log's sequencer is, sent when that changes. A heavy writer saves a
 	// hop by going there.
 	SequencerEndpoint string `protobuf:"bytes,2,opt,name=sequencer_endpoint,json=sequencerEndpoint,proto3" json:"sequencer_endpoint,omitempty"`
 	// Where it is likely to be next if that node is lost; sent with it, and when
-	// this alone changes. A writer that loses the sequencer's node does best there.
+	// this alone changes. A heavy writer calls WatchNode there.
 	StandbyEndpoint string `protobuf:"bytes,3,opt,name=standby_endpoint,json=standbyEndpoint,proto3" json:"standby_endpoint,omitempty"`
-	// Set in an empty response if the log is overloaded, and the stream's batches wait
-	// behind others that are being served. That is no stall: to leave and send
-	// everything again would only add to the load. The node gives REFUSED if the queue
-	// stops moving for a second, or after half a minute.
-	Queued bool `protobuf:"varint,4,opt,name=queued,proto3" json:"queued,omitempty"`
 	// Sent in the first response, and when it changes.
 	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -646,13 +618,6 @@ func (x *AppendStreamResponse) GetStandbyEndpoint() string {
 	return ""
 }
 
-func (x *AppendStreamResponse) GetQueued() bool {
-	if x != nil {
-		return x.Queued
-	}
-	return false
-}
-
 func (x *AppendStreamResponse) GetRouting() *Routing {
 	if x != nil {
 		return x.Routing
@@ -667,7 +632,7 @@ type Routing struct {
 	Endpoints []string `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// This node cannot reach the log, and the endpoints are those that might. It still
 	// holds what it was sent, since it may be they that are dead. So leave only for a
-	// node whose gRPC health check of the service switchyard.v1.Log says SERVING.
+	// node that is serving, as WatchNode or a health check of switchyard.v1.Log says.
 	// It is repeated in each empty response for as long as it holds.
 	Leave         bool `protobuf:"varint,2,opt,name=leave,proto3" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -718,29 +683,28 @@ func (x *Routing) GetLeave() bool {
 	return false
 }
 
-type AwaitTakeoverRequest struct {
+type WatchNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	// As an AppendStreamResponse gave it.
-	SequencerEndpoint string `protobuf:"bytes,2,opt,name=sequencer_endpoint,json=sequencerEndpoint,proto3" json:"sequencer_endpoint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The name of the node that the client uses, as that node gave it. It may be empty.
+	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AwaitTakeoverRequest) Reset() {
-	*x = AwaitTakeoverRequest{}
+func (x *WatchNodeRequest) Reset() {
+	*x = WatchNodeRequest{}
 	mi := &file_switchyard_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AwaitTakeoverRequest) String() string {
+func (x *WatchNodeRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AwaitTakeoverRequest) ProtoMessage() {}
+func (*WatchNodeRequest) ProtoMessage() {}
 
-func (x *AwaitTakeoverRequest) ProtoReflect() protoreflect.Message {
+func (x *WatchNodeRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_switchyard_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -752,47 +716,50 @@ func (x *AwaitTakeoverRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AwaitTakeoverRequest.ProtoReflect.Descriptor instead.
-func (*AwaitTakeoverRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use WatchNodeRequest.ProtoReflect.Descriptor instead.
+func (*WatchNodeRequest) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *AwaitTakeoverRequest) GetLog() string {
+func (x *WatchNodeRequest) GetNode() string {
 	if x != nil {
-		return x.Log
+		return x.Node
 	}
 	return ""
 }
 
-func (x *AwaitTakeoverRequest) GetSequencerEndpoint() string {
-	if x != nil {
-		return x.SequencerEndpoint
-	}
-	return ""
-}
-
-type AwaitTakeoverResponse struct {
+type WatchNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Where to send whatever is unanswered.
-	SequencerEndpoint string `protobuf:"bytes,1,opt,name=sequencer_endpoint,json=sequencerEndpoint,proto3" json:"sequencer_endpoint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The name of this node.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Whether this node is worth moving to: it is ready, and in touch with the others.
+	Serving bool `protobuf:"varint,2,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The watched node is lost or stopping. Send whatever is unanswered here instead.
+	Leave bool `protobuf:"varint,3,opt,name=leave,proto3" json:"leave,omitempty"`
+	// The nodes that are up, and those of them that share this node's zone.
+	Endpoints []string `protobuf:"bytes,4,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	SameZone  []string `protobuf:"bytes,5,rep,name=same_zone,json=sameZone,proto3" json:"same_zone,omitempty"`
+	// Before a connection that is not urgent, or a retry after repeated refusals, wait
+	// for a random part of this many milliseconds. It grows with the number of clients.
+	SpreadMs      uint32 `protobuf:"varint,6,opt,name=spread_ms,json=spreadMs,proto3" json:"spread_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AwaitTakeoverResponse) Reset() {
-	*x = AwaitTakeoverResponse{}
+func (x *WatchNodeResponse) Reset() {
+	*x = WatchNodeResponse{}
 	mi := &file_switchyard_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AwaitTakeoverResponse) String() string {
+func (x *WatchNodeResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AwaitTakeoverResponse) ProtoMessage() {}
+func (*WatchNodeResponse) ProtoMessage() {}
 
-func (x *AwaitTakeoverResponse) ProtoReflect() protoreflect.Message {
+func (x *WatchNodeResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_switchyard_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -804,16 +771,51 @@ func (x *AwaitTakeoverResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AwaitTakeoverResponse.ProtoReflect.Descriptor instead.
-func (*AwaitTakeoverResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use WatchNodeResponse.ProtoReflect.Descriptor instead.
+func (*WatchNodeResponse) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *AwaitTakeoverResponse) GetSequencerEndpoint() string {
+func (x *WatchNodeResponse) GetNode() string {
 	if x != nil {
-		return x.SequencerEndpoint
+		return x.Node
 	}
 	return ""
+}
+
+func (x *WatchNodeResponse) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+func (x *WatchNodeResponse) GetLeave() bool {
+	if x != nil {
+		return x.Leave
+	}
+	return false
+}
+
+func (x *WatchNodeResponse) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *WatchNodeResponse) GetSameZone() []string {
+	if x != nil {
+		return x.SameZone
+	}
+	return nil
+}
+
+func (x *WatchNodeResponse) GetSpreadMs() uint32 {
+	if x != nil {
+		return x.SpreadMs
+	}
+	return 0
 }
 
 // An Outcome is the answer to one batch.
@@ -1004,8 +1006,7 @@ func (x *ReadRequest) GetJoin() bool {
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the first response, which comes at once and says where reading
-	// starts. Empty also in those that come while there is nothing else to send:
-	// within 20 ms, which each empty response in a row doubles, up to 250 ms.
+	// starts. Empty also in those that come once a second while there is nothing else to send.
 	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The position of the first entry here, or of the next one to come.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
@@ -1966,30 +1967,31 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x0epipeline_start\x18\x05 \x01(\x04H\x00R\rpipelineStart\x88\x01\x01B\x11\n" +
 	"\x0f_pipeline_start\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa8\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xe9\x01\n" +
 	"\x13AppendStreamRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12.\n" +
 	"\abatches\x18\x03 \x03(\v2\x14.switchyard.v1.BatchR\abatches\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
-	"\apatient\x18\x05 \x01(\bR\apatient\x12%\n" +
+	"\asettled\x18\x04 \x01(\x04R\asettled\x12%\n" +
 	"\x0epipeline_start\x18\x06 \x01(\x04R\rpipelineStart\x12 \n" +
-	"\vindependent\x18\a \x01(\bR\vindependent\x12#\n" +
-	"\rwaited_micros\x18\b \x01(\x04R\fwaitedMicros\"\xee\x01\n" +
+	"\vindependent\x18\a \x01(\bR\vindependent\"\xd6\x01\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
-	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x12\x16\n" +
-	"\x06queued\x18\x04 \x01(\bR\x06queued\x120\n" +
+	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x120\n" +
 	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\arouting\"=\n" +
 	"\aRouting\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +
-	"\x05leave\x18\x02 \x01(\bR\x05leave\"W\n" +
-	"\x14AwaitTakeoverRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
-	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\"F\n" +
-	"\x15AwaitTakeoverResponse\x12-\n" +
-	"\x12sequencer_endpoint\x18\x01 \x01(\tR\x11sequencerEndpoint\"Q\n" +
+	"\x05leave\x18\x02 \x01(\bR\x05leave\"&\n" +
+	"\x10WatchNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\xaf\x01\n" +
+	"\x11WatchNodeResponse\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
+	"\x05leave\x18\x03 \x01(\bR\x05leave\x12\x1c\n" +
+	"\tendpoints\x18\x04 \x03(\tR\tendpoints\x12\x1b\n" +
+	"\tsame_zone\x18\x05 \x03(\tR\bsameZone\x12\x1b\n" +
+	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\xb2\x02\n" +
@@ -2110,11 +2112,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"SUPERSEDED\x10\x14\x12\b\n" +
 	"\x04LOST\x10\x13\x12\x0f\n" +
 	"\vUNCONFIRMED\x10\x1e\x12\v\n" +
-	"\aSTOPPED\x10\x152\x93\x06\n" +
+	"\aSTOPPED\x10\x152\x8b\x06\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.switchyard.v1.AppendRequest\x1a\x1d.switchyard.v1.AppendResponse\x12[\n" +
-	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12Z\n" +
-	"\rAwaitTakeover\x12#.switchyard.v1.AwaitTakeoverRequest\x1a$.switchyard.v1.AwaitTakeoverResponse\x12A\n" +
+	"\fAppendStream\x12\".switchyard.v1.AppendStreamRequest\x1a#.switchyard.v1.AppendStreamResponse(\x010\x01\x12R\n" +
+	"\tWatchNode\x12\x1f.switchyard.v1.WatchNodeRequest\x1a .switchyard.v1.WatchNodeResponse(\x010\x01\x12A\n" +
 	"\x04Read\x12\x1a.switchyard.v1.ReadRequest\x1a\x1b.switchyard.v1.ReadResponse0\x01\x12?\n" +
 	"\x04Tail\x12\x1a.switchyard.v1.TailRequest\x1a\x1b.switchyard.v1.TailResponse\x12K\n" +
 	"\bIdentify\x12\x1e.switchyard.v1.IdentifyRequest\x1a\x1f.switchyard.v1.IdentifyResponse\x12Q\n" +
@@ -2148,8 +2150,8 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*AppendStreamRequest)(nil),   // 5: switchyard.v1.AppendStreamRequest
 	(*AppendStreamResponse)(nil),  // 6: switchyard.v1.AppendStreamResponse
 	(*Routing)(nil),               // 7: switchyard.v1.Routing
-	(*AwaitTakeoverRequest)(nil),  // 8: switchyard.v1.AwaitTakeoverRequest
-	(*AwaitTakeoverResponse)(nil), // 9: switchyard.v1.AwaitTakeoverResponse
+	(*WatchNodeRequest)(nil),      // 8: switchyard.v1.WatchNodeRequest
+	(*WatchNodeResponse)(nil),     // 9: switchyard.v1.WatchNodeResponse
 	(*Outcome)(nil),               // 10: switchyard.v1.Outcome
 	(*ReadRequest)(nil),           // 11: switchyard.v1.ReadRequest
 	(*ReadResponse)(nil),          // 12: switchyard.v1.ReadResponse
@@ -2184,7 +2186,7 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	0,  // 11: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
 	3,  // 12: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
 	5,  // 13: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 14: switchyard.v1.Log.AwaitTakeover:input_type -> switchyard.v1.AwaitTakeoverRequest
+	8,  // 14: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
 	11, // 15: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
 	14, // 16: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
 	18, // 17: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
@@ -2194,7 +2196,7 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	24, // 21: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
 	4,  // 22: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
 	6,  // 23: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 24: switchyard.v1.Log.AwaitTakeover:output_type -> switchyard.v1.AwaitTakeoverResponse
+	9,  // 24: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
 	12, // 25: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
 	15, // 26: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
 	19, // 27: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse

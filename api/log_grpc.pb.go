@@ -19,16 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Log_Append_FullMethodName        = "/switchyard.v1.Log/Append"
-	Log_AppendStream_FullMethodName  = "/switchyard.v1.Log/AppendStream"
-	Log_AwaitTakeover_FullMethodName = "/switchyard.v1.Log/AwaitTakeover"
-	Log_Read_FullMethodName          = "/switchyard.v1.Log/Read"
-	Log_Tail_FullMethodName          = "/switchyard.v1.Log/Tail"
-	Log_Identify_FullMethodName      = "/switchyard.v1.Log/Identify"
-	Log_ResetFence_FullMethodName    = "/switchyard.v1.Log/ResetFence"
-	Log_Trim_FullMethodName          = "/switchyard.v1.Log/Trim"
-	Log_SetCursor_FullMethodName     = "/switchyard.v1.Log/SetCursor"
-	Log_DeleteCursor_FullMethodName  = "/switchyard.v1.Log/DeleteCursor"
+	Log_Append_FullMethodName       = "/switchyard.v1.Log/Append"
+	Log_AppendStream_FullMethodName = "/switchyard.v1.Log/AppendStream"
+	Log_WatchNode_FullMethodName    = "/switchyard.v1.Log/WatchNode"
+	Log_Read_FullMethodName         = "/switchyard.v1.Log/Read"
+	Log_Tail_FullMethodName         = "/switchyard.v1.Log/Tail"
+	Log_Identify_FullMethodName     = "/switchyard.v1.Log/Identify"
+	Log_ResetFence_FullMethodName   = "/switchyard.v1.Log/ResetFence"
+	Log_Trim_FullMethodName         = "/switchyard.v1.Log/Trim"
+	Log_SetCursor_FullMethodName    = "/switchyard.v1.Log/SetCursor"
+	Log_DeleteCursor_FullMethodName = "/switchyard.v1.Log/DeleteCursor"
 )
 
 // LogClient is the client API for Log service.
@@ -47,10 +47,10 @@ type LogClient interface {
 	// answered, in the order sent. When the stream fails, whatever is unanswered
 	// is unknown: send it again, in order and with the same tokens, to any node.
 	AppendStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendStreamRequest, AppendStreamResponse], error)
-	// AwaitTakeover returns when the log has been taken over from the sequencer at an
-	// endpoint. A heavy writer that sends to that node keeps this call open at the
-	// standby's, which tells it in milliseconds what a timeout would in a hundred.
-	AwaitTakeover(ctx context.Context, in *AwaitTakeoverRequest, opts ...grpc.CallOption) (*AwaitTakeoverResponse, error)
+	// WatchNode is for an idle connection to a second node, which tells a client when to
+	// leave its first. Each request gets a response at once, and one more comes when the
+	// watched node is lost. The call ends when the client closes its side.
+	WatchNode(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchNodeRequest, WatchNodeResponse], error)
 	// Read streams entries in order, without gaps.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
 	// Tail covers every append that was acknowledged before the call began.
@@ -102,19 +102,22 @@ func (c *logClient) AppendStream(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Log_AppendStreamClient = grpc.BidiStreamingClient[AppendStreamRequest, AppendStreamResponse]
 
-func (c *logClient) AwaitTakeover(ctx context.Context, in *AwaitTakeoverRequest, opts ...grpc.CallOption) (*AwaitTakeoverResponse, error) {
+func (c *logClient) WatchNode(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchNodeRequest, WatchNodeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(AwaitTakeoverResponse)
-	err := c.cc.Invoke(ctx, Log_AwaitTakeover_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[1], Log_WatchNode_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[WatchNodeRequest, WatchNodeResponse]{ClientStream: stream}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_WatchNodeClient = grpc.BidiStreamingClient[WatchNodeRequest, WatchNodeResponse]
 
 func (c *logClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[1], Log_Read_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[2], Log_Read_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -207,10 +210,10 @@ type LogServer interface {
 	// answered, in the order sent. When the stream fails, whatever is unanswered
 	// is unknown: send it again, in order and with the same tokens, to any node.
 	AppendStream(grpc.BidiStreamingServer[AppendStreamRequest, AppendStreamResponse]) error
-	// AwaitTakeover returns when the log has been taken over from the sequencer at an
-	// endpoint. A heavy writer that sends to that node keeps this call open at the
-	// standby's, which tells it in milliseconds what a timeout would in a hundred.
-	AwaitTakeover(context.Context, *AwaitTakeoverRequest) (*AwaitTakeoverResponse, error)
+	// WatchNode is for an idle connection to a second node, which tells a client when to
+	// leave its first. Each request gets a response at once, and one more comes when the
+	// watched node is lost. The call ends when the client closes its side.
+	WatchNode(grpc.BidiStreamingServer[WatchNodeRequest, WatchNodeResponse]) error
 	// Read streams entries in order, without gaps.
 	Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error
 	// Tail covers every append that was acknowledged before the call began.
@@ -245,8 +248,8 @@ func (UnimplementedLogServer) Append(context.Context, *AppendRequest) (*AppendRe
 func (UnimplementedLogServer) AppendStream(grpc.BidiStreamingServer[AppendStreamRequest, AppendStreamResponse]) error {
 	return status.Error(codes.Unimplemented, "method AppendStream not implemented")
 }
-func (UnimplementedLogServer) AwaitTakeover(context.Context, *AwaitTakeoverRequest) (*AwaitTakeoverResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method AwaitTakeover not implemented")
+func (UnimplementedLogServer) WatchNode(grpc.BidiStreamingServer[WatchNodeRequest, WatchNodeResponse]) error {
+	return status.Error(codes.Unimplemented, "method WatchNode not implemented")
 }
 func (UnimplementedLogServer) Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error {
 	return status.Error(codes.Unimplemented, "method Read not implemented")
@@ -315,23 +318,12 @@ func _Log_AppendStream_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Log_AppendStreamServer = grpc.BidiStreamingServer[AppendStreamRequest, AppendStreamResponse]
 
-func _Log_AwaitTakeover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AwaitTakeoverRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(LogServer).AwaitTakeover(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Log_AwaitTakeover_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LogServer).AwaitTakeover(ctx, req.(*AwaitTakeoverRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+func _Log_WatchNode_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(LogServer).WatchNode(&grpc.GenericServerStream[WatchNodeRequest, WatchNodeResponse]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Log_WatchNodeServer = grpc.BidiStreamingServer[WatchNodeRequest, WatchNodeResponse]
 
 func _Log_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadRequest)
@@ -464,10 +456,6 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Log_Append_Handler,
 		},
 		{
-			MethodName: "AwaitTakeover",
-			Handler:    _Log_AwaitTakeover_Handler,
-		},
-		{
 			MethodName: "Tail",
 			Handler:    _Log_Tail_Handler,
 		},
@@ -496,6 +484,12 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "AppendStream",
 			Handler:       _Log_AppendStream_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "WatchNode",
+			Handler:       _Log_WatchNode_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

@@ -11,8 +11,6 @@ import (
 // stay overloaded after the cause had gone. So a retry after a refusal or a stall takes a
 // token, and waits while there is none. Retries after a node's failure are free.
 //
-// A hedge costs a node a new connection, and so takes many tokens: a client can make three at once, and then one in three seconds.
-//
 // Tokens come with time, so that a client which gets nothing through keeps probing, and with
 // success. A retry that succeeds earns more than it took, so that once the overload has ended,
 // the calls that are waiting go through at a rate that doubles with each round trip.
@@ -21,7 +19,6 @@ const (
 	tokensPerSecond = 10
 	tokensPerCall   = 0.1
 	tokensPerRetry  = 2
-	tokensPerHedge  = 30
 )
 
 // A retryBudget is shared by calls of one kind on one log, so that a log that is stuck costs

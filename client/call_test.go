@@ -15,14 +15,12 @@ import (
 func TestTailLeavesAFrozenNode(t *testing.T) {
 	f := startFake(t, 2)
 	f.fill(3)
-	c := f.dial(t, bySilence)
+	c := f.dial(t)
 	f.nodes[0].frozen.shut()
 	if tail, err := c.Log("log").Tail(bounded(t)); err != nil || tail != 3 {
 		t.Fatalf("got tail %d, %v", tail, err)
 	}
-	next, err := c.nodes.acquire()
-	must(t, err)
-	if next.node.endpoint != f.nodes[1].endpoint {
+	if c.router.current().node.endpoint != f.nodes[1].endpoint {
 		t.Errorf("the client's next call goes to the frozen node")
 	}
 }
@@ -63,7 +61,7 @@ func TestTailSharesOnlyChecksThatStartLater(t *testing.T) {
 
 func TestChangeIsNeverHandedToAFrozenNode(t *testing.T) {
 	f := startFake(t, 2)
-	log := f.dial(t, bySilence).Log("log")
+	log := f.dial(t).Log("log")
 	_, err := log.Tail(bounded(t))
 	must(t, err)
 	f.nodes[0].frozen.shut()
@@ -78,7 +76,7 @@ func TestChangeIsNeverHandedToAFrozenNode(t *testing.T) {
 
 func TestChangeLeavesANodeThatFreezesMeanwhile(t *testing.T) {
 	f := startFake(t, 2)
-	log := f.dial(t, bySilence).Log("log")
+	log := f.dial(t).Log("log")
 	f.nodes[0].holding.shut()
 	go func() {
 		for f.nodes[0].swaps.Load() == 0 && sleep(t.Context(), time.Millisecond) {

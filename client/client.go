@@ -1,7 +1,7 @@
 // Package client is the Go client for Switchyard.
 //
-// A [Client] talks to one node at a time, and moves to another when that one
-// dies, freezes or is cut off. Every call retries what is retryable, across
+// A [Client] talks to one node at a time. It keeps an idle connection to a second, which
+// tells it to move there when the first dies, freezes or is cut off. Every call retries what is retryable, across
 // nodes, until its context ends, so give contexts a deadline. Appends carry
 // tokens, so however often one is retried, it lands at most once. Retries after
 // an overloaded node's refusals are rationed, so a call may wait for its turn.
@@ -30,7 +30,8 @@ import (
 // A Client is a handle on one cluster. Share it: its logs, writers and readers
 // use one node, and what one of them learns of a failed node helps all.
 type Client struct {
-	nodes *nodes
+	nodes  *nodes
+	router *router
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -48,7 +49,6 @@ type options struct {
 	grpc     []grpc.DialOption
 	onlyGRPC bool
 	inOrder  bool
-	timeouts
 
 	tls       *tls.Config
 	trust     *trust // nil in the clear
@@ -68,9 +68,9 @@ func WithDialOptions(opts ...grpc.DialOption) Option {
 	return func(o *options) { o.grpc, o.onlyGRPC = append(o.grpc, opts...), true }
 }
 
-func (o *options) forGRPC() []grpc.DialOption {
+func (o *options) newGRPC(endpoint string, dial func(context.Context, string) (net.Conn, error)) (*grpc.ClientConn, error) {
 	opts := []grpc.DialOption{
-		grpc.WithContextDialer(o.dial),
+		grpc.WithContextDialer(dial),
 		grpc.WithTransportCredentials(o.transport),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(api.MaxMessageBytes)),
 		// A window costs memory only while a reader is behind. This one carries
@@ -83,7 +83,11 @@ func (o *options) forGRPC() []grpc.DialOption {
 	if o.caller != nil {
 		opts = append(opts, grpc.WithPerRPCCredentials(o.caller))
 	}
-	return append(opts, o.grpc...)
+	shared, err := grpc.NewClient("passthrough:///"+endpoint, append(opts, o.grpc...)...)
+	if err != nil {
+		return nil, api.Errorf(api.Error_INVALID, "dial %s: %v", endpoint, err)
+	}
+	return shared, nil
 }
 
 // InOrder tries the endpoints in the order given. By default each client draws
@@ -104,7 +108,7 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, api.Errorf(api.Error_INVALID, "endpoint %q is not a host:port", endpoint)
 		}
 	}
-	o := options{timeouts: defaultTimeouts, dial: tcp.Dial, transport: insecure.NewCredentials()}
+	o := options{dial: tcp.Dial, transport: insecure.NewCredentials()}
 	for _, opt := range opts {
 		opt(&o)
 	}
@@ -115,16 +119,16 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 	if !o.inOrder {
 		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	}
-	c := &Client{nodes: newNodes(endpoints, o), logs: map[string]*Log{}}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if o.onlyGRPC { // Options that gRPC rejects are reported here rather than by every call.
-		first, _ := c.nodes.acquire()
-		defer first.release()
-		if _, err := first.share(); err != nil {
-			c.Close()
+		unused, err := o.newGRPC(endpoints[0], o.dial)
+		if err != nil {
 			return nil, err
 		}
+		unused.Close()
 	}
+	c := &Client{nodes: newNodes(endpoints, o), logs: map[string]*Log{}}
+	c.router = &router{nodes: c.nodes}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }
 
@@ -134,6 +138,7 @@ func (c *Client) Close() error {
 	c.mu.Lock()
 	c.cancel()
 	c.mu.Unlock()
+	c.router.close()
 	c.nodes.close()
 	c.running.Wait()
 	return nil

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
@@ -36,8 +35,8 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 
 // Field numbers from log.proto.
 const (
-	requestLog, requestWriter, requestBatches, requestSettled, requestPatient = 1, 2, 3, 4, 5
-	requestPipelineStart, requestIndependent, requestWaited                   = 6, 7, 8
+	requestLog, requestWriter, requestBatches, requestSettled                 = 1, 2, 3, 4
+	requestPipelineStart, requestIndependent                                  = 6, 7
 	writerName, writerBirth, writerLogID, writerReplays                       = 1, 2, 3, 4
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
@@ -76,7 +75,7 @@ func encodeGreeting(log string, writer *api.Writer) []byte {
 type terms struct {
 	settled, pipelineStart uint64
 	generation             *uint64
-	independent, patient   bool
+	independent            bool
 }
 
 // encodeRequest encodes an api.AppendStreamRequest whose batches are numbered
@@ -112,12 +111,6 @@ func encodeRequest(greeting []byte, batches []*batch, sequence uint64, t terms) 
 		glue = appendNumber(glue, requestIndependent, 1)
 	} else if t.pipelineStart != 0 {
 		glue = appendNumber(glue, requestPipelineStart, t.pipelineStart)
-	}
-	if batches[0].attempts > 1 {
-		glue = appendNumber(glue, requestWaited, uint64(time.Since(batches[0].firstSent).Microseconds()))
-	}
-	if t.patient {
-		glue = appendNumber(glue, requestPatient, 1)
 	}
 	return append(pieces, mem.SliceBuffer(glue))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -57,7 +58,13 @@ type fakeCluster struct {
 	sequencer string
 	standby   string
 	up        []string // if set, what the nodes say is up
-	requests  []*api.AppendStreamRequest
+	lost      []string // the nodes whose clients are told to leave
+	spread    time.Duration
+	// watches are the calls of WatchNode. Each responds if it is given the node that it watches.
+	watches map[*func(lost string)]*fakeNode
+	// bufferBytes is the size of each connection in memory.
+	bufferBytes int
+	requests    []*api.AppendStreamRequest
 }
 
 type fakeAnswer struct {
@@ -66,13 +73,12 @@ type fakeAnswer struct {
 }
 
 type fakeNode struct {
-	queueing atomic.Bool // Its heartbeats say that the stream waits for its turn.
-
 	api.UnimplementedLogServer
 	api.UnimplementedAdminServer
 	health.UnimplementedHealthServer
 	cluster  *fakeCluster
 	endpoint string
+	sameZone []string
 	server   *grpc.Server
 	lines    *direct.Server
 
@@ -89,7 +95,7 @@ type fakeNode struct {
 	onTail    func() // between reading the tail and answering
 	onDelete  func() error
 
-	listeners, accepted, conns, streams, landed, tails, swaps atomic.Int64
+	questions, accepted, conns, streams, landed, tails, swaps atomic.Int64
 }
 
 // A gate blocks those who pass while it is shut.
@@ -147,7 +153,7 @@ func (c *fakeConn) Close() error {
 
 // startFake starts n nodes, after the scripts have had their way with them.
 func startFake(t testing.TB, n int, scripts ...func(*fakeCluster)) *fakeCluster {
-	f := &fakeCluster{answers: map[string][]fakeAnswer{}, forgotten: map[string]bool{}}
+	f := &fakeCluster{answers: map[string][]fakeAnswer{}, forgotten: map[string]bool{}, watches: map[*func(string)]*fakeNode{}}
 	for range n {
 		lines := direct.NewServer(encoding.GetCodecV2(proto.Name), direct.Guards{})
 		f.nodes = append(f.nodes, &fakeNode{cluster: f, lines: lines, server: grpc.NewServer(grpc.Creds(lines.Beside(insecure.NewCredentials())))})
@@ -159,7 +165,7 @@ func startFake(t testing.TB, n int, scripts ...func(*fakeCluster)) *fakeCluster 
 		var listener net.Listener
 		if f.inMemory != nil {
 			node.endpoint = fmt.Sprint("node:", i)
-			f.inMemory[node.endpoint] = bufconn.Listen(1 << 20)
+			f.inMemory[node.endpoint] = bufconn.Listen(cmp.Or(f.bufferBytes, 1<<20))
 			listener = f.inMemory[node.endpoint]
 		} else {
 			var err error
@@ -187,32 +193,49 @@ func (n *fakeNode) stop() {
 	n.lines.Stop()
 }
 
-// dial returns a client that starts at the first node. It never times
-// out, but for the timeouts that the test shortens.
-func (f *fakeCluster) dial(t testing.TB, shorten ...func(*timeouts)) *Client {
+// dial returns a client that starts at the first node.
+func (f *fakeCluster) dial(t testing.TB) *Client { return f.dialWith(t, InOrder()) }
+
+func (f *fakeCluster) dialWith(t testing.TB, opts ...Option) *Client {
 	var endpoints []string
 	for _, node := range f.nodes {
 		endpoints = append(endpoints, node.endpoint)
 	}
-	c, err := Dial(endpoints, InOrder(), func(o *options) {
-		o.timeouts, o.onlyGRPC = timeouts{time.Hour, time.Hour, time.Hour, time.Hour}, onlyGRPC
-		for _, f := range shorten {
-			f(&o.timeouts)
+	c, err := Dial(endpoints, append([]Option{func(o *options) {
+		if o.onlyGRPC = onlyGRPC; f.inMemory != nil {
+			o.dial = f.dialInMemory
 		}
-		if f.inMemory != nil {
-			o.onlyGRPC, o.dial = true, func(ctx context.Context, endpoint string) (net.Conn, error) {
-				return f.inMemory[endpoint].DialContext(ctx)
-			}
-		}
-	})
+	}}, opts...)...)
 	must(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c
 }
 
-func bySilence(t *timeouts) { t.margin, t.silence = defaultTimeouts.margin, defaultTimeouts.silence }
-func byStall(t *timeouts)   { t.stall = 200 * time.Millisecond }
-func byDefault(t *timeouts) { *t = defaultTimeouts }
+func (f *fakeCluster) dialInMemory(ctx context.Context, endpoint string) (net.Conn, error) {
+	return f.inMemory[endpoint].DialContext(ctx)
+}
+
+// declareLost has the other nodes tell a node's clients to leave it.
+func (f *fakeCluster) declareLost(n *fakeNode) {
+	f.locked(func() {
+		f.lost = append(f.lost, n.endpoint)
+		for tell := range f.watches {
+			go (*tell)(n.endpoint)
+		}
+	})
+}
+
+// watchesAt counts the calls of WatchNode that a node has.
+func (f *fakeCluster) watchesAt(n *fakeNode) (count int) {
+	f.locked(func() {
+		for at := range maps.Values(f.watches) {
+			if at == n {
+				count++
+			}
+		}
+	})
+	return count
+}
 
 func (f *fakeCluster) locked(do func()) {
 	f.mu.Lock()
@@ -303,13 +326,36 @@ func (n *fakeNode) Append(_ context.Context, request *api.AppendRequest) (*api.A
 	return &api.AppendResponse{Position: outcome.Position}, nil
 }
 
-func (n *fakeNode) AwaitTakeover(ctx context.Context, request *api.AwaitTakeoverRequest) (*api.AwaitTakeoverResponse, error) {
-	n.listeners.Add(1)
-	response := &api.AwaitTakeoverResponse{SequencerEndpoint: request.SequencerEndpoint}
-	for ; response.SequencerEndpoint == request.SequencerEndpoint && ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		n.cluster.locked(func() { response.SequencerEndpoint = n.cluster.sequencer })
+func (n *fakeNode) WatchNode(stream api.Log_WatchNodeServer) error {
+	var (
+		f       = n.cluster
+		watched atomic.Value
+		sending = make(chan struct{}, 1) // To wait for a mutex would stop virtual time.
+	)
+	respond := func(node string) {
+		if node != watched.Load() {
+			return
+		}
+		response := &api.WatchNodeResponse{Node: n.endpoint, Serving: n.cutOff.Load() == nil, SameZone: n.sameZone}
+		f.locked(func() {
+			response.Leave, response.Endpoints, response.SpreadMs = slices.Contains(f.lost, node), f.up, uint32(f.spread.Milliseconds())
+		})
+		sending <- struct{}{}
+		_ = stream.Send(response)
+		<-sending
 	}
-	return response, ctx.Err()
+	f.locked(func() { f.watches[&respond] = n })
+	defer f.locked(func() { delete(f.watches, &respond) })
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return nil
+		}
+		if watched.Swap(request.Node) != nil {
+			n.questions.Add(1)
+		}
+		respond(request.Node)
+	}
 }
 
 func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
@@ -333,9 +379,11 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 		owing   bool
 		told    *api.Routing
 	)
-	heartbeat := time.NewTicker(5 * time.Millisecond)
-	defer heartbeat.Stop()
 	for {
+		var keepalive <-chan time.Time
+		if owing {
+			keepalive = time.After(5 * time.Millisecond)
+		}
 		select {
 		case request, ok := <-requests:
 			if !ok {
@@ -345,12 +393,12 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 				writer = request.Writer.Name
 			}
 			waiting, owing = append(waiting, request), true
-		case <-heartbeat.C:
+		case <-keepalive:
 		}
 		if !owing {
 			continue
 		}
-		response := &api.AppendStreamResponse{Routing: n.routing(&told), Queued: n.queueing.Load()}
+		response := &api.AppendStreamResponse{Routing: n.routing(&told)}
 		f.locked(func() { response.SequencerEndpoint, response.StandbyEndpoint = f.sequencer, f.standby })
 		for ; len(waiting) > 0 && n.holding.opened.Load() == nil; waiting = waiting[1:] {
 			if n.onRequest != nil {

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -10,93 +13,101 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 )
 
-// The client's own verdicts on a node.
+// The reasons for which a client leaves a node, beside a call's own error.
 var (
-	errSilent     = errors.New("the node is silent")
-	errStalled    = errors.New("the node is alive but makes no progress")
-	errOvertaken  = errors.New("the node was silent while another answered")
-	errCutOff     = errors.New("the node is cut off from the others")
-	errNotServing = errors.New("the node is starting, or is cut off from the others")
-	errHungUp     = errors.New("another call has given up on the node")
+	errLost    = errors.New("the other nodes have lost the node, or it is stopping")
+	errSilent  = errors.New("the node is silent")
+	errStalled = errors.New("the node is alive but makes no progress")
+	errCutOff  = errors.New("the node is starting, or is cut off from the others")
+	errMoving  = errors.New("moving to a better node")
 )
 
-// nodes chooses which node to talk to. It keeps a connection to the current
-// one, and to any other only while a call is using it.
+// nodes is what a client knows of the cluster, and its connections to it. A [router] chooses among them.
 type nodes struct {
 	options
-	all []*node
+	all []*node // in the client's own order
 
-	lateness lateness
-	// retries is for hedges, and for the calls that are neither reads nor appends.
+	// dialing is held during each connection attempt, so that a client has one under way at most.
+	dialing chan struct{}
+	// retries is for the calls that are neither reads nor appends.
 	retries retryBudget
 
 	mu      sync.Mutex
-	current *node
 	open    map[*conn]struct{} // nil once closed
 	failure string             // the latest, for error messages
+	spread  time.Duration      // as the cluster last gave it: see [api.WatchNodeResponse]
 }
 
 type node struct {
 	endpoint string
-	conn     *conn     // what new calls get; nil if they must dial
 	failed   time.Time // when it last did
-	gone     bool      // the cluster's last word was that it is down or retired
+	// The cluster's last word was that it is up, or that it is down or retired. Neither is set if the cluster knows it by another name.
+	up, gone bool
 }
 
 func newNodes(endpoints []string, o options) *nodes {
-	ns := &nodes{options: o, open: map[*conn]struct{}{}}
+	ns := &nodes{options: o, open: map[*conn]struct{}{}, dialing: make(chan struct{}, 1)}
 	for _, endpoint := range endpoints {
 		ns.all = append(ns.all, &node{endpoint: endpoint})
 	}
-	ns.current = ns.all[0]
 	return ns
 }
 
-// acquire returns a connection to the best node but for the given ones, which
-// must leave at least one. It does not wait for the network.
-func (ns *nodes) acquire(except ...*node) (*conn, error) {
-	if err := ns.trust.verdict(ns.all); err != nil {
-		return nil, err
-	}
-	ns.mu.Lock()
-	defer ns.mu.Unlock()
-	return ns.connect(ns.best(except))
-}
-
-// acquireAt returns a connection to an endpoint, or nil if that is not one of
-// the client's or has failed within the given time.
-func (ns *nodes) acquireAt(endpoint string, unlessFailedWithin time.Duration) *conn {
-	ns.mu.Lock()
-	defer ns.mu.Unlock()
-	for _, n := range ns.all {
-		if n.endpoint == endpoint && !n.failedWithin(unlessFailedWithin) {
-			if c, err := ns.connect(n); err == nil {
-				return c
-			}
-		}
+// find returns the node at an endpoint, or nil if that is not one of the client's.
+func (ns *nodes) find(endpoint string) *node {
+	if i := slices.IndexFunc(ns.all, func(n *node) bool { return n.endpoint == endpoint }); i >= 0 {
+		return ns.all[i]
 	}
 	return nil
 }
 
-// acquireBesides returns a connection to a node, other than the given one.
-func (ns *nodes) acquireBesides(c *conn, n *node) (*conn, error) {
+// usable returns the node at an endpoint, unless it is not one of the client's, is gone or has just failed.
+func (ns *nodes) usable(endpoint string) *node {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if n.conn == c {
-		defer func() { n.conn = c }()
-		n.conn = nil
+	if n := ns.find(endpoint); n != nil && n.usable() {
+		return n
 	}
-	return ns.connect(n)
+	return nil
 }
 
-func (n *node) failedWithin(d time.Duration) bool {
-	return !n.failed.IsZero() && time.Since(n.failed) < d
-}
+func (n *node) usable() bool { return !n.gone && time.Since(n.failed) >= forgiveAfter }
 
-func (n *node) noteFailure(ns *nodes) {
+// next returns the node to try when the client needs one, among the given endpoints if it has any of those.
+// That is the one which failed longest ago. A node that is gone counts as having failed a moment ago.
+func (ns *nodes) next(among []string) *node {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	n.failed = time.Now()
+	candidates := slices.DeleteFunc(slices.Clone(ns.all), func(n *node) bool { return !slices.Contains(among, n.endpoint) })
+	if len(candidates) == 0 {
+		candidates = ns.all
+	}
+	lately := time.Now().Add(-forgiveAfter)
+	failed := func(n *node) time.Time {
+		if n.gone && n.failed.Before(lately) {
+			return lately
+		}
+		return n.failed
+	}
+	return slices.MinFunc(candidates, func(a, b *node) int { return failed(a).Compare(failed(b)) })
+}
+
+// spareFor returns the node at which to keep a spare for a connection, or nil. It is in another zone if it can be.
+// A client's only endpoint may be a load balancer, which would take a second connection to another node.
+func (ns *nodes) spareFor(c *conn) *node {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	var sameZone *node
+	for _, n := range ns.all {
+		switch {
+		case !n.usable() || n == c.node && (len(ns.all) > 1 || n.up):
+		case slices.Contains(c.sameZone, n.endpoint):
+			sameZone = cmp.Or(sameZone, n)
+		default:
+			return n
+		}
+	}
+	return sameZone
 }
 
 // list takes note of which endpoints a node says are up. If none is the client's, it reaches the nodes by other names.
@@ -105,147 +116,71 @@ func (ns *nodes) list(up []string) {
 	defer ns.mu.Unlock()
 	if slices.ContainsFunc(ns.all, func(n *node) bool { return slices.Contains(up, n.endpoint) }) {
 		for _, n := range ns.all {
-			n.gone = !slices.Contains(up, n.endpoint)
-		}
-		if ns.current.gone { // Some other node is not.
-			ns.makeCurrent(ns.best([]*node{ns.current}))
+			n.up = slices.Contains(up, n.endpoint)
+			n.gone = !n.up
 		}
 	}
 }
 
-// ranked lists the nodes but for the given ones, in the order in which to try them. After the current
-// one come those that have never failed, and then the others by how long ago they did. A node
-// that is gone counts as having failed a moment ago, so it is tried only once the rest have failed again.
-func (ns *nodes) ranked(except []*node) []*node {
-	from := slices.Index(ns.all, ns.current)
-	order := slices.Concat(ns.all[from:], ns.all[:from])
-	lately := time.Now().Add(-ns.stall)
-	failed := func(n *node) time.Time {
-		if n.gone && n.failed.Before(lately) {
-			return lately
-		}
-		return n.failed
-	}
-	slices.SortStableFunc(order[1:], func(a, b *node) int { return failed(a).Compare(failed(b)) })
-	return slices.DeleteFunc(order, func(n *node) bool { return slices.Contains(except, n) })
-}
-
-func (ns *nodes) best(except []*node) *node {
-	if !slices.Contains(except, ns.current) {
-		return ns.current
-	}
-	return ns.ranked(except)[0]
-}
-
-// alternatives ranks the nodes that a hedge may try instead of one: those with the given endpoints, if there are any.
-// A client's only endpoint is its own alternative, since a load balancer may send a new connection to another node.
-func (ns *nodes) alternatives(instead *node, among []string) []*node {
+func (ns *nodes) isGone(n *node) bool {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if len(ns.all) == 1 {
-		return ns.all
-	}
-	others := ns.ranked([]*node{instead})
-	if named := slices.DeleteFunc(slices.Clone(others), func(n *node) bool { return !slices.Contains(among, n.endpoint) }); len(named) > 0 {
-		return named
-	}
-	return others
+	return n.gone
 }
 
-func (ns *nodes) connect(n *node) (*conn, error) {
-	if ns.open == nil {
-		return nil, ErrClosed
-	}
-	if n.conn == nil {
-		n.conn = newConn(ns, n)
-		ns.open[n.conn] = struct{}{}
-	}
-	n.conn.users++
-	return n.conn, nil
-}
-
-func (c *conn) release() {
-	ns := c.nodes
+func (ns *nodes) setSpread(spread time.Duration) {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	c.users--
-	if c.users == 0 && c != ns.current.conn {
-		ns.hangUp(c)
-	}
+	ns.spread = spread
 }
 
-// fail has the whole client try the other nodes before this one. Its next use dials
-// afresh, rather than wait out gRPC's backoff or TCP's. Silence also ends the
-// other calls on the connection, so that each need not find it out for itself.
-func (c *conn) fail(why error) {
-	ns := c.nodes
+func (ns *nodes) currentSpread() time.Duration {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if errors.Is(why, errSilent) {
-		defer ns.hangUp(c)
-	}
-	ns.avoid(c, why)
+	return ns.spread
 }
 
-// leave moves the client, with its streams and queries, to a connection that has just answered. A change
-// that is in progress stays, since sending it again may make it twice, and its own probes will judge.
-func (c *conn) leave(why error, to *conn) {
-	ns := c.nodes
+// blame has the whole client try the other nodes before this one.
+func (ns *nodes) blame(n *node, why error) {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	ns.avoid(c, why)
-	if _, open := ns.open[to]; open && to.node.conn == nil && to.left.Err() == nil {
-		to.node.conn = to
-	}
-	ns.makeCurrent(to.node)
-	c.markLeft(why)
-}
-
-func (ns *nodes) makeCurrent(n *node) {
-	if old := ns.current.conn; ns.current != n && old != nil && old.users == 0 {
-		ns.hangUp(old)
-	}
-	ns.current = n
-}
-
-func (ns *nodes) avoid(c *conn, why error) {
-	if c.node.conn != c {
-		return // old news
-	}
-	c.node.conn, c.node.failed = nil, time.Now()
-	ns.failure = fmt.Sprintf("%s: %v", c.node.endpoint, api.AsError(why))
-	if ns.current == c.node && len(ns.all) > 1 {
-		ns.current = ns.best([]*node{c.node})
-	}
-}
-
-// hangUp closes a connection in the background, since gRPC may wait seconds to
-// say goodbye to a frozen node.
-func (ns *nodes) hangUp(c *conn) {
-	if c.node.conn == c {
-		c.node.conn = nil
-	}
-	if _, ok := ns.open[c]; ok {
-		delete(ns.open, c)
-		c.markLeft(errHungUp)
-		go c.close()
-	}
+	n.failed, ns.failure = time.Now(), fmt.Sprintf("%s: %v", n.endpoint, api.AsError(why))
 }
 
 func (ns *nodes) lastFailure() string {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if !slices.ContainsFunc(ns.all, func(n *node) bool { return n.failedWithin(2 * ns.stall) }) {
+	if !slices.ContainsFunc(ns.all, func(n *node) bool { return time.Since(n.failed) < maxConnectTimeout }) {
 		return ""
 	}
 	return ns.failure
 }
 
+// attempt makes one connection attempt, after a pause and once no other is under way.
+func (ns *nodes) attempt(ctx context.Context, pause, timeout time.Duration, connect func(context.Context) error) error {
+	if !sleep(ctx, pause) {
+		return ctx.Err()
+	}
+	select {
+	case ns.dialing <- struct{}{}:
+		defer func() { <-ns.dialing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errSilent)
+	defer cancel()
+	if err := connect(ctx); err != nil {
+		return reason(ctx, err)
+	}
+	return nil
+}
+
 func (ns *nodes) close() {
 	ns.mu.Lock()
-	defer ns.mu.Unlock()
-	for c := range ns.open {
-		ns.hangUp(c)
-	}
+	open := slices.Collect(maps.Keys(ns.open))
 	ns.open = nil
+	ns.mu.Unlock()
+	for _, c := range open {
+		c.close()
+	}
 }

@@ -110,36 +110,28 @@ type reader struct {
 	placed   bool // whether next is known
 	response readResponse
 	retry    retrier
-	move     move
 	backlog  int           // see [parallelStream]
 	tail     atomic.Uint64 // the highest that a check has shown
 }
 
 func (r *reader) run(ctx context.Context) error {
 	c := r.log.client
-	defer r.move.abandon()
 	for {
-		from, err := r.move.next(c.nodes)
-		if err != nil {
+		from, err := c.router.acquire(ctx)
+		if ctx.Err() != nil {
+			return c.gaveUp(ctx)
+		} else if err != nil {
 			return err
 		}
-		if err = r.stream(ctx, from); err == errMoving {
-			from.release()
-			continue
-		}
-		if err == nil || expired(ctx) || final(err) != nil {
-			from.release()
-			switch {
-			case err == nil:
-				return nil
-			case ctx.Err() != nil:
-				return c.gaveUp(ctx)
-			}
+		switch err = r.stream(ctx, from); {
+		case err == nil:
+			return nil
+		case err == errMoving:
+		case expired(ctx):
+			return c.gaveUp(ctx)
+		case final(err) != nil:
 			return final(err)
-		}
-		wait := r.retry.failed(from, err)
-		from.release()
-		if !r.retry.await(ctx, &r.log.readRetries, wait) {
+		case !r.retry.await(ctx, &r.log.readRetries, r.retry.failed(from, err)):
 			return c.gaveUp(ctx)
 		}
 	}
@@ -147,13 +139,12 @@ func (r *reader) run(ctx context.Context) error {
 
 // stream reads from one node, and returns nil when the read is over.
 func (r *reader) stream(ctx context.Context, from *conn) error {
-	ns := from.nodes
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	ctx, cancel := from.attempt(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	dog := watchdog{conn: from, cancel: cancel}
-	defer dog.abandon()
+	defer dog.stop()
 
 	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow, LogId: r.response.logID, Since: r.since, Last: r.last, Limit: r.limit}
 	if r.placed {
@@ -162,19 +153,19 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	if r.to != math.MaxUint64 {
 		request.To = &r.to
 	}
-	dog.start(api.SlowestHeartbeat, r.retry.timeouts) // A read may wait that long to be let in.
+	dog.start(stretch(silence, r.retry.timeouts))
 	stream, err := r.openRead(ctx, from, request, &checks)
 	if err != nil {
 		return reason(ctx, err)
 	}
 	r.response.end = r.to   // unless the node names one
 	var idleSince time.Time // of the first empty response in a row
-	for empty := 0; ; {
-		dog.start(api.NextHeartbeat(api.FirstHeartbeat, empty), r.retry.timeouts)
+	for {
+		dog.start(silence)
 		err := stream.RecvMsg(&r.response)
 		if err == nil {
-			dog.hear()
-			from.route(r.response.routing)
+			dog.stop()
+			from.hear(r.response.routing)
 		}
 		chunk := r.response.Chunk
 		switch {
@@ -192,27 +183,20 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			r.place(chunk.Position)
 		}
 
-		if empty++; len(chunk.Entries) > 0 {
+		if len(chunk.Entries) > 0 {
 			r.retry.succeeded(&r.log.readRetries)
-			idleSince, empty = time.Time{}, 0
+			idleSince = time.Time{}
 			if !r.yield(chunk, nil) {
 				return nil
 			}
 			if r.next >= r.to {
-				defer time.AfterFunc(ns.probeTimeout(0), func() { cancel(nil) }).Stop()
+				defer time.AfterFunc(linger, func() { cancel(nil) }).Stop()
 				_ = stream.RecvMsg(&r.response) // The status is next, and a line left before it is hung up.
 				return nil
 			}
-			if advice := r.response.moveTo; len(advice) > 0 {
-				r.response.moveTo = nil
-				r.move.consider(ctx, from, advice, &checks)
-			}
-			if r.move.ready() {
-				return errMoving
-			}
 		} else if idleSince.IsZero() {
 			idleSince = time.Now()
-		} else if time.Since(idleSince) > ns.stretch(ns.stall, r.retry.timeouts) {
+		} else if time.Since(idleSince) > stretch(silence, r.retry.timeouts) {
 			// A node that has fallen behind without knowing it looks just like an idle log.
 			// A tail check, which any node may answer, tells them apart.
 			if !r.follow || r.tail.Load() > r.next {
@@ -235,7 +219,7 @@ func (r *reader) place(first uint64) {
 }
 
 func (r *reader) checkTail(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, r.log.client.nodes.stall)
+	ctx, cancel := context.WithTimeout(ctx, stall)
 	defer cancel()
 	if tail, err := r.log.Tail(ctx); err == nil {
 		r.tail.Store(tail)

@@ -64,6 +64,7 @@ func TestReadRanges(t *testing.T) {
 func TestBoundedReadsShareAConnection(t *testing.T) {
 	f := startFake(t, 1)
 	f.fill(20)
+	f.locked(func() { f.up = []string{f.nodes[0].endpoint} })
 	log := f.dial(t).Log("log")
 	for p := range uint64(20) {
 		wantRange(t, log, p, p+1, nil, From(p), To(p+1))
@@ -75,17 +76,16 @@ func TestBoundedReadsShareAConnection(t *testing.T) {
 
 func TestReaderLeavesAFailedNode(t *testing.T) {
 	for name, test := range map[string]struct {
-		timing func(*timeouts)
-		fail   func(*fakeNode)
+		fail func(*fakeNode)
 	}{
-		"killed":  {func(*timeouts) {}, func(n *fakeNode) { n.stop() }},
-		"frozen":  {bySilence, func(n *fakeNode) { n.frozen.shut() }},
-		"cut off": {byStall, func(n *fakeNode) { n.behind.Store(true) }},
+		"killed":  {func(n *fakeNode) { n.stop() }},
+		"frozen":  {func(n *fakeNode) { n.frozen.shut() }},
+		"cut off": {func(n *fakeNode) { n.behind.Store(true) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFake(t, 2)
 			f.fill(10)
-			wantRange(t, f.dial(t, test.timing).Log("log"), 0, 20, func(position uint64) {
+			wantRange(t, f.dial(t).Log("log"), 0, 20, func(position uint64) {
 				if position == 9 {
 					test.fail(f.nodes[0])
 					f.fill(10)

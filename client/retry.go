@@ -22,22 +22,21 @@ func (r *retrier) failed(at *conn, why error) time.Duration {
 	refused := errors.Is(api.AsError(why), ErrRefused)
 	r.owes = refused || errors.Is(why, errStalled)
 	if refused {
-		at.hear(0)
-		// An overloaded node is likely as good as any, unless it keeps refusing.
-		if r.refusals++; r.refusals%3 == 0 {
-			at.fail(why)
+		// An overloaded node is likely as good as any. If it goes on refusing, it is refusing its other clients too.
+		at.hear(nil)
+		if r.refusals++; r.refusals > 1 {
+			return backoff(r.refusals) + rand.N(at.nodes.currentSpread()+1)
 		}
 		return backoff(r.refusals)
 	}
-	at.fail(why)
-	if why == errOvertaken || why == errCutOff { // The client has found a node that answers.
-		return 0
-	}
+	news := at.fail(why)
 	if errors.Is(why, errSilent) || errors.Is(why, errStalled) {
 		r.timeouts++
 		return 0
 	}
-	r.failures++
+	if r.failures++; !news { // The router paces the moves.
+		return 0
+	}
 	return backoff(r.failures - len(at.nodes.all) + 1)
 }
 

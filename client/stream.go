@@ -14,7 +14,6 @@ import (
 
 // The reasons for ending a stream that are no fault of the node.
 var (
-	errMoving  = errors.New("moving to a better node")
 	errSpent   = errors.New("the writer needs a new identity")
 	errRestart = errors.New("the writer starts afresh")
 )
@@ -26,12 +25,13 @@ const (
 	heavyWindow = 500 * time.Millisecond
 	// answerWeight is what the extra hop costs each response, counted as bytes.
 	answerWeight = 16 << 10
-	// A move sends the backlog again, so it waits this long for there to be none.
-	movePatience = 100 * time.Millisecond
 )
 
 // An appendStream is one attempt to get a writer's queue answered, by one node.
 // The writer's goroutine receives, and another is started whenever there is something to send.
+//
+// Suppose that the node is lost with batches in flight. The next stream sends them all again, in order and with
+// the same tokens. What this one sent may still land, so it stays counted as an attempt of unknown outcome: see [batch].
 type appendStream struct {
 	w     *Writer
 	conn  *conn
@@ -40,79 +40,46 @@ type appendStream struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	helpers sync.WaitGroup
-	// Runs while the node owes an answer and the receiver is free to hear it.
+	// The watchdog runs while the node owes an answer and the receiver is free to hear it.
 	dog watchdog
 
 	stream   grpc.ClientStream
 	greeting []byte // for the first request
 
 	// Guarded by the writer's lock.
-	sending      bool
-	sendFailed   bool
-	reconnecting bool // the last stream failed, and this one has had no answer yet
-	timeouts     int
-	patient      bool      // what the node was last told
-	delivering   bool      // the receiver is in the caller's callbacks
-	beats        int       // the empty responses since the last answer
-	told         bool      // the standby will say if it takes over from this node
-	spent        bool      // the log takes nothing more from this identity
-	scouting     bool      // the sequencer's node is being tried
-	better       *conn     // where to go next, acquired
-	scouted      time.Time // when that answered
+	sending    bool
+	sendFailed bool
+	delivering bool // the receiver is in the caller's callbacks
+	spent      bool // the log takes nothing more from this identity
 
 	// The receiver's own.
-	heard        bool
-	waitingSince time.Time // of the first empty response in a row
-	sequencer    string
-	standby      string
-	window       time.Time
-	windowBytes  int
-	// listening is the standby that is to say when it takes over, until stopListening is called.
-	listening     string
-	stopListening context.CancelFunc
-	answered      []*batch
-	// previous is the stream that this one replaces, and left is this one once the next does. See leave.go.
-	previous, left *oldStream
-	leaving        bool
-	// repeats is how many of the next outcomes the previous stream has given already.
-	repeats int
+	heard              bool
+	sequencer, standby string
+	window             time.Time
+	windowBytes        int
+	answered           []*batch
 }
 
 // run returns why the stream ended, with the queue rewound.
 func (s *appendStream) run() (why error) {
 	w := s.w
-	call, cancel := s.conn.attempt(w.ctx)
-	ctx, stopHelpers := context.WithCancel(call)
-	s.ctx, s.cancel = ctx, cancel
+	s.ctx, s.cancel = context.WithCancelCause(w.ctx)
 	s.dog.conn, s.dog.cancel = s.conn, s.cancel
 	defer func() {
-		s.previous.close()
-		if s.leaving {
-			s.left = s.leave(func() { cancel(nil) })
-		} else {
-			cancel(nil)
-		}
-		stopHelpers()
+		s.cancel(nil)
 		w.mu.Lock()
 		w.stream = nil
 		w.mu.Unlock()
 		s.helpers.Wait()
-		s.dog.abandon()
+		s.dog.stop()
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if s.left != nil {
-			s.left.owed, s.left.identity, s.left.sequence = w.queue.sent, w.identity, w.queue.sequence
-		}
 		s.discount(why)
-		w.queue.rewind(errors.Is(why, errMoving))
+		w.queue.rewind(why == errMoving || why == errLost)
 	}()
 
-	w.mu.Lock()
-	s.timeouts = s.retry.timeouts
-	s.patient, s.reconnecting = w.queue.quiet, s.retry.failures > 0
-	s.watch()
-	w.mu.Unlock()
-	stream, err := api.NewLogClient(s.conn).AppendStream(call)
+	s.dog.start(silence)
+	stream, err := api.NewLogClient(s.conn).AppendStream(s.ctx)
 	if err != nil {
 		return reason(s.ctx, err)
 	}
@@ -121,9 +88,6 @@ func (s *appendStream) run() (why error) {
 	w.stream = s
 	w.wakeIfReady()
 	w.mu.Unlock()
-	if s.previous != nil {
-		s.hearOut(s.previous)
-	}
 	for {
 		response, err := stream.Recv()
 		if err != nil {
@@ -140,7 +104,6 @@ func (s *appendStream) run() (why error) {
 func (s *appendStream) discount(why error) {
 	q := &s.w.queue
 	switch e := api.AsError(why); {
-	case s.repeats > 0: // The reason is about a batch that has left the queue.
 	case e.Code == api.Error_REFUSED && e.Value == 1:
 		// The batches behind it still count: one could land as soon as the oldest has, by way of another node.
 		q.discount(1)
@@ -152,23 +115,6 @@ func (s *appendStream) discount(why error) {
 	case final(why) != nil && !s.heard: // The stream was turned away at the door.
 		q.discount(q.sent)
 	}
-}
-
-// watch starts the watchdog. The writer's lock is held.
-func (s *appendStream) watch() {
-	first := api.FirstHeartbeat
-	if s.told {
-		first = unhurried // A hedge over one lost packet would send a large backlog twice, and by a longer way.
-	} else if s.patient {
-		first = api.FirstPatientHeartbeat
-	}
-	owed := api.NextHeartbeat(first, s.beats)
-	// A quiet writer that has lost its connection has usually lost it together with thousands of others, and every node
-	// is slow while it accepts them all. If each hedged as well, there would be three times the connections to accept.
-	if s.patient && s.reconnecting {
-		owed = s.conn.nodes.silence
-	}
-	s.dog.start(owed, s.timeouts)
 }
 
 // send returns when nothing is ready, or for good at the first failure, whose cause the receiver learns.
@@ -190,26 +136,26 @@ func (s *appendStream) send() {
 			w.mu.Unlock()
 			return
 		}
-		if patient := w.queue.quiet; patient != s.patient {
-			s.patient = patient
-			if s.dog.stop(); w.queue.sent > 0 && !s.delivering {
-				s.watch()
-			}
+		if s.superseded() {
+			s.sending = false
+			s.endIfDone()
+			w.mu.Unlock()
+			return
 		}
-		if w.queue.sent == 0 && !s.delivering {
-			s.watch()
+		if !s.delivering {
+			s.dog.start(silence)
 		}
 		batches, sequence := w.queue.take()
 		request := encodeRequest(s.greeting, batches, sequence, terms{
 			settled: w.queue.sequence, pipelineStart: w.queue.pipelineStart, generation: w.queue.generation,
-			independent: w.independent, patient: s.patient,
+			independent: w.independent,
 		})
 		w.mu.Unlock()
 
 		if s.stream.SendMsg(request) != nil {
 			w.mu.Lock()
 			s.sendFailed = true
-			s.restartIfMute()
+			s.endIfDone()
 			w.mu.Unlock()
 			return
 		}
@@ -217,12 +163,22 @@ func (s *appendStream) send() {
 	}
 }
 
-// restartIfMute ends a stream that can send no more, once it owes nothing. A failed send usually
-// means that the receiver is about to learn why, but the request may also be answered after all.
-// The writer's lock is held.
-func (s *appendStream) restartIfMute() {
-	if s.sendFailed && s.w.queue.sent == 0 {
+// superseded reports whether the writer's next stream would go to another connection. The writer's lock is held.
+func (s *appendStream) superseded() bool {
+	own := s.w.router
+	return s.conn.hasLeft() || own != nil && s.conn.router != own && own.current() != nil
+}
+
+// endIfDone ends a stream that may send no more, once it owes nothing. A writer that moves by choice so sends
+// nothing twice. A failed send usually means that the receiver is about to learn why, but the request may
+// also be answered after all. The writer's lock is held.
+func (s *appendStream) endIfDone() {
+	switch {
+	case s.w.queue.sent > 0:
+	case s.sendFailed:
 		s.cancel(errRestart)
+	case s.superseded():
+		s.cancel(errMoving)
 	}
 }
 
@@ -230,39 +186,28 @@ func (s *appendStream) restartIfMute() {
 func (s *appendStream) receive(response *api.AppendStreamResponse) error {
 	w := s.w
 	s.heard = true
-	if response.SequencerEndpoint != "" {
-		s.sequencer, s.standby = response.SequencerEndpoint, response.StandbyEndpoint
-	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s.dog.hear()
-	if s.beats++; len(response.Outcomes) > 0 {
-		s.beats = 0
+	s.dog.stop()
+	s.conn.hear(response.Routing)
+	if response.SequencerEndpoint != "" {
+		s.sequencer, s.standby = response.SequencerEndpoint, response.StandbyEndpoint
+		if w.router != nil {
+			w.router.prefer(s.sequencer, s.standby)
+		}
 	}
-	s.conn.route(response.Routing)
-	repeats := min(s.repeats, len(response.Outcomes))
-	s.repeats -= repeats
-	err := s.match(response.Outcomes[repeats:])
+	err := s.match(response.Outcomes)
 	w.wakeIfReady()
 	if len(s.answered) > 0 {
 		s.handOut()
 		s.retry.succeeded(&s.w.log.appendRetries)
-		s.timeouts, s.waitingSince, s.reconnecting = 0, time.Time{}, false
 		s.followSequencer()
-		if err == nil && s.shouldMove() {
-			s.leaving = s.repeats == 0
-			return errMoving
-		}
-	} else if response.Queued {
-		s.waitingSince = time.Time{}
-	} else if err == nil && w.queue.sent > 0 {
-		err = s.checkStall()
 	}
 	if w.queue.sent > 0 {
-		s.watch()
+		s.dog.start(silence)
 	}
-	s.restartIfMute()
+	s.endIfDone()
 	return err
 }
 
@@ -333,117 +278,21 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 	return nil
 }
 
-// checkStall gives up on a node that only ever says that it is alive: it may be
-// in trouble that it does not know of.
-func (s *appendStream) checkStall() error {
-	if s.waitingSince.IsZero() {
-		s.waitingSince = time.Now()
-	} else if stall := s.conn.nodes.stall; time.Since(s.waitingSince) > stall && (!s.patient || time.Since(s.waitingSince) > 2*stall) {
-		s.retry.timeouts = 0 // the node was heard, so silence needs no more patience
-		return errStalled
-	}
-	return nil
-}
-
-// followSequencer moves a heavy writer to the sequencer's node. This stream goes
-// on until that node has answered a probe, and the next sends everything
-// unanswered again, so the move waits neither for a connection nor for answers.
+// followSequencer gives a heavy writer a router of its own, which prefers the sequencer's node. The writer's lock is held.
 func (s *appendStream) followSequencer() {
-	behind := s.w.queue.bytes >= heavyBytes // as it is on a node too slow to answer that much
+	w := s.w
+	behind := w.queue.bytes >= heavyBytes // as it is on a node too slow to answer that much
 	if s.windowBytes += answerWeight; s.windowBytes < heavyBytes && !behind {
 		return
 	}
 	heavy := behind || time.Since(s.window) < heavyWindow
 	s.window, s.windowBytes = time.Now(), 0
-	if heavy && s.sequencer == s.conn.node.endpoint {
-		s.listenToStandby()
-	}
-	if !heavy || s.scouting || s.sequencer == s.conn.node.endpoint {
-		return
-	}
-	to := s.conn.nodes.acquireAt(s.sequencer, s.conn.nodes.retry)
-	if to == nil {
-		return
-	}
-	s.scouting = true
-	s.helpers.Go(func() {
-		err := to.probe(s.ctx, 0)
-		s.w.mu.Lock()
-		defer s.w.mu.Unlock()
-		if err == nil && s.better == nil {
-			if s.better, s.scouted = to, time.Now(); s.w.queue.sent == 0 {
-				s.cancel(errMoving) // No response is due, at which the receiver would move.
-			}
-			return
-		}
-		if err != nil && s.ctx.Err() == nil {
-			to.fail(err)
-		}
-		to.release()
-		s.scouting = false
-	})
-}
-
-// listenToStandby has the standby tell a heavy writer when it takes over from this stream's node. The
-// standby notices a silent sequencer in milliseconds, and the writer's own timeout takes a hundred.
-func (s *appendStream) listenToStandby() {
-	if s.listening == s.standby {
-		return
-	}
-	if s.stopListening != nil {
-		s.stopListening()
-	}
-	ctx, stop := context.WithCancel(s.ctx)
-	s.listening, s.stopListening, s.told = s.standby, stop, false
-	standby, request := s.standby, &api.AwaitTakeoverRequest{Log: s.w.log.name, SequencerEndpoint: s.sequencer}
-	s.helpers.Go(func() {
-		for s.awaitTakeover(ctx, standby, request) && sleep(ctx, s.conn.nodes.retry) {
-		}
-	})
-}
-
-// awaitTakeover makes one call to the standby, and reports whether to make another. It does so even if
-// that node has failed lately: a sequencer that is back from a failure is often the next one's standby.
-func (s *appendStream) awaitTakeover(ctx context.Context, endpoint string, request *api.AwaitTakeoverRequest) (again bool) {
 	ns := s.conn.nodes
-	standby := ns.acquireAt(endpoint, 0)
-	if standby == nil {
-		return false
+	if !heavy || len(ns.all) == 1 || ns.usable(s.sequencer) == nil {
+		return
 	}
-	defer standby.release()
-	s.w.mu.Lock()
-	s.told = s.told || ctx.Err() == nil
-	s.w.mu.Unlock()
-	response, err := api.NewLogClient(standby).AwaitTakeover(ctx, request)
-	s.w.mu.Lock()
-	defer s.w.mu.Unlock()
-	if err != nil {
-		if ctx.Err() == nil {
-			s.told = false
-			standby.fail(err)
-		}
-		return true
+	if w.router == nil {
+		w.router = &router{nodes: ns}
 	}
-	if s.better == nil {
-		if s.better = ns.acquireAt(response.SequencerEndpoint, 0); s.better != nil {
-			s.cancel(errMoving)
-			s.conn.leave(errOvertaken, s.better) // The client's other calls need not find it out for themselves.
-		}
-	}
-	return false
-}
-
-// shouldMove reports whether there is a better node, and little to send again. The writer's lock is held.
-func (s *appendStream) shouldMove() bool {
-	return s.better != nil && (s.w.queue.bytes <= 4*api.StepBytes || time.Since(s.scouted) > movePatience)
-}
-
-// heir returns the standby's node, acquired, to a busy writer that has lost the
-// sequencer's. Its backlog then crosses one link, where by way of any other node
-// it would cross two, and wait behind the newer appends of those who came directly.
-func (s *appendStream) heir(why error) *conn {
-	if s.patient || why == errOvertaken || why == errCutOff || s.sequencer != s.conn.node.endpoint || errors.Is(api.AsError(why), ErrRefused) {
-		return nil
-	}
-	return s.conn.nodes.acquireAt(s.standby, s.conn.nodes.retry)
+	w.router.prefer(s.sequencer, s.standby)
 }

@@ -123,8 +123,10 @@ func (l *Log) startTailCheck() {
 
 func (l *Log) runTailCheck(check *tailCheck) {
 	began := time.Now()
-	check.response, check.err = queryWithin(check.ctx, l.client, api.FirstHeartbeat, func(ctx context.Context, to *conn) (*api.TailResponse, error) {
-		return api.NewLogClient(to).Tail(ctx, &api.TailRequest{Log: l.name})
+	check.response, check.err = retryCall(check.ctx, l.client, func(ctx context.Context, to *conn, retry retrier) (*api.TailResponse, error) {
+		return watched(ctx, to, stretch(silence, retry.timeouts), func(ctx context.Context, to *conn) (*api.TailResponse, error) {
+			return api.NewLogClient(to).Tail(ctx, &api.TailRequest{Log: l.name})
+		})
 	})
 	t := &l.checks
 	t.mu.Lock()

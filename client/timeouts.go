@@ -2,89 +2,69 @@ package client
 
 import (
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
 )
 
-// These are all the client's timeouts. A node owes a sign of life by a known time (see
-// [api.NextHeartbeat]), and the client acts when it is late by more than a margin:
-//
-//	waiting                              owed after   the client hedges after
-//	a follower, or a tail check          20 ms        60 ms
-//	a busy writer                        20 ms        60 ms
-//	a quiet writer                       60 ms        100 ms
-//	a writer that the standby will tell  80 ms        120 ms
-//	another query                        80 ms        120 ms
-//	anything on a new connection         80 ms        120 ms
-//	a quiet writer that reconnects       1 s          the silence timeout
-//	the first response of a read         250 ms       290 ms
-//
-// A hedge leaves a node only for one that answers first (see hedge.go), so a wrong guess is cheap.
-type timeouts struct {
-	// margin is the least that the margin can be. A [silence.Estimator] raises it on a slow or unsteady network.
-	margin time.Duration
-	// silence ends a call that has had no sign of life, though no other node has answered either.
-	silence time.Duration
-	// stall ends a call that has had only signs of life. A node that knows why says so much sooner.
-	stall time.Duration
-	// retry is how soon a node that has failed is tried again on another's advice, such as that it is the sequencer's.
-	retry time.Duration
+// These are all the client's timeouts. None is on the path of a failover, which the
+// cluster announces: they are for the faults that only this client can see. See [router].
+const (
+	// silence is how long a node may owe a call a response before the client asks its spare.
+	silence = api.Keepalive * 3 / 2
+	// grace is how long the silent node still has once the spare has answered.
+	grace = 500 * time.Millisecond
+	// spareTimeout is how long the spare has to answer, before the client tries other nodes.
+	spareTimeout = time.Second
+	// stall is when a call gives up on a node that is alive, and does nothing for it.
+	stall = 4 * time.Second
+	// linger is how long a connection stays open for the answers that it owes, after the client has moved on.
+	linger = 100 * time.Millisecond
+	// forgiveAfter is how long a node that has failed is not connected to by choice.
+	forgiveAfter = 2 * time.Second
+
+	// A connection attempt has this long at first. A node that has answered before is probably only busy, and has longer.
+	connectTimeout, reconnectTimeout = 500 * time.Millisecond, 3 * time.Second
+	maxConnectTimeout                = 10 * time.Second
+	// maxConnectPause bounds the pause between attempts, but for the spread that the cluster asks for.
+	maxConnectPause = time.Second
+	// maxSparePause bounds the pause between attempts to get a spare.
+	maxSparePause = time.Minute
+)
+
+// stretch doubles a timeout for each attempt in a row that has timed out, since it may be too short for this call.
+func stretch(timeout time.Duration, timedOut int) time.Duration { return timeout << min(timedOut, 3) }
+
+// jitter draws a time between half of d and all of it.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2+1) }
+
+// An outage paces connection attempts while no node answers. Each attempt, and the pause
+// before it, is in proportion to how long the outage has lasted, so both grow exponentially.
+type outage struct {
+	began, lastAttempt time.Time
 }
 
-var defaultTimeouts = timeouts{margin: 40 * time.Millisecond, silence: time.Second, stall: 2 * time.Second, retry: 2 * time.Second}
-
-// unhurried is when a sign of life is owed to a call for which an early hedge would gain little.
-const unhurried = 4 * api.FirstHeartbeat
-
-// lateness is what the nodes' answers have shown of how late they may be. It is the whole
-// client's, since the usual causes are its network and its own process.
-type lateness struct {
-	mu        sync.Mutex
-	estimator silence.Estimator
-	earned    atomic.Int64 // the estimator's timeout, for the calls that are on time and take no lock
-}
-
-// currentMargin is how late a sign of life may be before the client hedges.
-func (ns *nodes) currentMargin() time.Duration {
-	return max(ns.margin, time.Duration(ns.lateness.earned.Load()))
-}
-
-// observe notes how late a sign of life was, which is zero or less if it was on time.
-func (ns *nodes) observe(late time.Duration) {
-	l := &ns.lateness
-	if late <= 0 && time.Duration(l.earned.Load()) <= ns.margin {
-		return
+// begin notes that the client has needed an answer since a time, unless it knows of this outage already.
+func (o *outage) begin(since time.Time) {
+	if o.began.IsZero() || !o.lastAttempt.IsZero() && time.Since(o.lastAttempt) > maxConnectTimeout {
+		*o = outage{began: since}
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	// The estimator ignores a very long silence as an outage. A client may be that far away, so it counts as a shorter one.
-	l.estimator.Observe(min(late, ns.currentMargin()), ns.margin, time.Now())
-	l.earned.Store(int64(l.estimator.Timeout(0)))
 }
 
-// probeTimeout is how long a node has to answer a health check.
-func (ns *nodes) probeTimeout(timedOut int) time.Duration {
-	return ns.stretch(unhurried+ns.currentMargin(), timedOut)
-}
+func (o *outage) end() { *o = outage{} }
 
-// silenceTimeout has jitter, so that clients which lost a node together do not reconnect together.
-func (ns *nodes) silenceTimeout(timedOut int) time.Duration {
-	limit := ns.stretch(max(ns.silence, api.SlowestHeartbeat+2*ns.currentMargin()), timedOut)
-	return limit + rand.N(limit/2)
-}
-
-// stretch doubles a timeout for every few attempts that have timed out in a row: one or
-// two silent nodes are frozen, but more suggest that the timeout is too short.
-func (ns *nodes) stretch(timeout time.Duration, timedOut int) time.Duration {
-	return timeout << min(timedOut/min(len(ns.all), 3), 4)
+// attempt returns the pause before the next attempt, and that attempt's timeout.
+func (o *outage) attempt(leastTimeout, spread time.Duration) (pause, timeout time.Duration) {
+	lasted := time.Since(o.began)
+	if !o.lastAttempt.IsZero() {
+		pause = jitter(min(time.Millisecond+lasted/2, maxConnectPause+spread)) - time.Since(o.lastAttempt)
+	}
+	o.lastAttempt = time.Now().Add(max(pause, 0))
+	return pause, min(max(lasted, leastTimeout), maxConnectTimeout)
 }
 
 // A writer with fewer than busySends in the last second or two is quiet. Such writers come in
-// tens of thousands, so they ask for their first heartbeat later.
+// tens of thousands, so each has one request in flight, and sends less often when the cluster is slow.
 const busySends = 20
 
 // activity remembers a writer's count of Sends at the last two turns of a second.

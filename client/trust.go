@@ -23,6 +23,12 @@ type trust struct {
 }
 
 func newTrust(config *tls.Config) *trust {
+	if config = config.Clone(); config == nil {
+		config = new(tls.Config)
+	}
+	if config.ClientSessionCache == nil {
+		config.ClientSessionCache = tls.NewLRUClientSessionCache(0)
+	}
 	return &trust{TransportCredentials: credentials.NewTLS(config), refused: map[string]error{}}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -59,6 +60,7 @@ type Writer struct {
 	mu     sync.Mutex
 	queue  queue
 	stream *appendStream // the one that is open, if any
+	router *router       // nil until the writer is heavy enough to have its own
 	// Sends accepted, and those whose done has returned.
 	accepted, finished uint64
 	activity           activity
@@ -337,21 +339,17 @@ func (w *Writer) finish(batches []*batch) {
 func (w *Writer) run() {
 	defer close(w.exited)
 	defer w.failAll(inDoubt(ErrClosed))
-	var (
-		retry  retrier
-		chosen *conn // where the last stream asked to go next
-		left   *oldStream
-	)
 	defer func() {
-		left.close()
-		if chosen != nil {
-			chosen.release()
+		if w.router != nil {
+			w.router.close()
 		}
 	}()
+	var retry retrier
 	for w.awaitWork() {
+		var to *conn
 		err := w.ensureBorn()
-		if err == nil && chosen == nil {
-			chosen, err = w.log.client.nodes.acquire()
+		if err == nil {
+			to, err = cmp.Or(w.router, w.log.client.router).acquire(w.ctx)
 		}
 		if err != nil {
 			if w.ctx.Err() == nil {
@@ -359,13 +357,8 @@ func (w *Writer) run() {
 			}
 			continue
 		}
-		s := &appendStream{w: w, conn: chosen, retry: &retry, previous: left}
-		err = s.run()
-		wait := w.afterStream(s, err)
-		if chosen, left = s.better, s.left; left == nil {
-			s.conn.release()
-		}
-		retry.await(w.ctx, &w.log.appendRetries, wait)
+		s := &appendStream{w: w, conn: to, retry: &retry}
+		retry.await(w.ctx, &w.log.appendRetries, w.afterStream(s, s.run()))
 	}
 }
 
@@ -398,9 +391,6 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 	}
 	e := final(why)
 	if e == nil {
-		if s.better == nil {
-			s.better = s.heir(why)
-		}
 		return s.retry.failed(s.conn, why)
 	}
 	if e.Code == api.Error_NO_SUCH_LOG && w.independent && !w.named {

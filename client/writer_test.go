@@ -153,16 +153,15 @@ func TestNamedWriterCanReplay(t *testing.T) {
 
 func TestWriterLeavesAFailedNode(t *testing.T) {
 	for name, test := range map[string]struct {
-		timing func(*timeouts)
-		fail   func(*fakeNode)
+		fail func(*fakeNode)
 	}{
-		"killed":  {func(*timeouts) {}, func(n *fakeNode) { n.stop() }},
-		"frozen":  {bySilence, func(n *fakeNode) { n.frozen.shut() }},
-		"cut off": {byStall, func(*fakeNode) {}},
+		"killed":  {func(n *fakeNode) { n.stop() }},
+		"frozen":  {func(n *fakeNode) { n.frozen.shut() }},
+		"cut off": {func(n *fakeNode) { n.cluster.declareLost(n) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFake(t, 3)
-			l := newLedger(t, f.dial(t, test.timing))
+			l := newLedger(t, f.dial(t))
 			first := f.nodes[0]
 			first.mute.Store(true)
 			l.send(100)
@@ -172,7 +171,7 @@ func TestWriterLeavesAFailedNode(t *testing.T) {
 			l.wantAllLanded(f)
 
 			first.frozen.open()
-			eventually(t, "the client hung up", func() bool { return first.conns.Load() == 0 })
+			eventually(t, "the client hung up, but for a spare", func() bool { return first.conns.Load() <= int64(f.watchesAt(first)) })
 		})
 	}
 }
@@ -181,13 +180,11 @@ func TestFrozenNodesAreAvoidedByTheWholeClient(t *testing.T) {
 	f := startFake(t, 3)
 	f.nodes[0].frozen.shut()
 	f.nodes[1].frozen.shut()
-	c := f.dial(t, bySilence)
+	c := f.dial(t)
 	l := newLedger(t, c, Named("w", 0))
 	l.send(10)
 	l.wantAllLanded(f)
-	next, err := c.nodes.acquire()
-	must(t, err)
-	if next.node.endpoint != f.nodes[2].endpoint {
+	if c.router.current().node.endpoint != f.nodes[2].endpoint {
 		t.Errorf("the client's next call goes to a frozen node")
 	}
 }
@@ -221,7 +218,7 @@ func TestSlowCallbacksAreNotBlamedOnTheNode(t *testing.T) {
 			if err := w.TrySend(one("b"), nil); err != nil {
 				t.Error(err)
 			}
-			sleep(t.Context(), 10*defaultTimeouts.silence)
+			sleep(t.Context(), 10*silence)
 		}))
 		must(t, w.Flush(bounded(t)))
 		must(t, w.Flush(bounded(t)))
@@ -354,7 +351,7 @@ func TestHeavyWriterMovesToTheSequencer(t *testing.T) {
 	l := newLedger(t, f.dial(t))
 	l.send(1000)
 	l.wantAllLanded(f)
-	if sequencer.conns.Load() != 0 {
+	if sequencer.streams.Load() != 0 {
 		t.Fatal("a light writer moved")
 	}
 	large := make([]byte, api.MaxBatchBytes)
@@ -366,41 +363,6 @@ func TestHeavyWriterMovesToTheSequencer(t *testing.T) {
 	l.wantAllLanded(f)
 	if sequencer.streams.Load() == 0 {
 		t.Fatal("a heavy writer stayed")
-	}
-}
-
-func TestAHeavyWriterIsToldOfATakeoverAndNeedsNoTimeout(t *testing.T) {
-	f := startFake(t, 3)
-	f.locked(func() { f.sequencer, f.standby = f.nodes[0].endpoint, f.nodes[2].endpoint })
-	l := newLedger(t, f.dial(t)) // Its timeouts are an hour.
-	for f.nodes[2].listeners.Load() == 0 {
-		for range 20 {
-			l.sendBatch(Batch{Entries: [][]byte{append(fmt.Append(nil, len(l.sent)), make([]byte, heavyBytes/16)...)}})
-		}
-		l.flush()
-		if len(l.sent) > 1000 {
-			t.Fatal("a heavy writer does not listen to the standby")
-		}
-	}
-	f.nodes[0].frozen.shut()
-	l.send(100)
-	f.locked(func() { f.sequencer = f.nodes[2].endpoint })
-	l.wantAllLanded(f)
-}
-
-func TestBusyWriterGoesFromALostSequencerToTheStandby(t *testing.T) {
-	f := startFake(t, 3)
-	f.locked(func() { f.sequencer, f.standby = f.nodes[0].endpoint, f.nodes[2].endpoint })
-	l := newLedger(t, f.dial(t))
-	for range 2 {
-		l.send(10 * busySends)
-		l.flush()
-	}
-	f.nodes[0].stop()
-	l.send(10 * busySends)
-	l.wantAllLanded(f)
-	if f.nodes[1].streams.Load() != 0 {
-		t.Fatal("it went by way of another node")
 	}
 }
 

@@ -68,7 +68,7 @@ func (r *run) admit(ctx context.Context, method string) error {
 	}
 	switch method {
 	case api.Admin_VouchNode_FullMethodName, api.Admin_BackupMetadata_FullMethodName:
-	case grpc_health_v1.Health_Check_FullMethodName: // Clients make sure that a node is alive before they send those.
+	case api.Log_WatchNode_FullMethodName, grpc_health_v1.Health_Check_FullMethodName: // Clients make sure that a node is alive before they send those.
 	case api.Admin_Status_FullMethodName:
 		select {
 		case <-r.ready:

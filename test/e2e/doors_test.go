@@ -43,12 +43,12 @@ import (
 // admitted lists, for each method on log "a", the single grants besides "cluster"
 // that get through. A method that is not here must admit no other.
 var admitted = map[string]string{
-	"Append": "append:a admin:a", "AppendStream": "append:a admin:a", "AwaitTakeover": "append:a admin:a",
+	"Append": "append:a admin:a", "AppendStream": "append:a admin:a",
 	"Read": "read:a admin:a", "GetChain": "read:a admin:a", "Tail": "read:a append:a admin:a", "Identify": "read:a append:a admin:a",
 	"SetCursor": "admin:a", "DeleteCursor": "admin:a", // of a cursor that is not the caller's
 	"Trim": "admin:a", "ResetFence": "admin:a", "CreateLog": "admin:a", "DeleteLog": "admin:a", "Swap": "admin:a", "MirrorAccessTokens": "admin:a",
 	"MoveSegments": "admin:a", "SetPolicy": "admin:a", "GetProgress": "admin:a",
-	"ListLogs": anyGrant, "Status": anyGrant, "GetRedundancy": anyGrant, "Check": anyGrant, "Watch": anyGrant, "ServerReflectionInfo": anyGrant,
+	"ListLogs": anyGrant, "Status": anyGrant, "GetRedundancy": anyGrant, "Check": anyGrant, "Watch": anyGrant, "WatchNode": anyGrant, "ServerReflectionInfo": anyGrant,
 }
 
 const anyGrant = "metrics read:a append:a admin:a admin:b*"

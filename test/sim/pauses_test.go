@@ -78,20 +78,6 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 	}
 }
 
-func TestTheChainShowsThePauseThatAClientFelt(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
-		s.n5.node.skew = s.n2.node.skew
-		release := s.hold(messages("sequencer.submit", "n5", ""))
-		a := s.send(s.n5)
-		s.swapTo("", "n2")
-		s.wait(time.Second)
-		s.expect(s.chain().Open().Origin.Pause < 50*time.Millisecond, "the log stood still for %v", s.chain().Open().Origin.Pause)
-		release()
-		s.awaitAnswer(a)
-		s.soon(time.Second, "the chain shows what the append waited", func() bool { return s.chain().Open().Origin.Pause > time.Second/2 })
-	})
-}
-
 // keepBusy appends 30,000 entries a second through a machine, until the story ends.
 func (s *story) keepBusy(m *machine) {
 	load := s.task.Go(func(t *loop.Task) {
@@ -137,18 +123,3 @@ func TestASequencerThatOnlyItsStandbyMissesForAMomentKeepsTheLog(t *testing.T) {
 	})
 }
 
-func TestAppendsThatAFrozenGatewayKeptDoNotCountTowardsThePause(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
-		s.n4.node.skew = s.n2.node.skew
-		release := s.hold(messages("sequencer.submit", "n4", ""))
-		a := s.send(s.n4)
-		resume := s.pause(s.n4)
-		s.swapTo("", "n2")
-		s.wait(time.Second)
-		resume()
-		release()
-		s.awaitAnswer(a)
-		s.wait(time.Second)
-		s.expect(s.chain().Segment(1).Origin.Pause < time.Second/2, "the chain shows a pause of %v", s.chain().Segment(1).Origin.Pause)
-	})
-}

@@ -79,11 +79,6 @@ func (g *Gateway) door(log *virtuallog.Log) *door {
 // leaves them all unknown. Appends to a log are decided, and done is called, in
 // the order of these calls. The caller bounds how much is outstanding.
 func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func([]dedup.Answer, error)) {
-	g.AppendAfter(0, log, records, done)
-}
-
-// AppendAfter is [Gateway.Append] for records whose client has already waited so long for them elsewhere.
-func (g *Gateway) AppendAfter(waited time.Duration, log *virtuallog.Log, records []batch.Record, done func([]dedup.Answer, error)) {
 	if log.Deleted {
 		done(nil, log.Gone())
 		return
@@ -93,7 +88,7 @@ func (g *Gateway) AppendAfter(waited time.Duration, log *virtuallog.Log, records
 		done(nil, err)
 		return
 	}
-	g.door(log).outbox.add(&request{records: records, waited: waited, done: done})
+	g.door(log).outbox.add(&request{records: records, done: done})
 }
 
 // CheckTail calls done once, with a tail that covers every append acknowledged before now.

@@ -49,7 +49,6 @@ type outbox struct {
 	progress, streamBegan time.Time
 	lastErr               error
 	watchdog              *loop.Task
-	pause                 *pause // of the latest handover
 }
 
 type request struct {
@@ -57,7 +56,6 @@ type request struct {
 	bytes    int
 	attempts int
 	arrived  time.Time
-	waited   time.Duration // before it arrived
 	done     func([]dedup.Answer, error)
 	// answers wait here until the requests before this one have theirs.
 	answers []dedup.Answer
@@ -215,7 +213,6 @@ func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []ded
 		}
 		o.progress = now
 		o.log.Progress()
-		o.notePause(r.arrived.Add(-r.waited), now)
 		if r.inDoubt {
 			o.countAppends(r, nil, now)
 			r.done(nil, errHeldBySuccessor)

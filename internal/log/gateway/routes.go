@@ -24,6 +24,8 @@ type Routes struct {
 	Settled bool
 	// Up names the nodes that answer and are not stopping.
 	Up []string
+	// Lost names the nodes that their clients should leave: those that are lost, and those that are stopping.
+	Lost []string
 	// Elsewhere names the nodes that might serve a log which this node cannot. It is empty for a log that is served here.
 	Elsewhere map[string][]string
 	// Otherwise is the same for the logs that are not in Elsewhere.
@@ -37,6 +39,9 @@ func (g *Gateway) Routes() Routes {
 		down []string
 	)
 	for _, p := range g.peers.All() {
+		if p.Down || p.Draining {
+			r.Lost = append(r.Lost, p.Name)
+		}
 		if p.Down {
 			down = append(down, p.Name)
 		} else if p.Up && !p.Draining {

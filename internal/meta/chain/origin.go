@@ -13,7 +13,7 @@ type Origin struct {
 	Wish uint64 `json:"wish,omitempty"`
 	// Retry is set if an earlier attempt at this handover failed, or the segment before committed nothing.
 	Retry bool `json:"retry,omitempty"`
-	// Pause is the longest latency of an append that waited for the segment, and at least how long the log stood still.
+	// Pause is how long the log stood still, as the new sequencer saw it. The gateways' metrics have what clients felt.
 	Pause time.Duration `json:"pause,omitempty"`
 }
 

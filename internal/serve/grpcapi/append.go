@@ -9,7 +9,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
-	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -37,24 +36,6 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 		return nil, err
 	}
 	return &api.AppendResponse{Position: position}, nil
-}
-
-// AwaitTakeover implements [api.LogServer].
-func (s *Server) AwaitTakeover(ctx context.Context, req *api.AwaitTakeoverRequest) (*api.AwaitTakeoverResponse, error) {
-	return call(ctx, s, func(t *loop.Task) (*api.AwaitTakeoverResponse, error) {
-		log, err := s.find(t, req.Log)
-		if err != nil {
-			return nil, err
-		}
-		for ; !log.Deleted; log.Changed.Wait(t) {
-			// After a planned handover the old node still answers, and tells its writers itself.
-			to := log.Target()
-			if node, _ := s.Engine.Store.Node(to.Sequencer); to.Origin.Kind == chain.ForTakeover && node.Address != req.SequencerEndpoint {
-				return &api.AwaitTakeoverResponse{SequencerEndpoint: node.Address}, nil
-			}
-		}
-		return nil, log.Gone()
-	})
 }
 
 // ResetFence implements [api.LogServer].

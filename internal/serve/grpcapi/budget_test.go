@@ -52,11 +52,9 @@ func TestAStreamWaitsForAsLongAsItsQueueMoves(t *testing.T) {
 					go b.await(t.Context(), 1, "", &waiter{bytes: 1, stream: true})
 				}
 				synctest.Wait()
-				require.False(t, b.isMoving(1))
 				go func() {
 					for time.Since(began) < min(c.moves, maxStreamWait-gap) && sleep.For(t.Context(), gap) {
 						b.release(1, 1)
-						assert.True(t, b.isMoving(1))
 					}
 				}()
 				require.Error(t, b.await(t.Context(), 1, "", &waiter{bytes: 1, stream: c.stream}))

@@ -94,7 +94,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	heartbeat := time.NewTimer(math.MaxInt64) // There is none before the first response.
 	defer heartbeat.Stop()
 	var next batch.Position
-	for empty := 0; ; heartbeat.Reset(api.NextHeartbeat(api.FirstHeartbeat, empty)) {
+	for ; ; heartbeat.Reset(api.Keepalive) {
 		var (
 			chunk gateway.Chunk
 			taken func(error)
@@ -118,8 +118,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 		if err := send(&chunk); err != nil {
 			return err
 		}
-		if empty++; chunk.Count > 0 {
-			empty = 0
+		if chunk.Count > 0 {
 			s.Loop.Post(func() { taken(nil) })
 		}
 	}

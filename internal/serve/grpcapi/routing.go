@@ -17,13 +17,15 @@ import (
 const reviewRoutesEvery = 100 * time.Millisecond
 
 // A routing is the gateway's routes as clients are told them. It is never modified, so
-// heartbeats and health checks use it without waiting for the loop.
+// keepalives and health checks use it without waiting for the loop.
 type routing struct {
 	stay *api.Routing
 	// leave has nil for a log that is served here, and otherwise applies to the logs that it lacks.
 	leave     map[string]*api.Routing
 	otherwise *api.Routing
 	serving   bool // whether there is no log that clients should leave for
+	// lost names the nodes whose clients should leave them, and sameZone has the endpoints in this node's zone.
+	lost, sameZone []string
 }
 
 // publishRoutes keeps the routing up to date.
@@ -39,16 +41,40 @@ func (s *Server) publishRoutes(t *loop.Task) {
 			r.leave[log] = s.leaveFor(nodes)
 			r.serving = r.serving && len(nodes) == 0
 		}
-		if old := s.routing.Load(); old != nil && sameRouting(old.stay, r.stay) {
-			r.stay = old.stay // Streams then need only compare pointers.
-		}
-		s.routing.Store(r)
+		r.lost, r.sameZone = routes.Lost, s.endpoints(slices.DeleteFunc(routes.Up, s.inAnotherZone))
+		s.publish(r)
 		if routes.Settled {
 			changed.Wait(t)
 		} else {
 			changed.WaitFor(t, reviewRoutesEvery)
 		}
 	}
+}
+
+// publish replaces the routing, and tells the clients of each node that is newly lost.
+func (s *Server) publish(r *routing) {
+	old := s.routing.Load()
+	if old != nil && sameRouting(old.stay, r.stay) {
+		r.stay = old.stay // Streams then need only compare pointers.
+	}
+	s.routing.Store(r)
+	for _, node := range r.lost {
+		if old == nil || !slices.Contains(old.lost, node) || r.serving && !old.serving {
+			go s.tell(node)
+		}
+	}
+}
+
+func (s *Server) inAnotherZone(name string) bool {
+	own, _ := s.Engine.Store.Node(s.Engine.Name)
+	other, _ := s.Engine.Store.Node(name)
+	return own.Zone == "" || own.Zone != other.Zone
+}
+
+// serving reports whether this node is worth moving to.
+func (s *Server) serving() bool {
+	r := s.routing.Load()
+	return r != nil && r.serving && !slices.Contains(r.lost, s.Engine.Name) && (s.Ready == nil || s.Ready())
 }
 
 func (s *Server) leaveFor(nodes []string) *api.Routing {
@@ -72,15 +98,15 @@ func sameRouting(a, b *api.Routing) bool {
 }
 
 // route returns the routing for a stream's next response, or nil if it is what the stream was last told.
-// Only a heartbeat says to leave: a stream that gets answers is being served, whatever this node thinks.
-// Every heartbeat says it again, since the client may have found no other node the first time.
-func (s *Server) route(log string, heartbeat bool, told **api.Routing) *api.Routing {
+// Only a keepalive says to leave: a stream that gets answers is being served, whatever this node thinks.
+// Every keepalive says it again, since the client may have found no other node the first time.
+func (s *Server) route(log string, keepalive bool, told **api.Routing) *api.Routing {
 	r := s.routing.Load()
 	if r == nil {
 		return nil
 	}
 	now := r.stay
-	if heartbeat {
+	if keepalive {
 		leave, known := r.leave[log]
 		if !known {
 			leave = r.otherwise
@@ -110,7 +136,7 @@ func (h healthServer) Check(ctx context.Context, req *grpc_health_v1.HealthCheck
 		return h.Server.Check(ctx, req)
 	}
 	status := grpc_health_v1.HealthCheckResponse_NOT_SERVING
-	if r := h.node.routing.Load(); r != nil && r.serving && (h.node.Ready == nil || h.node.Ready()) {
+	if h.node.serving() {
 		status = grpc_health_v1.HealthCheckResponse_SERVING
 	}
 	return &grpc_health_v1.HealthCheckResponse{Status: status}, nil

@@ -17,16 +17,16 @@ import (
 
 // Rules gives what each method needs. One that is not here needs [access.Cluster].
 var Rules = map[string]auth.Need{
-	api.Log_Append_FullMethodName:        auth.Append,
-	api.Log_AppendStream_FullMethodName:  auth.Append,
-	api.Log_AwaitTakeover_FullMethodName: auth.Append,
-	api.Log_Read_FullMethodName:          auth.Read,
-	api.Log_Tail_FullMethodName:          auth.Look,
-	api.Log_Identify_FullMethodName:      auth.Look,
-	api.Log_ResetFence_FullMethodName:    auth.Admin,
-	api.Log_Trim_FullMethodName:          auth.Admin,
-	api.Log_SetCursor_FullMethodName:     auth.Read, // and see ownCursor
-	api.Log_DeleteCursor_FullMethodName:  auth.Read,
+	api.Log_Append_FullMethodName:       auth.Append,
+	api.Log_AppendStream_FullMethodName: auth.Append,
+	api.Log_WatchNode_FullMethodName:    auth.Known,
+	api.Log_Read_FullMethodName:         auth.Read,
+	api.Log_Tail_FullMethodName:         auth.Look,
+	api.Log_Identify_FullMethodName:     auth.Look,
+	api.Log_ResetFence_FullMethodName:   auth.Admin,
+	api.Log_Trim_FullMethodName:         auth.Admin,
+	api.Log_SetCursor_FullMethodName:    auth.Read, // and see ownCursor
+	api.Log_DeleteCursor_FullMethodName: auth.Read,
 
 	api.Admin_CreateLog_FullMethodName: auth.Admin,
 	api.Admin_DeleteLog_FullMethodName: auth.Admin,

@@ -54,7 +54,8 @@ type Server struct {
 	writers                          writerPool
 	routing                          atomic.Pointer[routing]
 	// misses paces the lookups of logs that this node has not heard of.
-	misses *rate.Limiter
+	misses   *rate.Limiter
+	watchers watchers
 }
 
 // New returns a server for an engine.
@@ -66,6 +67,7 @@ func New(config Config) *Server {
 	}
 	limit := admission.Limits[admission.Metadata]
 	s.misses = rate.NewLimiter(rate.Limit(limit.PerSecond), limit.Burst)
+	s.watchers.byNode = map[string]map[*watcher]struct{}{}
 	if s.Engine != nil { // Without one, a server can only list its methods.
 		s.Loop.Post(func() { s.Loop.Go(s.publishRoutes) })
 	}

@@ -267,7 +267,7 @@ func TestTheFirstResponseSaysWhereAReadEnds(t *testing.T) {
 	})
 }
 
-func TestAHeldAppendHasHeartbeatsAndThenIsUnknown(t *testing.T) {
+func TestAHeldAppendHasKeepalivesAndThenIsUnknown(t *testing.T) {
 	byEither(t, func(t *testing.T, d *door) {
 		d.cluster.Kill("n2", "n3")
 		stream := d.send("w", batch(0, "held"))
@@ -302,12 +302,9 @@ func TestStreamsAreRefusedWhileTheNodeIsFullAndNotAfterwards(t *testing.T) {
 			require.Less(t, sent, flood, "nothing was refused")
 			writer := fmt.Sprint("w", sent)
 			stream := d.send(writer, request...)
-			_, err := stream.Recv() // A heartbeat says that the request has been taken.
+			time.Sleep(20 * time.Millisecond) // The node takes the requests in order.
 			go func() {
-				end := api.AsError(err).GetCode()
-				if err == nil {
-					_, end = outcomes(stream)
-				}
+				_, end := outcomes(stream)
 				if end == api.Error_REFUSED {
 					refused <- writer
 				}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"sync"
 	"time"
 
@@ -41,12 +40,10 @@ type appendStream struct {
 	answeredBytes             int           // the part of heldBytes that is in response
 	room                      chan struct{} // closed when those fall; nil if nobody waits
 	receiving, sending, ended bool
-	heartbeat                 *time.Timer
-	interval                  time.Duration // to the first heartbeat
-	beats                     int           // since the last response that had answers
+	keepalive                 *time.Timer
 	logName                   string
 	routing                   *api.Routing // what the client was last told
-	beating, beatDue          bool
+	owing, keepaliveDue       bool
 	// closing ends the stream once all before it is answered, and failure at once.
 	closing, failure error
 	// stopped is the last writer whose pipeline was seen to fail.
@@ -72,11 +69,11 @@ func (s *Server) AppendStream(stream api.Log_AppendStreamServer) error {
 
 func (a *appendStream) init(s *Server, sender waker) {
 	a.Server, a.sender = s, sender
-	a.heartbeat = time.AfterFunc(time.Hour, func() { a.update(func() { a.beatDue = true }) })
-	a.heartbeat.Stop()
+	a.keepalive = time.AfterFunc(time.Hour, func() { a.update(func() { a.keepaliveDue = true }) })
+	a.keepalive.Stop()
 }
 
-// end stops the heartbeat, and has nothing more sent.
+// end stops the keepalive, and has nothing more sent.
 func (a *appendStream) end() {
 	a.update(func() {
 		a.ended = true
@@ -122,35 +119,25 @@ func (a *appendStream) receive(ctx context.Context, req *appendRequest) (err err
 	return err
 }
 
-// setReceiving keeps up the heartbeat while a request waits to be let in. It is nil after that.
+// setReceiving keeps up the keepalive while a request waits to be let in. It is nil after that.
 func (a *appendStream) setReceiving(req *appendRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.receiving = req != nil; a.receiving {
 		a.logName = cmp.Or(a.logName, req.Log)
-		a.adoptInterval(req)
 	}
 	a.pace(false)
 }
 
-// adoptInterval gives the heartbeat the interval that a request asks for. The lock is held.
-func (a *appendStream) adoptInterval(req *appendRequest) {
-	interval := api.FirstHeartbeat
-	if req.Patient {
-		interval = api.FirstPatientHeartbeat
-	}
-	a.beating, a.interval = a.beating && interval >= a.interval, interval
-}
-
-// pace starts, restarts or stops the heartbeat. The lock is held.
+// pace starts, restarts or stops the keepalive. The lock is held.
 func (a *appendStream) pace(sent bool) {
 	owing := !a.ended && (a.heldBatches > 0 || a.receiving)
-	if owing && (sent || !a.beating) {
-		a.heartbeat.Reset(api.NextHeartbeat(a.interval, a.beats))
-	} else if !owing && a.beating {
-		a.heartbeat.Stop()
+	if owing && (sent || !a.owing) {
+		a.keepalive.Reset(api.Keepalive)
+	} else if !owing && a.owing {
+		a.keepalive.Stop()
 	}
-	a.beating = owing
+	a.owing = owing
 }
 
 func (a *appendStream) open(ctx context.Context, req *appendRequest) (err error) {
@@ -223,7 +210,6 @@ func (req *appendRequest) cost() (bytes int) {
 // accept takes a request that has its share of the budget, behind so many unanswered batches. It returns the work for the loop.
 func (a *appendStream) accept(req *appendRequest, held int) (work func()) {
 	records, cost := req.records, req.cost()
-	waited := time.Duration(min(req.WaitedMicros, math.MaxInt32)) * time.Microsecond
 	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
 	if w.own {
 		terms.settled, terms.pipelineStart = w.next-min(uint64(held), w.next), 0
@@ -233,12 +219,11 @@ func (a *appendStream) accept(req *appendRequest, held int) (work func()) {
 	}
 	a.mu.Lock()
 	a.heldBytes, a.heldBatches = a.heldBytes+cost, a.heldBatches+len(records)
-	a.adoptInterval(req)
 	a.pace(false)
 	a.mu.Unlock()
 	return func() {
 		deleted := a.log.Deleted
-		a.Engine.Gateway.AppendAfter(waited, a.log, records, func(answers []dedup.Answer, err error) {
+		a.Engine.Gateway.Append(a.log, records, func(answers []dedup.Answer, err error) {
 			a.budget.release(a.logKey, cost)
 			if deleted {
 				err = neverSent(err)
@@ -336,16 +321,13 @@ func (a *appendStream) take() (response *api.AppendStreamResponse, end error) {
 	if end == nil && a.heldBatches == 0 {
 		end = a.closing
 	}
-	if response == nil && a.beatDue {
-		response = &api.AppendStreamResponse{Queued: a.budget.isMoving(keyOf(a.logName))}
+	if response == nil && a.keepaliveDue {
+		response = new(api.AppendStreamResponse)
 	}
 	if response != nil {
-		if a.beats++; len(response.Outcomes) > 0 {
-			a.beats = 0
-		}
-		response.Routing = a.route(a.logName, a.beats > 0, &a.routing)
+		response.Routing = a.route(a.logName, len(response.Outcomes) == 0, &a.routing)
 	}
-	a.response, a.answeredBytes, a.beatDue = nil, 0, false
+	a.response, a.answeredBytes, a.keepaliveDue = nil, 0, false
 	a.sending = response != nil || end != nil
 	a.pace(response != nil)
 	return response, end

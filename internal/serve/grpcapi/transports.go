@@ -90,7 +90,7 @@ func (p *parkedStream) Expect(size int) (wait func(context.Context)) {
 	}
 	return func(ctx context.Context) {
 		p.mu.Lock()
-		p.receiving = true // The heartbeat has the interval of the last request.
+		p.receiving = true
 		p.pace(false)
 		p.mu.Unlock()
 		defer p.setReceiving(nil)

@@ -31,13 +31,6 @@ func (b *budget) hasQueue(log logKey) bool {
 	return slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log })
 }
 
-// isMoving reports whether a log's requests are waiting, and one has lately been let in. The log is then overloaded and not stuck.
-func (b *budget) isMoving(log logKey) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.queues, func(q *budgetQueue) bool { return q.log == log && time.Since(q.moved) < b.patience })
-}
-
 // awaitTurn is given the size of a message. What its batches will cost is not known yet, so the turn has room to spare.
 func (b *budget) awaitTurn(ctx context.Context, log logKey, size int) (*turn, error) {
 	t := &turn{budget: b, log: log, bytes: 2 * size}

@@ -58,7 +58,7 @@ type grpcServer struct {
 func (s grpcServer) Clone() credentials.TransportCredentials { return s }
 
 func (s grpcServer) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	c, err := s.id.accept(raw, func(c *tls.Config) { c.ClientAuth, c.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2"} })
+	c, err := s.id.accept(raw, true, func(c *tls.Config) { c.ClientAuth, c.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2"} })
 	if err != nil {
 		return nil, nil, err
 	}
@@ -84,11 +84,12 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, l.adjust) })}, nil
+	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, false, l.adjust) })}, nil
 }
 
 // accept makes the server's half of a handshake, and logs why if it fails.
-func (id *Identity) accept(raw net.Conn, adjust func(*tls.Config)) (_ *tls.Conn, err error) {
+// Clients come in tens of thousands, so theirs take turns and may be resumed.
+func (id *Identity) accept(raw net.Conn, ofClient bool, adjust func(*tls.Config)) (_ *tls.Conn, err error) {
 	timer := time.AfterFunc(handshakePatience, func() { raw.Close() })
 	first, whole, err := tcp.Peek(raw)
 	if err != nil {
@@ -111,7 +112,15 @@ func (id *Identity) accept(raw net.Conn, adjust func(*tls.Config)) (_ *tls.Conn,
 		demandTLS(whole)
 		return nil, errClear
 	}
-	config := id.Config()
+	files := id.current()
+	config := files.config()
+	if ofClient {
+		if err := id.handshakes.await(raw.RemoteAddr()); err != nil {
+			return nil, err
+		}
+		config.SessionTicketsDisabled = false
+		config.SetSessionTicketKeys([][32]byte{files.ticketKey})
+	}
 	adjust(config)
 	c := tls.Server(whole, config)
 	return c, c.Handshake()

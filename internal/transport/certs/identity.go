@@ -13,6 +13,7 @@ package certs
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -47,11 +48,15 @@ type Identity struct {
 	mu     sync.Mutex
 	files  *files
 	readAt time.Time
+
+	handshakes pacer // of clients
 }
 
 type files struct {
 	pair    tls.Certificate
 	trusted *x509.CertPool
+	// ticketKey lets clients resume their TLS sessions, for as long as the files stay the same.
+	ticketKey [32]byte
 }
 
 // Load reads the identity in dir. If dir is empty, so is the identity.
@@ -107,6 +112,7 @@ func (f *files) intermediates() *x509.CertPool {
 
 func readFiles(dir string) (_ *files, err error) {
 	f := new(files)
+	rand.Read(f.ticketKey[:])
 	if f.pair, err = tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile)); err != nil {
 		return nil, fmt.Errorf("the certificate in %s: %w", dir, err)
 	}
@@ -144,6 +150,9 @@ func (id *Identity) current() *files {
 	if !f.pair.Leaf.Equal(id.files.pair.Leaf) {
 		id.complaints.logger.Info("loaded a new certificate", "expires", f.pair.Leaf.NotAfter)
 	}
+	if f.pair.Leaf.Equal(id.files.pair.Leaf) && f.trusted.Equal(id.files.trusted) {
+		f.ticketKey = id.files.ticketKey
+	}
 	id.files = f
 	return f
 }
@@ -178,8 +187,9 @@ func (id *Identity) Paths() (authorities, certificate, key string) {
 }
 
 // Config returns the settings for one connection, in either direction.
-func (id *Identity) Config() *tls.Config {
-	f := id.current()
+func (id *Identity) Config() *tls.Config { return id.current().config() }
+
+func (f *files) config() *tls.Config {
 	return &tls.Config{
 		Certificates: []tls.Certificate{f.pair}, RootCAs: f.trusted, ClientCAs: f.trusted,
 		// Go would withhold a certificate that the server does not trust, and the server could not say why it refused.

@@ -38,18 +38,30 @@ var (
 
 // A Client makes calls to one server. It is a [grpc.ClientConnInterface] that takes no call options.
 type Client struct {
-	Endpoint  string
-	Dial      func(ctx context.Context, endpoint string) (net.Conn, error)
+	Endpoint string
+	Dial     func(ctx context.Context, endpoint string) (net.Conn, error)
+	// Attempt, if set, runs each attempt to connect, which it may delay or bound.
+	Attempt   func(ctx context.Context, connect func(context.Context) error) error
 	Transport credentials.TransportCredentials
 	// Caller, if set, gives each call its headers.
 	Caller credentials.PerRPCCredentials
 	Codec  encoding.CodecV2
 
 	mu      sync.Mutex
-	all     []*clientLine // those being dialled too
+	all     []*clientLine
 	idle    []*clientLine
 	refused bool // the server did not answer as a line
 	closed  bool
+	// There is one attempt to connect at a time. It belongs to no call, so one that gives up leaves it running for the next.
+	abandon context.CancelFunc // nil unless an attempt is under way
+	// news is what the calls that need a line are waiting for, and is nil if there are none.
+	news *news
+}
+
+// news is that a line may be idle, or that an attempt has failed.
+type news struct {
+	arrived chan struct{}
+	err     error
 }
 
 type clientLine struct {
@@ -69,61 +81,141 @@ func (c *Client) Close() {
 	for _, l := range c.all {
 		l.hangUp()
 	}
+	if c.abandon != nil {
+		c.abandon()
+	}
+	c.announce(errClosed)
 }
 
-// take returns an idle line, or one that is yet to be connected.
-func (c *Client) take() (*clientLine, error) {
+// announce wakes the calls that wait for a line. The lock is held.
+func (c *Client) announce(err error) {
+	if c.news != nil {
+		c.news.err = err
+		close(c.news.arrived)
+		c.news = nil
+	}
+}
+
+// take waits for an idle line.
+func (c *Client) take(ctx context.Context) (*clientLine, error) {
+	for {
+		l, news, err := c.tryTake()
+		if news == nil {
+			return l, err
+		}
+		select {
+		case <-news.arrived:
+			if news.err != nil {
+				return nil, news.err
+			}
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+// tryTake returns an idle line, or sees to it that there will be news of one.
+func (c *Client) tryTake() (*clientLine, *news, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
-		return nil, errClosed
+		return nil, nil, errClosed
 	}
 	for len(c.idle) > 0 {
 		l := c.idle[len(c.idle)-1]
 		if c.idle = slices.Delete(c.idle, len(c.idle)-1, len(c.idle)); l.expiry.Stop() {
-			return l, nil
+			return l, nil, nil
 		}
 	}
 	c.all = slices.DeleteFunc(c.all, func(l *clientLine) bool { return l.ctx.Err() != nil })
 	if c.refused || len(c.all) == maxLines {
-		return nil, ErrNoLine
+		return nil, nil, ErrNoLine
+	}
+	if c.abandon == nil {
+		var ctx context.Context
+		ctx, c.abandon = context.WithCancel(context.Background())
+		go c.addLine(ctx)
+	}
+	if c.news == nil {
+		c.news = &news{arrived: make(chan struct{})}
+	}
+	return nil, c.news, nil
+}
+
+// addLine makes an attempt to connect.
+func (c *Client) addLine(ctx context.Context) {
+	var l *clientLine
+	connect := func(ctx context.Context) (err error) {
+		l, err = c.connect(ctx)
+		return err
+	}
+	var err error
+	if c.Attempt != nil {
+		err = c.Attempt(ctx, connect)
+	} else {
+		err = connect(ctx)
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.abandon()
+	c.abandon = nil
+	switch {
+	case errors.Is(err, ErrNoLine):
+		c.refused = true
+		c.announce(err)
+	case err != nil:
+		c.announce(status.Errorf(codes.Unavailable, "connection error: %v", err))
+	case c.closed:
+		l.hangUp()
+	default:
+		c.all = append(c.all, l)
+		c.rest(l)
+	}
+}
+
+// rest keeps a line for the next call, but not for as long as the server would. The lock is held.
+func (c *Client) rest(l *clientLine) {
+	limit := idleLimit
+	if l.expiry == nil {
+		limit = firstCallLimit
+	}
+	l.expiry = time.AfterFunc(limit/2, l.hangUp)
+	c.idle = append(c.idle, l)
+	c.announce(nil)
+}
+
+func (c *Client) connect(ctx context.Context) (*clientLine, error) {
+	raw, err := c.Dial(ctx, c.Endpoint)
+	if err != nil {
+		return nil, err
 	}
 	l := &clientLine{client: c}
 	l.ctx, l.hangUp = context.WithCancel(context.Background())
-	c.all = append(c.all, l)
+	context.AfterFunc(l.ctx, func() { raw.Close() }) // TLS would wait to say goodbye to a frozen server.
+	inTime := context.AfterFunc(ctx, l.hangUp)
+	if err = l.greet(raw); !inTime() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		l.hangUp()
+		return nil, err
+	}
 	return l, nil
 }
 
-// rest keeps a line for the next call, but not for as long as the server would.
-func (l *clientLine) rest() {
-	c := l.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	l.expiry = time.AfterFunc(idleLimit/2, l.hangUp)
-	c.idle = append(c.idle, l)
-}
-
-func (l *clientLine) connect() error {
-	c := l.client
-	raw, err := c.Dial(l.ctx, c.Endpoint)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(l.ctx, func() { raw.Close() }) // TLS would wait to say goodbye to a frozen server.
+func (l *clientLine) greet(raw net.Conn) error {
 	conn, err := l.handshake(raw)
 	if err != nil {
 		return err
 	}
-	l.line = newLine(conn, c.Codec)
+	l.line = newLine(conn, l.client.Codec)
 	if _, err := io.WriteString(conn, preface); err != nil {
 		return err
 	}
 	if ok, err := l.readPreface(); ok || err != nil {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.refused = true
 	return ErrNoLine
 }
 
@@ -173,25 +265,20 @@ func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 			call = append(call, "\x00"+key+"\x00"+value...)
 		}
 	}
-	l, err := c.take()
+	l, err := c.take(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s := &clientStream{line: l, ctx: ctx, streaming: desc.ClientStreams, unsent: frames{}.add(kindCall, mem.SliceBuffer(call))}
+	s := &clientStream{line: l, ctx: ctx, streaming: desc.ClientStreams, reusable: reusable(method), unsent: frames{}.add(kindCall, mem.SliceBuffer(call))}
 	s.release = context.AfterFunc(ctx, l.hangUp)
-	if l.conn == nil {
-		if err := l.connect(); err != nil {
-			return nil, s.fail(err)
-		}
-	}
 	return s, nil
 }
 
 type clientStream struct {
-	line      *clientLine
-	ctx       context.Context
-	release   func() bool // the line from ctx
-	streaming bool
+	line                *clientLine
+	ctx                 context.Context
+	release             func() bool // the line from ctx
+	streaming, reusable bool
 
 	unsent frames // the call, which goes with the first message
 	ended  atomic.Pointer[error]
@@ -251,8 +338,11 @@ func (s *clientStream) finish(encoded []byte) error {
 		return s.fail(err)
 	}
 	err := status.ErrorProto(&verdict)
-	if s.release() && err == nil && !s.streaming {
-		s.line.rest()
+	if s.release() && err == nil && s.reusable {
+		c := s.line.client
+		c.mu.Lock()
+		c.rest(s.line)
+		c.mu.Unlock()
 	} else {
 		s.line.hangUp()
 	}
@@ -269,7 +359,7 @@ func (s *clientStream) fail(err error) error {
 	s.line.hangUp()
 	if s.ctx.Err() != nil {
 		err = status.FromContextError(s.ctx.Err()).Err()
-	} else if !errors.Is(err, ErrNoLine) {
+	} else {
 		err = status.Errorf(codes.Unavailable, "connection error: %v", err)
 	}
 	s.ended.CompareAndSwap(nil, &err)

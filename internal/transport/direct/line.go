@@ -12,7 +12,7 @@
 //
 // A client sends a call, its messages, and for a stream of them an end. A server
 // sends its messages and a status. The line then takes another call, unless the
-// client was streaming. The server may serve such a stream without a goroutine: see [Parked].
+// call was an append stream. The server may serve such a stream without a goroutine: see [Parked].
 package direct
 
 import (
@@ -58,11 +58,14 @@ const (
 func Carries(method string) bool {
 	switch method {
 	case api.Log_AppendStream_FullMethodName, api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName,
-		api.Log_Append_FullMethodName, grpc_health_v1.Health_Check_FullMethodName:
+		api.Log_Append_FullMethodName, api.Log_WatchNode_FullMethodName, grpc_health_v1.Health_Check_FullMethodName:
 		return true
 	}
 	return false
 }
+
+// reusable reports whether a line takes another call after one that has succeeded.
+func reusable(method string) bool { return method != api.Log_AppendStream_FullMethodName }
 
 var errTooLarge = errors.New("a frame is over the limit")
 

@@ -57,7 +57,7 @@ func (s service) AppendStream(stream api.Log_AppendStreamServer) (err error) {
 			return nil
 		case err != nil:
 			return err
-		case req.Patient:
+		case req.Independent:
 			return api.Errorf(api.Error_REFUSED, "enough")
 		}
 		if err := stream.Send(&api.AppendStreamResponse{SequencerEndpoint: req.Log}); err != nil {
@@ -148,7 +148,7 @@ func TestAnErrorKeepsItsDetails(t *testing.T) {
 func TestAStatusArrivesThoughTheClientGoesOnSending(t *testing.T) {
 	stream, err := start(t, Guards{}, true).api.AppendStream(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(&api.AppendStreamRequest{Patient: true}))
+	require.NoError(t, stream.Send(&api.AppendStreamRequest{Independent: true}))
 	for range 8 {
 		_ = stream.Send(&api.AppendStreamRequest{Batches: []*api.Batch{{Entries: [][]byte{make([]byte, 1<<20)}}}})
 	}

@@ -78,10 +78,7 @@ type serverLine struct {
 	parked     *Parked     // set once a handler has parked it
 }
 
-type method struct {
-	streaming bool // the client is
-	handle    func(*serverStream) error
-}
+type method func(*serverStream) error
 
 // NewServer returns a server without methods. Messages that the codec decodes are its own to keep.
 func NewServer(codec encoding.CodecV2, guards Guards) *Server {
@@ -98,24 +95,24 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 		}
 	}
 	for _, m := range desc.Methods {
-		add("/"+desc.ServiceName+"/"+m.MethodName, method{handle: func(stream *serverStream) error {
+		add("/"+desc.ServiceName+"/"+m.MethodName, func(stream *serverStream) error {
 			response, err := m.Handler(service, stream.ctx, stream.RecvMsg, s.guards.Unary)
 			if err == nil {
 				stream.unsent, err = stream.encode(nil, response)
 			}
 			return err
-		}})
+		})
 	}
 	for _, m := range desc.Streams {
 		info := &grpc.StreamServerInfo{
 			FullMethod: "/" + desc.ServiceName + "/" + m.StreamName, IsClientStream: m.ClientStreams, IsServerStream: m.ServerStreams,
 		}
-		add(info.FullMethod, method{m.ClientStreams, func(stream *serverStream) error {
+		add(info.FullMethod, func(stream *serverStream) error {
 			if s.guards.Stream == nil {
 				return m.Handler(service, stream)
 			}
 			return s.guards.Stream(service, stream, info, m.Handler)
-		}})
+		})
 	}
 }
 
@@ -168,21 +165,21 @@ func (s *Server) serveCall(ctx context.Context, l *serverLine, call string, hang
 	}
 	stream := &serverStream{line: &l.line}
 	stream.ctx, stream.cancel = context.WithCancel(context.WithValue(ctx, lineKey{}, l))
-	m, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
+	handle, err := s.admit(stream, fields[0], metadata.Pairs(fields[1:]...))
 	if err == nil {
 		if s.guards.Reserve != nil {
 			l.reserve = func(bytes int) { s.guards.Reserve(stream.ctx, bytes) }
 		}
 		// What ends the call also frees a handler that waits for its caller.
 		running := context.AfterFunc(stream.ctx, func() { l.conn.SetDeadline(time.Now().Add(lastWords)) })
-		if err = m.handle(stream); !running() && err == nil {
+		if err = handle(stream); !running() && err == nil {
 			err = stream.ctx.Err()
 		}
 	}
 	if stream.cancel(); l.parked != nil {
 		return false
 	}
-	if err == nil && !m.streaming {
+	if err == nil && reusable(fields[0]) {
 		hangUp.Reset(idleLimit)
 		return stream.sendStatus(nil) == nil
 	}
@@ -203,7 +200,7 @@ func (s *Server) admit(stream *serverStream, name string, headers metadata.MD) (
 	if s.guards.Admit != nil {
 		ctx, err := s.guards.Admit(stream.ctx, &tap.Info{FullMethodName: name, Header: headers})
 		if err != nil {
-			return method{}, err
+			return nil, err
 		}
 		stream.ctx = ctx
 	}

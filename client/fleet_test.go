@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// These tests are of what thousands of clients do to a cluster together, in virtual time.
+
+const (
+	fleetSize = 2000
+	// fleetSpread is what a cluster with 60,000 clients asks for.
+	fleetSpread = 1600 * ms
+)
+
+// A member is one client of a fleet.
+type member struct {
+	log *Log
+	// dials counts its connection attempts, and dialing those that are under way.
+	dials, dialing atomic.Int64
+	overlapped     atomic.Bool
+}
+
+// withFleet runs a test against nine nodes, with clients that each have a writer and a spare. While blackout is shut, no connection is accepted.
+func withFleet(t *testing.T, test func(t *testing.T, f *fakeCluster, fleet []*member, blackout *gate)) {
+	if onlyGRPC {
+		t.Skip("thousands of HTTP/2 connections take too long, and the router is the same")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f, blackout := startInMemory(t, 9, 1<<10), new(gate)
+		f.locked(func() { f.spread = fleetSpread })
+		fleet := make([]*member, fleetSize)
+		for i := range fleet {
+			m := new(member)
+			m.log = f.dialWith(t, WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
+				m.dials.Add(1)
+				defer m.dialing.Add(-1)
+				if m.dialing.Add(1) > 1 {
+					m.overlapped.Store(true)
+				}
+				if opened := blackout.opened.Load(); opened != nil {
+					select {
+					case <-*opened:
+					case <-ctx.Done():
+						return nil, ctx.Err()
+					}
+				}
+				return f.dialInMemory(ctx, endpoint)
+			})).Log("log")
+			appendOne(t, m.log)
+			fleet[i] = m
+		}
+		time.Sleep(2 * fleetSpread)
+		for _, m := range fleet {
+			m.dials.Store(0)
+		}
+		test(t, f, fleet, blackout)
+	})
+}
+
+func TestAPauseOfTheWholeClusterCostsEachClientThreeConnectionsAtMost(t *testing.T) {
+	const pause = 5 * time.Second
+	kinds := slices.Sorted(maps.Keys(impatient))
+	for name, unreachable := range map[string]bool{"frozen": false, "unreachable": true} {
+		t.Run(name, func(t *testing.T) {
+			withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, blackout *gate) {
+				for i, m := range fleet {
+					must(t, impatient[kinds[i%len(kinds)]](t.Context(), m.log))
+					m.dials.Store(0)
+				}
+				var gates []*gate
+				if unreachable {
+					gates = append(gates, blackout)
+				}
+				for _, n := range f.nodes {
+					gates = append(gates, &n.frozen)
+				}
+				for _, g := range gates {
+					g.shut()
+					time.AfterFunc(pause, g.open)
+				}
+				var callers sync.WaitGroup
+				for i, m := range fleet {
+					callers.Go(func() {
+						time.Sleep(rand.N(time.Second))
+						insist(t.Context(), m.log, 500*ms, impatient[kinds[i%len(kinds)]])
+					})
+				}
+				takes(t, pause, pause+2*time.Second, callers.Wait)
+				time.Sleep(20 * time.Second)
+
+				dials := map[string]int64{}
+				for i, m := range fleet {
+					dials[kinds[i%len(kinds)]] += m.dials.Load()
+					if m.overlapped.Load() {
+						t.Fatalf("%s had two attempts under way", kinds[i%len(kinds)])
+					}
+				}
+				for kind, n := range dials {
+					each := float64(n) * float64(len(kinds)) / fleetSize
+					if t.Logf("%s: %.1f connections each", kind, each); each > 3 {
+						t.Errorf("that is too many")
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestALostNodesClientsMoveAtOnceAndReplaceTheirSparesSlowly(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		before := f.accepted()
+		f.nodes[0].frozen.shut()
+		f.locked(func() {
+			for _, n := range f.nodes[1:] {
+				f.up = append(f.up, n.endpoint)
+			}
+		})
+		f.declareLost(f.nodes[0])
+		takes(t, 0, 0, func() {
+			for _, m := range fleet {
+				appendOne(t, m.log)
+			}
+		})
+		if f.accepted() != before {
+			t.Errorf("the move took %d connections", f.accepted()-before)
+		}
+
+		const tenths = 10
+		for range tenths + 2 {
+			before = f.accepted()
+			if time.Sleep(fleetSpread / tenths); f.accepted()-before > fleetSize/20 {
+				t.Errorf("%d connections came in a tenth of the spread", f.accepted()-before)
+			}
+		}
+		spares := 0
+		for _, n := range f.nodes[1:] {
+			spares += f.watchesAt(n)
+		}
+		if spares != fleetSize {
+			t.Errorf("%d clients of %d have a spare", spares, fleetSize)
+		}
+	})
+}
+
+func TestAttemptsAtADeadClusterThinOut(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		for _, n := range f.nodes {
+			n.stop()
+		}
+		fleet = fleet[:100]
+		for _, m := range fleet {
+			go insist(t.Context(), m.log, 10*ms, impatient["a tail check"])
+		}
+		time.Sleep(5 * time.Second)
+		for _, m := range fleet {
+			m.dials.Store(0)
+		}
+		time.Sleep(10 * time.Second)
+		for _, m := range fleet {
+			if n := m.dials.Load(); n < 3 || n > 10 {
+				t.Fatalf("a client made %d attempts in ten seconds", n)
+			}
+		}
+	})
+}

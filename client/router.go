@@ -1,0 +1,467 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// A router decides which node a client's calls go to.
+//
+// Suppose that a node with 12,000 clients says nothing for 100 ms. It may be dead, or the whole cluster may be
+// busy, and then 12,000 reconnections would turn a pause into a collapse. A timeout cannot tell which it is, but the
+// other nodes can. So a client keeps an idle spare connection to a second node, which says when the first is lost.
+// Until then, waiting is free: it causes no connection, and no packet but a keepalive each second.
+//
+// There is one way to move, which is that the spare becomes the active connection. A new spare is made later, at a random time.
+//
+//	idle ──> connecting ──> settled ──> asking ──> leaving ──> settled, at the spare
+//	                                      │           ^
+//	                                      └─> searching
+//
+// A settled router moves at once if the spare says so, or a call fails. The states to the right of it are for
+// a node that is only suspected, because it is silent towards this client or says that it is cut off. Any
+// ordinary response from that node settles the router again.
+type router struct {
+	nodes *nodes
+
+	mu    sync.Mutex
+	state routerState
+	// The timer runs in settled, asking and leaving.
+	timer *time.Timer
+	// active is nil in idle and connecting. The candidate is being connected to.
+	active, spare, candidate *conn
+
+	outage     outage
+	sparePause time.Duration // it doubles while no spare is to be had
+	suspicion  suspicion
+	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's.
+	sequencer, standby string
+
+	// While there is no active connection, so many calls wait for one.
+	waiters int
+	outcome *outcome
+}
+
+type routerState int
+
+const (
+	idle       routerState = iota // No call has needed a connection.
+	connecting                    // Calls wait while the nodes are tried in turn.
+	settled                       // Calls go to the active connection.
+	asking                        // The spare has been asked whether it does better.
+	searching                     // It has not said so, and the nodes are tried in turn for another.
+	leaving                       // It has, and the active node has a last moment to respond.
+	closed
+)
+
+// A suspicion is a reason to leave the active node if another does better.
+type suspicion struct {
+	why   error
+	among []string // the endpoints that might, if the node has named any
+	// It lapses unless the calls go on reporting it.
+	first, last time.Time
+}
+
+// An outcome is that of the attempts which calls are waiting for.
+type outcome struct {
+	known chan struct{}
+	err   error
+}
+
+// acquire returns the active connection, and waits if there is none.
+// An attempt that is under way when ctx ends goes on, for the next call.
+func (r *router) acquire(ctx context.Context) (*conn, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.active == nil {
+		if r.state == closed {
+			return nil, ErrClosed
+		} else if r.state == idle {
+			r.connect()
+		}
+		outcome := r.outcome
+		r.waiters++
+		r.mu.Unlock()
+		var err error
+		select {
+		case <-outcome.known:
+			err = outcome.err
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		r.mu.Lock()
+		if r.waiters--; err != nil {
+			return nil, err
+		}
+	}
+	return r.active, nil
+}
+
+// current returns the active connection, or nil.
+func (r *router) current() *conn {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.active
+}
+
+// prefer tells a heavy writer's router where the log's sequencer and its standby are.
+func (r *router) prefer(sequencer, standby string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sequencer, r.standby = sequencer, standby
+	if r.state == idle {
+		r.connect()
+	} else if r.state == settled && r.candidate == nil && r.preferredSpare() != nil {
+		r.improve()
+	}
+}
+
+// heard notes a response to a call.
+func (r *router) heard(c *conn, routing *api.Routing) {
+	if routing.GetLeave() {
+		r.suspect(c, errCutOff, routing.Endpoints)
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c != r.active {
+		return
+	}
+	if routing != nil {
+		r.nodes.list(routing.Endpoints)
+	}
+	if r.state != settled && r.suspicion.why == errSilent {
+		r.settle()
+	}
+	if r.state == settled {
+		r.outage.end()
+	}
+	switch {
+	case routing == nil:
+	case r.spare != nil && r.nodes.isGone(r.spare.node):
+		r.loseSpare(errLost)
+	case r.spare == nil && r.state == settled && r.sparePause > forgiveAfter: // A node may have come back.
+		r.sparePause = 0
+		r.settle()
+	}
+}
+
+// suspect notes that a call has found its node silent, or has been told to leave.
+func (r *router) suspect(c *conn, why error, among []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c != r.active {
+		return
+	}
+	now := time.Now()
+	if r.suspicion.last = now; r.state != settled {
+		return
+	}
+	r.suspicion = suspicion{why, among, now, now}
+	r.outage.begin(now.Add(-silence))
+	if r.spare == nil {
+		r.search()
+		return
+	}
+	r.drop(&r.candidate)
+	r.spare.watch.ask()
+	r.enter(asking, spareTimeout+r.randomSpread())
+}
+
+// failed notes that a call has failed, and reports whether its connection was still the active one.
+func (r *router) failed(c *conn, why error) (active bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if active = c == r.active; active {
+		r.outage.begin(time.Now())
+		r.move(why)
+	}
+	return active
+}
+
+func (r *router) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drop(&r.active)
+	r.drop(&r.spare)
+	r.drop(&r.candidate)
+	r.wake(ErrClosed)
+	r.enter(closed, never)
+}
+
+// The lock is held in the rest of this file.
+
+const never = -1
+
+// enter changes the state, and sets the timer.
+func (r *router) enter(state routerState, timeout time.Duration) {
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	r.state, r.timer = state, nil
+	if timeout == never {
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(timeout, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.timer == timer {
+			r.timeOut()
+		}
+	})
+	r.timer = timer
+}
+
+func (r *router) timeOut() {
+	switch r.state {
+	case settled:
+		r.improve()
+	case asking:
+		r.nodes.blame(r.spare.node, errSilent)
+		r.search()
+	case leaving:
+		r.move(r.suspicion.why)
+	}
+}
+
+// connect tries the next node for an active connection.
+func (r *router) connect() {
+	if r.outcome == nil {
+		r.outcome = &outcome{known: make(chan struct{})}
+	}
+	r.enter(connecting, never)
+	r.outage.begin(time.Now())
+	to := r.nodes.usable(r.sequencer)
+	if to == nil {
+		to = r.nodes.next(nil)
+	}
+	r.try(to)
+}
+
+// search tries the next node for a spare that does better than the active node.
+func (r *router) search() {
+	if time.Since(r.suspicion.last) > 2*silence {
+		r.settle()
+		return
+	}
+	if r.state != searching {
+		r.nodes.blame(r.active.node, r.suspicion.why)
+	}
+	r.enter(searching, never)
+	r.try(r.nodes.next(r.suspicion.among))
+}
+
+// settle has calls go to the active connection, and sees to the spare later.
+func (r *router) settle() {
+	r.drop(&r.candidate)
+	if r.spare != nil {
+		r.enter(settled, never)
+		return
+	}
+	r.sparePause = min(max(2*r.sparePause, linger), maxSparePause)
+	r.enter(settled, jitter(r.sparePause)+r.randomSpread())
+}
+
+// improve gets a settled router the spare that it should have. If that is at the sequencer, the router moves there.
+func (r *router) improve() {
+	to := r.preferredSpare()
+	if to == nil && r.spare == nil {
+		to = r.nodes.spareFor(r.active)
+	}
+	switch {
+	case to == nil:
+		r.settle()
+	case r.spare != nil && r.spare.node == to:
+		r.move(errMoving)
+	default:
+		r.enter(settled, never)
+		r.try(to)
+	}
+}
+
+// preferredSpare returns the sequencer's node if the router is not there, and otherwise the standby's if the spare is not there.
+func (r *router) preferredSpare() *node {
+	if n := r.nodes.usable(r.sequencer); n != r.active.node {
+		return n
+	}
+	if n := r.nodes.usable(r.standby); n != r.active.node && (r.spare == nil || r.spare.node != n) {
+		return n
+	}
+	return nil
+}
+
+// move leaves the active node for the spare's.
+func (r *router) move(why error) {
+	closeAfter := linger
+	if why != errMoving {
+		r.nodes.blame(r.active.node, why)
+		closeAfter += r.randomSpread()
+	}
+	r.active.leave(why, closeAfter)
+	r.active, r.spare, r.sparePause = r.spare, nil, 0
+	r.drop(&r.candidate)
+	switch {
+	case r.active == nil:
+		r.enter(idle, never)
+	case r.preferredSpare() != nil:
+		r.enter(settled, 0)
+	default:
+		r.settle()
+	}
+}
+
+// try makes one attempt at a node. While the router is settled nobody waits for it, so it is not part of an outage.
+func (r *router) try(n *node) {
+	pause, timeout, watched := time.Duration(0), min(connectTimeout+r.sparePause, maxConnectTimeout), ""
+	if r.state != settled {
+		pause, timeout = r.outage.attempt(connectTimeout, r.nodes.currentSpread())
+	}
+	if r.active != nil {
+		watched = r.active.name
+	}
+	r.drop(&r.candidate)
+	c := r.nodes.connect(n, r)
+	r.candidate = c
+	go func() { // It ends when the connection is closed, or its watch ends.
+		var first *api.WatchNodeResponse
+		err := r.nodes.attempt(c.ctx, pause, timeout, func(ctx context.Context) (err error) {
+			first, err = c.greet(ctx, watched)
+			return err
+		})
+		r.locked(func() { r.attempted(c, first, err) })
+		if c.watch == nil {
+			return
+		}
+		if err := c.watch.listen(func(next *api.WatchNodeResponse) { r.locked(func() { r.told(c, next) }) }); err != nil {
+			r.locked(func() { r.watchFailed(c, err) })
+		}
+	}()
+}
+
+func (r *router) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+// attempted acts on the end of an attempt.
+func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
+	if c != r.candidate {
+		return
+	}
+	// Any node may be the active one, since a call may be what mends the cluster. A spare has to be worth moving to.
+	if err == nil && r.state != connecting && !first.GetServing() {
+		err = errCutOff
+	}
+	if err != nil {
+		r.attemptFailed(err)
+		return
+	}
+	if r.state == settled && c.name == r.active.name { // A load balancer has chosen the same node again.
+		r.settle()
+		return
+	}
+	r.candidate = nil
+	if r.state == connecting {
+		r.active, r.sparePause = c, 0
+		r.wake(nil)
+		r.learn(first)
+		r.settle()
+		return
+	}
+	r.drop(&r.spare)
+	r.spare = c
+	r.told(c, first)
+}
+
+func (r *router) attemptFailed(why error) {
+	r.nodes.blame(r.candidate.node, why)
+	r.drop(&r.candidate)
+	switch r.state {
+	case settled:
+		r.settle()
+	case searching:
+		r.search()
+	case connecting:
+		if err := r.nodes.trust.verdict(r.nodes.all); err != nil || r.waiters == 0 {
+			r.wake(err)
+			r.enter(idle, never)
+		} else {
+			r.connect()
+		}
+	}
+}
+
+// told acts on a response to the spare's watch.
+func (r *router) told(c *conn, response *api.WatchNodeResponse) {
+	if c != r.spare {
+		return
+	}
+	r.learn(response)
+	switch {
+	case response.Leave:
+		r.move(errLost)
+	case r.state == settled && c.node.endpoint == r.sequencer:
+		r.move(errMoving)
+	case r.state == settled, r.state == leaving:
+	case !response.Serving && r.state == asking:
+		r.search()
+	case !response.Serving:
+	case r.suspicion.why == errCutOff:
+		r.move(errCutOff)
+	default:
+		// If the spare was slow too, the whole cluster has been paused, and the active node has a backlog to get through.
+		r.drop(&r.candidate)
+		r.enter(leaving, grace+min(time.Since(r.suspicion.first), stall))
+	}
+}
+
+func (r *router) learn(response *api.WatchNodeResponse) {
+	if response != nil {
+		r.nodes.list(response.Endpoints)
+		r.nodes.setSpread(time.Duration(response.SpreadMs) * time.Millisecond)
+	}
+}
+
+func (r *router) watchFailed(c *conn, why error) {
+	if c == r.spare {
+		r.loseSpare(why)
+	} else if c == r.active && final(why) == nil {
+		r.move(why)
+	}
+}
+
+func (r *router) loseSpare(why error) {
+	r.nodes.blame(r.spare.node, why)
+	r.drop(&r.spare)
+	switch r.state {
+	case settled:
+		r.sparePause = 0
+		r.settle()
+	case asking, leaving:
+		r.search()
+	}
+}
+
+// wake tells the calls that wait for a connection to look again, or why they cannot have one.
+func (r *router) wake(err error) {
+	if r.outcome != nil {
+		r.outcome.err = err
+		close(r.outcome.known)
+		r.outcome = nil
+	}
+}
+
+func (r *router) drop(c **conn) {
+	if *c != nil {
+		(*c).close()
+		*c = nil
+	}
+}
+
+func (r *router) randomSpread() time.Duration { return rand.N(r.nodes.currentSpread() + 1) }
