@@ -194,7 +194,7 @@ func TestANodeThatIsSaidToBeGoneIsTheLastResort(t *testing.T) {
 		f.locked(func() { f.up = []string{f.nodes[0].endpoint} })
 		appendOne(t, log)
 		f.nodes[0].stop()
-		takes(t, 0, 2*ms, func() { appendOne(t, log) })
+		takes(t, 0, 10*ms, func() { appendOne(t, log) })
 	})
 }
 

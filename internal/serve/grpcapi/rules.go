@@ -52,7 +52,7 @@ var Rules = map[string]auth.Need{
 // ClassOf returns a method's class at the admission gate.
 func ClassOf(method string) admission.Class {
 	switch method {
-	case api.Log_Append_FullMethodName, api.Log_AppendStream_FullMethodName, api.Log_AwaitTakeover_FullMethodName,
+	case api.Log_Append_FullMethodName, api.Log_AppendStream_FullMethodName, api.Log_WatchNode_FullMethodName,
 		api.Log_Read_FullMethodName, api.Log_Tail_FullMethodName,
 		grpc_health_v1.Health_Check_FullMethodName, grpc_health_v1.Health_Watch_FullMethodName,
 		api.Access_CreateAccessToken_FullMethodName: // Each client may need one, and only the cluster's admin can make them.

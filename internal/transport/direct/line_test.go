@@ -308,7 +308,7 @@ func (unclosable) Close() error { return nil }
 
 func TestACallWithoutAResponseIsNoSuccess(t *testing.T) {
 	r := start(t, Guards{}, true)
-	r.lines.methods[api.Log_Tail_FullMethodName] = method{handle: func(s *serverStream) error { return s.RecvMsg(new(api.TailRequest)) }}
+	r.lines.methods[api.Log_Tail_FullMethodName] = func(s *serverStream) error { return s.RecvMsg(new(api.TailRequest)) }
 	_, err := r.api.Tail(t.Context(), new(api.TailRequest))
 	require.Equal(t, codes.Internal, status.Code(err))
 }

@@ -157,7 +157,7 @@ func TestTheServerKeepsToTheVectors(t *testing.T) {
 			return // No node sends that.
 		}
 		s := NewServer(verbatim{}, Guards{})
-		s.methods[v.Method] = method{v.streaming(), func(stream *serverStream) error {
+		s.methods[v.Method] = func(stream *serverStream) error {
 			for key, value := range v.Headers {
 				assert.Equal(t, []string{value}, metadata.ValueFromIncomingContext(stream.ctx, key))
 			}
@@ -176,7 +176,7 @@ func TestTheServerKeepsToTheVectors(t *testing.T) {
 				return v.failure()
 			}
 			return nil
-		}}
+		}
 		conn := record(v.ClientSends)
 		s.adopt(&serverLine{raw: conn}, conn, nil)
 		s.serving.Wait()
