@@ -99,7 +99,7 @@ finish.`,
 		} else {
 			config.Progress = func(f bench.Figures) { printProgress(cmd.ErrOrStderr(), f) }
 		}
-		defer bench.TuneRuntime(cmd.Context(), config)()
+		bench.TuneRuntime(cmd.Context(), config)
 
 		// An interrupt abandons the setting up, but only stops the load.
 		ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))

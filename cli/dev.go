@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -90,6 +91,8 @@ func startLocal(ctx context.Context, config localcluster.Config) (_ *localcluste
 	if config.Binary, err = os.Executable(); err != nil {
 		return nil, err
 	}
+	share := max(availableMemory()/uint64(cmp.Or(config.Nodes, localcluster.DefaultNodes)), 1<<30)
+	config.NodeArgs = append([]string{"--memory", fmt.Sprint(share>>20, "MiB")}, config.NodeArgs...)
 	bounded, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	cluster, err := localcluster.Start(bounded, config)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ func newNodeCommand() *cobra.Command {
 		config node.Config
 		level  slog.Level
 		format string
+		memory byteSize
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -41,7 +43,7 @@ by another node. Every founder must be up for the first start.`,
 				return fmt.Errorf("--log-format is text or json, not %q", format)
 			}
 			config.Version = cmd.Root().Version
-			tuneRuntime(cmd.Context())
+			tuneRuntime(cmd.Context(), cmp.Or(uint64(memory), availableMemory()))
 			if err := etcd.ExitOnDiskFault(); err != nil {
 				return err
 			}
@@ -71,6 +73,7 @@ by another node. Every founder must be up for the first start.`,
 	flags.StringVar(&config.Certs, "certs", "", certsUsage)
 	flags.StringVar(&config.MetadataCerts, "metadata-certs", "", "a `folder` with ca.crt, tls.crt and tls.key for calling the etcd in --metadata")
 	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
+	flags.Var(&memory, "memory", "the most that the node may use; when that is short it closes the connections that hold most (default the container's limit, or three quarters of the machine)")
 	config.RepairRate = repair.Defaults.Rate
 	flags.Var((*byteSize)(&config.RepairRate), "repair-rate", "the most that this node copies in a second, to repair, retire or archive")
 	flags.DurationVar(&config.RepairAfter, "repair-after", repair.Defaults.RepairAfter, "how long a node may be away before its segments are copied again, and its etcd members are replaced")

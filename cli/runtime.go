@@ -1,25 +1,38 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/switchyard-log/switchyard/internal/process/heap"
 )
 
-// A node at peak needs the floor to collect only twice a second. The ceiling keeps one
-// whose queues are all full, with what lies outside its heap, within 512 MiB.
-var nodeHeap = heap.Bounds{Floor: 256 << 20, Ceiling: 320 << 20, Percent: 100}
+// A node at peak needs the floor to collect only twice a second. One with many clients has a
+// larger heap, which is dear to trace, and may triple between collections if its memory limit allows.
+var nodeHeap = heap.Bounds{Floor: 256 << 20, Percent: 200}
 
 // A database's heap is mostly its data. Left to double between collections, 16 GB of
 // keys and values would take over 40 GB, so a large heap grows by only a quarter.
 var dbHeap = heap.Bounds{Floor: 256 << 20, Ceiling: 4 << 30, Percent: 100}
 
-// nodeMemoryLimit leaves room within 1 GiB for what the runtime does not manage: the program,
-// the buffers for large writes, and etcd's mapped files. Package overload keeps clients within it.
-const nodeMemoryLimit = 864 << 20
+// unmanagedBytes is the least that is left for what Go's runtime does not manage: the program,
+// the buffers for large writes, and etcd's mapped files. Package overload keeps clients within the rest.
+const unmanagedBytes = 160 << 20
+
+// availableMemory is the container's limit or, without one, three quarters of the machine's memory.
+func availableMemory() uint64 {
+	const ifUnknown = 1 << 30
+	machine, _ := memlimit.FromSystem()
+	if container, err := memlimit.FromCgroup(); err == nil && container < machine {
+		return container
+	}
+	return cmp.Or(machine/4*3, ifUnknown)
+}
 
 // maxProcs is more cores than a node can use at the limit of a disk or a link.
 // With more, it only wakes more threads, and its collector crowds out its neighbours.
@@ -34,10 +47,10 @@ func limitProcs(n int) {
 
 // tuneRuntime suits Go's runtime to a node, wherever the environment has not, until ctx ends.
 // It is the command's business: a program that embeds a node has its own ideas.
-func tuneRuntime(ctx context.Context) {
+func tuneRuntime(ctx context.Context, memory uint64) {
 	limitProcs(maxProcs)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(nodeMemoryLimit)
+		debug.SetMemoryLimit(int64(memory - min(max(unmanagedBytes, memory/10), memory/2)))
 	}
 	if heap.Keep(ctx, nodeHeap) {
 		go heap.KeepWarm(ctx)

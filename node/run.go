@@ -205,7 +205,6 @@ func (r *run) startEngine() error {
 		r.followNodes(transport)
 		if r.identity != nil {
 			r.loop.Go(r.watchExpiries)
-			r.loop.Go(r.allowForTokens)
 		}
 		return r.startWitness(t, store)
 	})

@@ -10,18 +10,16 @@ import (
 
 // TuneRuntime suits Go's runtime to a process that does nothing but run one load, wherever the
 // environment has not. The process's collections and page faults would count among the latencies.
-func TuneRuntime(ctx context.Context, config Config) (undo func()) {
+func TuneRuntime(ctx context.Context, config Config) {
 	// One collection among 12,000 clients takes a fifth of a second, which a service
 	// with one client never sees, so there is room for a minute's garbage.
-	allowance := int64(config.Clients) * (256 << 10)
-	heap.Allow(allowance)
+	floor := 160<<20 + uint64(config.Clients)*(256<<10)
 	many := config.Clients > ManyClients
-	if heap.Keep(ctx, heap.Bounds{Floor: 160 << 20, Percent: 400}) && (config.Rate == 0 || config.Rate > 20_000 || many) {
+	if heap.Keep(ctx, heap.Bounds{Floor: floor, Percent: 400}) && (config.Rate == 0 || config.Rate > 20_000 || many) {
 		heap.Warm(ctx)
 	}
 	// Many clients take several such processes on one machine, and each idle thread spins before it sleeps.
 	if procs := max(4, int(config.Rate/10_000)); config.Rate > 0 && many && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
 	}
-	return func() { heap.Allow(-allowance) }
 }

@@ -36,11 +36,6 @@ type Bounds struct {
 	Percent        int
 }
 
-var allowance atomic.Int64
-
-// Allow raises the bounds, or lowers them again, for something that makes each collection longer. It takes effect after the next.
-func Allow(bytes int64) { allowance.Add(bytes) }
-
 // Keep keeps the heap in bounds until ctx ends. If GOGC is set it does nothing, and returns false.
 func Keep(ctx context.Context, b Bounds) bool {
 	if os.Getenv("GOGC") != "" {
@@ -57,7 +52,7 @@ func Keep(ctx context.Context, b Bounds) bool {
 		stacks := read("/gc/scan/stack:bytes")
 		roots := stacks + read("/gc/scan/globals:bytes")
 		reach := func(size uint64) int {
-			return int(100 * (max(size+stackCost*stacks+uint64(allowance.Load()), live) - live) / (live + roots))
+			return int(100 * (max(size+stackCost*stacks, live) - live) / (live + roots))
 		}
 		next := max(b.Percent, reach(b.Floor))
 		if b.Ceiling > 0 {

@@ -59,10 +59,6 @@ func TestTheHeapKeepsBetweenItsFloorAndItsCeiling(t *testing.T) {
 	Warm(t.Context())
 	require.Greater(t, resident(), uint64(floor/2))
 
-	Allow(floor)
-	settlesAt(2 * floor)
-	Allow(-floor)
-
 	some := make([]byte, floor/4)
 	settlesAt(floor)
 	more := make([]byte, floor)

@@ -205,7 +205,7 @@ func (c *Client) connect(ctx context.Context) (*clientLine, error) {
 }
 
 func (l *clientLine) greet(raw net.Conn) error {
-	conn, err := l.handshake(raw)
+	conn, _, err := l.client.Transport.ClientHandshake(l.ctx, l.client.Endpoint, raw)
 	if err != nil {
 		return err
 	}
@@ -217,17 +217,6 @@ func (l *clientLine) greet(raw net.Conn) error {
 		return err
 	}
 	return ErrNoLine
-}
-
-func (l *clientLine) handshake(raw net.Conn) (net.Conn, error) {
-	c := l.client
-	if c.Transport.Info().SecurityProtocol != "tls" {
-		conn, _, err := c.Transport.ClientHandshake(l.ctx, c.Endpoint, raw)
-		return conn, err
-	}
-	beneath := &cork{Conn: raw}
-	conn, _, err := c.Transport.ClientHandshake(l.ctx, c.Endpoint, beneath)
-	return &recordWriter{Conn: conn, beneath: beneath}, err
 }
 
 // Invoke makes a unary call.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/switchyard-log/switchyard/internal/process/heap"
 )
 
 // To wake a thread costs more than to serve a small message. So a poller that is busy with thousands of
@@ -18,9 +16,6 @@ const (
 	gapPerLine     = 150 * time.Nanosecond
 	minGap, maxGap = 75 * time.Microsecond, 400 * time.Microsecond
 )
-
-// Every collection visits every line's few objects, so each line lets the heap grow by this much more before the next.
-const garbagePerLine = 32 << 10
 
 // What a socket is watched for.
 type interest uint8
@@ -75,17 +70,13 @@ func (p *poller) add(l *Parked) bool {
 		return false
 	}
 	p.lines[l.fd] = l
-	heap.Allow(garbagePerLine)
 	return true
 }
 
 func (p *poller) remove(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.lines[fd] != nil {
-		delete(p.lines, fd)
-		heap.Allow(-garbagePerLine)
-	}
+	delete(p.lines, fd)
 }
 
 // A round is one pass over the lines that have something to read.
