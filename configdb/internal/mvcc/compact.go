@@ -37,8 +37,11 @@ func (s *Store) Compact(revision int64) (*pb.CompactionResponse, error) {
 func (s *Store) Leap(revision int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, g := range s.watches.groups {
+		s.watches.rouseGroup(g, s.revision+1)
+	}
 	s.revision = max(s.revision+1, s.imported+revision)
-	s.compacted = s.revision
+	s.compacted, s.leapt = s.revision, s.revision
 }
 
 // CompactionFor reports whether history is over its budget in bytes, and to which

@@ -46,6 +46,8 @@ type state struct {
 	pruned int64
 	// prunable is the revision before which history may be freed. It lies between the two.
 	prunable int64
+	// leapt is the revision of the last [Store.Leap]. No watch may cross it, even while history is whole.
+	leapt int64
 
 	// Every key is in both. A put to a key that exists touches only the map.
 	records map[string]*record

@@ -263,3 +263,22 @@ func BenchmarkPut(b *testing.B) {
 		}
 	}
 }
+
+// A client that has seen revisions which a correction takes back may watch from one that the store has yet to reach.
+func TestALeapCancelsEveryWatchFromBeforeIt(t *testing.T) {
+	s := New()
+	stream := s.NewStream()
+	for _, start := range []int64{0, 20, 5000} {
+		stream.Watch(&pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start})
+	}
+	stream.Poll()
+	s.Leap(1000)
+
+	responses, _ := stream.Poll()
+	require.Len(t, responses, 2)
+	for _, resp := range responses {
+		require.True(t, resp.Canceled)
+		require.EqualValues(t, 1000, resp.CompactRevision)
+	}
+	require.EqualValues(t, 1, s.watches.count, "the watch from beyond the leap has missed nothing")
+}

@@ -158,7 +158,7 @@ func (st *Stream) Poll() (responses []*pb.WatchResponse, revision int64) {
 	for len(st.awake) > 0 && !left.spent() {
 		w := st.awake[0]
 		st.awake = dropFirst(st.awake)
-		if w.unsent <= s.pruned {
+		if w.unsent <= s.pruned || w.unsent < s.leapt {
 			st.remove(w)
 			responses = append(responses, s.overtaken(w))
 			continue
