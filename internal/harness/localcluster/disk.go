@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -34,13 +35,14 @@ func MountDisk(rig, dir string) (*Disk, error) {
 	if d.commands, err = d.rig.StdinPipe(); err != nil {
 		return nil, err
 	}
-	d.rig.Stderr, d.answers = d.rig.Stdout, bufio.NewScanner(answers)
+	var logged bytes.Buffer
+	d.rig.Stderr, d.answers = &logged, bufio.NewScanner(answers)
 	if err := d.rig.Start(); err != nil {
 		return nil, err
 	}
 	if err := d.await(); err != nil {
 		d.Unmount()
-		return nil, fmt.Errorf("%w: %v", ErrNoFUSE, err)
+		return nil, fmt.Errorf("%w: %v: %s", ErrNoFUSE, err, &logged)
 	}
 	return d, nil
 }

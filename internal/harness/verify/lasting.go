@@ -46,8 +46,12 @@ func onDisk(harm func(*localcluster.Disk) error) func(*nemesis, *rand.Rand) (str
 		p, role := n.victim(rng)
 		ctx, cancel := context.WithTimeout(context.Background(), atOnce)
 		defer cancel()
-		if p.Disk == nil || n.killed[p] || p.WaitReady(ctx) != nil || harm(p.Disk) != nil {
+		if p.Disk == nil || n.killed[p] || p.WaitReady(ctx) != nil {
 			return "", nil
+		}
+		// A command that seems to have failed may have taken effect, so it is undone all the same.
+		if err := harm(p.Disk); err != nil {
+			n.violate(checker.ServiceResumes, "the disk rig of %s has failed: %v", p.Name, err)
 		}
 		n.badDisk = p
 		return p.Name + role, func() {
