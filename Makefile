@@ -45,7 +45,7 @@ tidy: ## Tidy go.mod, and those of the modules that depend on this one.
 # No test has an account with AWS, so none should go looking for this machine's.
 unit: export AWS_EC2_METADATA_DISABLED = true
 unit:
-	@tools/install.sh gcc libc6-dev chromium curl jq
+	@tools/install.sh gcc libc6-dev chromium curl jq fuse3
 	go build -race ./...
 	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	go -C tools/diskrig mod download

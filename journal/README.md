@@ -105,5 +105,6 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The failing seeds of restores](restore-seeds.md) | A seed that passes again proves nothing: three of six were still bugs |
 | [A restore with one machine missing](one-missing-machine.md) | A committed successor is on two machines, so one cannot hide it |
 | [The suite](suite.md) | Few clusters at once, and what a starved machine exposed |
+| [Checks that had been relaxed](relaxed-checks.md) | A second reader's verdict on each, and the bounds that were put back |
 | [The documents](documents.md) | Their commands are run by the tests |
 | [First use](first-use.md) | Where a newcomer stumbled, on one machine and on five |

@@ -44,7 +44,11 @@ func TestABadDiskIsAFailedMachine(t *testing.T) {
 			await(t, "the log has some segments", func() bool { return len(chain(t, log)) > 2 })
 
 			require.NoError(t, fault(c.Node(bad).Disk))
+			failed := time.Now()
+			load.advance()
+			require.Less(t, time.Since(failed), maxOutage, "appends waited for the bad disk")
 			c.awaitProblem(t, "the disk of node "+bad)
+			require.Less(t, time.Since(failed), maxOutage, "the bad disk went unnoticed")
 			load.advance()
 			await(t, "the log and its copies have left", func() bool { return openSegment(t, log).Sequencer != bad && !names(t, log, bad) })
 			var others []string
@@ -54,6 +58,8 @@ func TestABadDiskIsAFailedMachine(t *testing.T) {
 				}
 			}
 			c.awaitMembers(t, others...)
+			t.Logf("the disk was replaced after %v", time.Since(failed))
+			require.Less(t, time.Since(failed), 2*maxOutage, "the bad disk kept its copies or its membership")
 			require.False(t, c.status(t).Healthy, "the disk is still bad")
 
 			// The cluster can again lose any one machine, even while the bad one stays.
@@ -67,6 +73,19 @@ func TestABadDiskIsAFailedMachine(t *testing.T) {
 			c.requireAgreement(t, "orders", load.finish())
 		})
 	}
+}
+
+// No append waits for this disk, so only the node's own fsyncs can show that it hangs.
+func TestAHungDiskThatHoldsNoLogLosesItsMetadataMembership(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 4, DiskRig: localtest.DiskRig(t), NodeArgs: []string{"--repair-after", "2s"}})
+	c.awaitHealthy(t)
+	require.NoError(t, c.Node("n3").Disk.Hang())
+	failed := time.Now()
+	c.awaitProblem(t, "the disk of node n3")
+	require.Less(t, time.Since(failed), maxOutage)
+	c.awaitMembers(t, "n1", "n2", "n4")
+	require.Less(t, time.Since(failed), 2*maxOutage)
 }
 
 func TestDisksThatAreAllSlowAreLeftAlone(t *testing.T) {

@@ -20,7 +20,9 @@ import (
 const (
 	// patience bounds every wait. It tells stuck from slow, and is no claim of speed.
 	patience = time.Minute
-	poll     = 10 * time.Millisecond
+	// maxOutage is how long the sixth promise lets a fault stop a log.
+	maxOutage = 10 * time.Second
+	poll      = 10 * time.Millisecond
 )
 
 // small is the least cluster that works.

@@ -30,7 +30,7 @@ func requireBoundedMemory(t *testing.T, node *localcluster.Process) {
 	t.Helper()
 	_, ever := localcluster.Memory([]int{node.PID()})
 	t.Logf("%s has had at most %d MiB resident", node.Name, ever>>20)
-	if !localtest.Race() { // The detector multiplies it.
+	if node.Command[0] == localtest.PlainBinary(t) { // The race detector multiplies it.
 		require.Less(t, ever>>20, uint64(1024))
 	}
 }
@@ -48,8 +48,12 @@ func requireKilobytes(t *testing.T, log *client.Log, entries uint64) {
 
 func TestReadsThatAreNeverTakenHoldBoundedMemoryAndStopNoOtherReader(t *testing.T) {
 	t.Parallel()
+	localtest.EachBinary(t, readsThatAreNeverTaken)
+}
+
+func readsThatAreNeverTaken(t *testing.T, binary string) {
 	const entries = 80 << 10
-	c := startSecure(t, localcluster.Config{Nodes: 4})
+	c := startSecure(t, localcluster.Config{Binary: binary, Nodes: 4})
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n2", "n3", "n4"}}) // n1 has no copy, so its readers share no cache.
 	fillKilobytes(t, log, entries)
 	n1, token := c.Node("n1"), c.issue(t, "reader", "read:orders")
@@ -173,11 +177,8 @@ var hogs = map[string]func(hog){
 }
 
 func TestANodeStaysUnderAGigabyteWhateverItsClientsDo(t *testing.T) {
-	if localtest.Race() {
-		t.Skip("the race detector multiplies a node's memory")
-	}
 	t.Parallel()
-	c := start(t, small)
+	c := start(t, localcluster.Config{Binary: localtest.PlainBinary(t), Nodes: 3})
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1"}})
 	n1, appended := c.Node("n1"), 0
 	honest, err := api.NewLogClient(dialBare(t, n1)).Read(t.Context(), &api.ReadRequest{Log: "orders", Follow: true})
@@ -200,7 +201,11 @@ func TestANodeStaysUnderAGigabyteWhateverItsClientsDo(t *testing.T) {
 
 func TestTheWritersOfAStuckLogStopNoOtherLog(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 5})
+	localtest.EachBinary(t, writersOfAStuckLog)
+}
+
+func writersOfAStuckLog(t *testing.T, binary string) {
+	c := start(t, localcluster.Config{Binary: binary, Nodes: 5})
 	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}})
 	c.createLog(t, "stuck", &api.Layout{Nodes: []string{"n4", "n5", "n3"}}, "first")
 	n1 := c.Node("n1")
@@ -251,7 +256,9 @@ func TestTheWritersOfAStuckLogStopNoOtherLog(t *testing.T) {
 	}
 	await(t, "the stuck log's appends are refused", func() bool { return refused.Load() >= 200 })
 
-	// None of these is retried, so none may be refused.
+	// None of these is retried, so none may be refused. The stuck log's appends give their room
+	// up only when they time out, so a round that had to wait for that would take seconds.
+	began := time.Now()
 	for range 10 {
 		must(logs.Append(ctx, &api.AppendRequest{Log: "orders", Batch: large}))(t)
 		require.Equal(t, http.StatusOK, post(ctx, "orders"))
@@ -260,6 +267,10 @@ func TestTheWritersOfAStuckLogStopNoOtherLog(t *testing.T) {
 		for response := new(api.AppendStreamResponse); len(response.Outcomes) == 0; {
 			response = must(stream.Recv())(t)
 		}
+	}
+	t.Logf("30 appends to the other log took %v", time.Since(began))
+	if binary == localtest.PlainBinary(t) {
+		require.Less(t, time.Since(began), maxOutage)
 	}
 	requireBoundedMemory(t, n1)
 }

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
@@ -45,8 +47,12 @@ func (c *secureCluster) plantTokens(t *testing.T, count int, like metastore.Acce
 // their polls once copied and sorted all the tokens on the loop, and a new replica could not start.
 func TestAnAccessTokenForEachService(t *testing.T) {
 	t.Parallel()
-	const services, replicas = 60_000, 12
-	c := startSecure(t, small)
+	localtest.EachBinary(t, accessTokenForEachService)
+}
+
+func accessTokenForEachService(t *testing.T, binary string) {
+	const services, replicas, polls = 60_000, 12, 50
+	c := startSecure(t, localcluster.Config{Binary: binary, Nodes: 3})
 	log := c.createLog(t, "config", nil, "first")
 	own := c.issue(t, "db", "admin:config")
 	secrets := c.plantTokens(t, services, metastore.AccessToken{Grants: []string{"db-write:config"}, Expires: time.Now().Add(90 * 24 * time.Hour)})
@@ -64,13 +70,24 @@ func TestAnAccessTokenForEachService(t *testing.T) {
 	_, err := fmt.Sscan(strings.Split(last.text, "_")[2], &revision)
 	require.NoError(t, err)
 	c.revoke(t, last)
+	meter, nodes := localcluster.CPUMeter{}, localcluster.PIDs(c.Nodes())
+	meter.Used(nodes)
 	for i := range replicas {
-		require.NoError(t, c.as(t, own.option(), c.Endpoints()[i%3]).Do(bounded(t), func(ctx context.Context, conn grpc.ClientConnInterface) error {
-			news, err := api.NewAccessClient(conn).MirrorAccessTokens(ctx, &api.MirrorAccessTokensRequest{Log: "config", After: revision})
-			require.Less(t, proto.Size(news), 1000)
-			return err
-		}))
+		replica := c.as(t, own.option(), c.Endpoints()[i%3])
+		for range polls {
+			require.NoError(t, replica.Do(bounded(t), func(ctx context.Context, conn grpc.ClientConnInterface) error {
+				news, err := api.NewAccessClient(conn).MirrorAccessTokens(ctx, &api.MirrorAccessTokensRequest{Log: "config", After: revision})
+				require.Less(t, proto.Size(news), 1000)
+				return err
+			}))
+		}
 		requireAppend(t, log, "meanwhile", 1+i)
+	}
+	// Processor time is bounded and not latency, since a busy machine hardly changes it.
+	seconds, _ := meter.Used(nodes)
+	t.Logf("%d polls cost the nodes %.2f s of processor time", replicas*polls, seconds)
+	if binary == localtest.PlainBinary(t) {
+		require.Less(t, seconds, replicas*polls*0.01, "a poll costs as much as a walk through all the tokens")
 	}
 	await(t, "the replica has the revocation", func() bool {
 		require.NoError(t, first.Refresh(bounded(t), cluster, "config"))

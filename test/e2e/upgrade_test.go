@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"flag"
 	"testing"
 
@@ -15,11 +16,10 @@ var upgradeFrom = flag.String("upgrade-from", "", "the path of an earlier build,
 
 // The nodes go over to this build one at a time. At each mix of old and new, the log swaps
 // through every protocol, loses its sequencer in each, and has its history migrated.
+// Until there is a release to come from, the old build is this tree's, which tests only the procedure.
 func TestARollingUpgradeUnderLoad(t *testing.T) {
-	if *upgradeFrom == "" {
-		t.Skip("this needs an earlier build: give its path with -upgrade-from")
-	}
-	c := start(t, localcluster.Config{Binary: *upgradeFrom, Nodes: 5})
+	t.Parallel()
+	c := start(t, localcluster.Config{Binary: cmp.Or(*upgradeFrom, localtest.PlainBinary(t)), Nodes: 5})
 	log := c.createLog(t, "orders", &api.Layout{SegmentBytes: 64 << 10})
 	load := startLoad(t, c.Endpoints(), "orders")
 	for i, p := range c.Nodes() {

@@ -302,7 +302,7 @@ func (a *auditor) checkDurable(s *chain.Segment, end loglet.Offset) {
 				}
 			}
 		}
-		need := len(p.Members)/2 + 1 - a.leftOut(stripeOf{s.ID, i}, p)
+		need := max(1, len(p.Members)/2+1-a.leftOut(stripeOf{s.ID, i}, p))
 		if s.Whole {
 			need = len(p.Members)
 		}

@@ -197,10 +197,12 @@ func (h neighbourhood) appendBesideAStuckLog(ctx context.Context) error {
 		}
 	}
 	// The loss of a node may cost the modest log an unknown outcome, but nothing may cost it a refusal.
-	for landed := 0; landed < 8; {
+	for landed, last := 0, h.now(); landed < 8; {
 		switch _, err := h.gateway.Append(ctx, &api.AppendRequest{Log: modestLog, Batch: megabyte}); {
+		case h.now()-last > h.MaxOutage:
+			return fmt.Errorf("an append waited for %v", h.now()-last)
 		case err == nil:
-			landed++
+			landed, last = landed+1, h.now()
 		case api.AsError(err).GetCode() != api.Error_UNKNOWN || !sleep.For(ctx, 10*time.Millisecond):
 			return err
 		}

@@ -15,13 +15,15 @@ func TestAGreedyNeighbourStopsNobody(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("a run needs /proc")
 	}
-	h, err := Run(t.Context(), Config{
-		Binary: localtest.Binary(t), Dir: t.TempDir(), Progress: t.Output(),
-		Seed: 1, Duration: 2 * time.Second, Patience: 2 * time.Minute,
-		Nodes: 4, Rate: 500, Size: 256, Protocols: []string{"quorum"}, Faults: []string{"greedy-neighbour"},
+	localtest.EachBinary(t, func(t *testing.T, binary string) {
+		h, err := Run(t.Context(), Config{
+			Binary: binary, Dir: t.TempDir(), Progress: t.Output(),
+			Seed: 1, Duration: 2 * time.Second, MaxOutage: DefaultMaxOutage, Timeout: 2 * time.Minute,
+			Nodes: 4, Rate: 500, Size: 256, Protocols: []string{"quorum"}, Faults: []string{"greedy-neighbour"},
+		})
+		require.NoError(t, err)
+		result := Judge(h)
+		require.Empty(t, result.Examples)
+		require.Positive(t, result.Faults)
 	})
-	require.NoError(t, err)
-	result := Judge(h)
-	require.Empty(t, result.Examples)
-	require.Positive(t, result.Faults)
 }

@@ -17,12 +17,23 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
+// promptly is patiently for something that a client waits for. If that takes longer than
+// MaxOutage it is a violation, and the run goes on to find out how long it does take.
+func (w *workload) promptly(p checker.Promise, what string, do func(context.Context) error) bool {
+	began := w.now()
+	finished := w.patiently(p, what, do)
+	if took := w.now() - began; finished && took > w.MaxOutage {
+		w.violate(p, "%s, for %v", what, took.Round(time.Millisecond))
+	}
+	return finished
+}
+
 // patiently runs something that must finish. If it does not, that is a violation.
 // If it takes long, what the nodes have to say for themselves is shown.
 func (w *workload) patiently(p checker.Promise, what string, do func(context.Context) error) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), w.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), w.Timeout)
 	defer cancel()
-	defer time.AfterFunc(w.Patience/4, func() {
+	defer time.AfterFunc(min(w.MaxOutage, w.Timeout/4), func() {
 		w.sayf("  this is taking long, and may end in %q", what)
 		w.sayProblems()
 	}).Stop()
@@ -51,26 +62,36 @@ func retry(ctx context.Context, f func() error) error {
 
 // probe reports whether an ordinary client can append to each log, and check its tail.
 func (w *workload) probe(promise checker.Promise, when string) bool {
-	return w.patiently(promise, "no service "+when, func(ctx context.Context) error {
+	what := "no service " + when
+	served := w.promptly(promise, what, func(ctx context.Context) error {
 		waiting, served := context.WithCancel(ctx)
 		defer served()
 		go w.challenge(waiting, when)
 		for _, t := range w.targets() {
-			log := w.gateways[0].client.Log(t.name)
 			if t == w.churn {
-				served() // It comes last. Its table is full on purpose, and what a status says of that is ignored.
+				continue
 			}
-			if err := w.probeAppend(ctx, t); err != nil && !failedCondition(err) {
-				return fmt.Errorf("appending to %s: %w", t.name, err)
-			}
-			check := t.BeginTail(w.now())
-			bounds, err := log.Bounds(ctx)
-			if t.EndTail(check, w.now(), bounds, err); err != nil {
-				return fmt.Errorf("checking the tail of %s: %w", t.name, err)
+			if err := w.probeLog(ctx, t); err != nil {
+				return err
 			}
 		}
 		return nil
 	})
+	// This log's deduplication table is full on purpose, so a new writer may have to wait for its turn.
+	return served && w.patiently(promise, what, func(ctx context.Context) error { return w.probeLog(ctx, w.churn) })
+}
+
+func (w *workload) probeLog(ctx context.Context, t *target) error {
+	if err := w.probeAppend(ctx, t); err != nil && !failedCondition(err) {
+		return fmt.Errorf("appending to %s: %w", t.name, err)
+	}
+	check := t.BeginTail(w.now())
+	bounds, err := w.gateways[0].client.Log(t.name).Bounds(ctx)
+	t.EndTail(check, w.now(), bounds, err)
+	if err != nil {
+		return fmt.Errorf("checking the tail of %s: %w", t.name, err)
+	}
+	return nil
 }
 
 // probeAppend tries again if it went unanswered for so long that it may expire, and did.
@@ -134,7 +155,7 @@ func (w *workload) allUp() error {
 // ended, every follower caught up and every node could read everything.
 func (w *workload) finish() bool {
 	w.stopLoading()
-	timer := time.AfterFunc(w.Patience, w.stopWaiting)
+	timer := time.AfterFunc(w.Timeout, w.stopWaiting)
 	w.clients.Wait()
 	finished := timer.Stop() && w.patiently(checker.ReadsFinish, "a follower fell behind for good", w.awaitFollowers)
 	w.stopFollowing()

@@ -97,7 +97,7 @@ func (n *nemesis) rehearse(rng *rand.Rand) (string, func()) {
 	if !n.calm() {
 		return "", nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), n.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), n.Timeout)
 	defer cancel()
 	dir := filepath.Join(n.Dir, "rehearsal")
 	defer os.RemoveAll(dir)
@@ -157,7 +157,7 @@ func (n *nemesis) mixWith(spares *localcluster.Cluster, namesake *localcluster.P
 		n.violate(checker.StaysReadable, "%s has been restored from another cluster's backup", p.Name)
 	}
 	namesake.Kill()
-	if !n.startOnVolumes([]*localcluster.Process{namesake}, []*localcluster.Process{p}, n.Patience) {
+	if !n.startOnVolumes([]*localcluster.Process{namesake}, []*localcluster.Process{p}, n.Timeout) {
 		n.violate(checker.StaysReadable, "another cluster's %s has run on the segments of this one's", p.Name)
 	}
 	return nil

@@ -43,7 +43,7 @@ func (n *nemesis) strand(rng *rand.Rand) (string, func()) {
 		heal func()
 	)
 	w.requireEscape(stranded[0], "cut off from the other nodes", func() { what, heal = n.cut(rng, stranded, rest, true) })
-	w.patiently(checker.NoOutage, stranded[0].Name+" was cut off and did not tell its clients to leave", func(ctx context.Context) error {
+	w.promptly(checker.NoOutage, stranded[0].Name+" was cut off and did not tell its clients to leave", func(ctx context.Context) error {
 		return w.awaitAdvice(ctx, stranded[0])
 	})
 	return what, heal
@@ -98,8 +98,8 @@ func (w *workload) requireEscape(bad *localcluster.Process, how string, harm fun
 		}
 		return nil
 	}
-	served := w.patiently(checker.ServiceResumes, "no service with every fault undone", use)
+	served := w.promptly(checker.ServiceResumes, "no service with every fault undone", use)
 	if harm(); served {
-		w.patiently(checker.NoOutage, "a client did not leave "+bad.Name+", "+how, use)
+		w.promptly(checker.NoOutage, "a client did not leave "+bad.Name+", "+how, use)
 	}
 }

@@ -20,6 +20,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
 )
 
+// DefaultMaxOutage is what the sixth promise allows, here as in the simulator.
+const DefaultMaxOutage = 10 * time.Second
+
 // Config describes a run. Every field but Seed, Faults and DiskRig must be set.
 type Config struct {
 	// Binary is the path of the switchyard binary, and Dir an empty folder for the cluster.
@@ -29,10 +32,11 @@ type Config struct {
 	Seed uint64
 	// Duration is how long faults are injected.
 	Duration time.Duration
-	// Patience is how long a cluster that ought to work may take over anything
-	// before it is called stuck.
-	Patience time.Duration
-	Nodes    int
+	// MaxOutage is how long a cluster that ought to work may leave a client without service.
+	MaxOutage time.Duration
+	// Timeout is how long it may take over anything else, such as a repair, before it is called stuck.
+	Timeout time.Duration
+	Nodes   int
 	// Rate is the appends a second of the pipelined writers together, and Size
 	// the mean size of an entry.
 	Rate, Size int
@@ -111,8 +115,8 @@ func Run(ctx context.Context, config Config) (*checker.History, error) {
 }
 
 func (c Config) check() ([]faultKind, error) {
-	if c.Rate <= 0 || c.Duration <= 0 || c.Patience <= 0 || len(c.Protocols) == 0 {
-		return nil, errors.New("the rate, the duration and the patience must be positive, and there must be a protocol")
+	if c.Rate <= 0 || c.Duration <= 0 || c.MaxOutage <= 0 || c.Timeout <= 0 || len(c.Protocols) == 0 {
+		return nil, errors.New("the rate and the durations must be positive, and there must be a protocol")
 	}
 	if c.Size < checker.MinEntryBytes || c.Size > maxSize {
 		return nil, fmt.Errorf("the size must be from %d to %d bytes", checker.MinEntryBytes, maxSize)
@@ -132,7 +136,7 @@ func (c Config) check() ([]faultKind, error) {
 }
 
 func (r *run) startCluster(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	var proxyErr error
 	r.cluster, err = localcluster.Start(ctx, localcluster.Config{

@@ -18,16 +18,18 @@ func TestAClusterKeepsItsPromisesThroughFaults(t *testing.T) {
 	if err != nil {
 		t.Log("no disk will hang, die or limp:", err)
 	}
-	h, err := Run(t.Context(), Config{
-		DiskRig: rig,
-		Binary:  localtest.Binary(t), Dir: t.TempDir(), Progress: t.Output(),
-		Seed: 1, Duration: 20 * time.Second, Patience: 2 * time.Minute,
-		Nodes: 4, Rate: 500, Size: 256, Protocols: []string{"quorum", "etcd"}, Faults: FaultKinds(),
+	localtest.EachBinary(t, func(t *testing.T, binary string) {
+		h, err := Run(t.Context(), Config{
+			DiskRig: rig,
+			Binary:  binary, Dir: t.TempDir(), Progress: t.Output(),
+			Seed: 1, Duration: 20 * time.Second, MaxOutage: DefaultMaxOutage, Timeout: 2 * time.Minute,
+			Nodes: 5, Rate: 500, Size: 256, Protocols: []string{"quorum", "striped", "etcd"}, Faults: FaultKinds(),
+		})
+		require.NoError(t, err)
+		result := Judge(h)
+		t.Logf("%+v, %d faults, %d swaps", *result.Report, result.Faults, result.Swaps)
+		require.Empty(t, result.Examples)
+		require.Positive(t, result.Appends)
+		require.Positive(t, result.Faults)
 	})
-	require.NoError(t, err)
-	result := Judge(h)
-	t.Logf("%+v, %d faults, %d swaps", *result.Report, result.Faults, result.Swaps)
-	require.Empty(t, result.Examples)
-	require.Positive(t, result.Appends)
-	require.Positive(t, result.Faults)
 }

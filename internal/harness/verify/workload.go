@@ -181,7 +181,7 @@ func (w *workload) connect() error {
 }
 
 func (w *workload) createLogs(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, w.Patience)
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
 	for _, t := range w.targets() {
 		if err := w.gateways[0].client.CreateLog(ctx, t.name, &api.Layout{Protocol: oneOf(w.seeds, w.Protocols), SegmentBytes: t.segmentBytes}); err != nil {

@@ -16,10 +16,10 @@ func init() {
 			{"replica/trust.go", "case r.Checks.dispute().outvoted():", "case false:"},
 		}},
 		{"snapshot-is-not-confirmed", "", []edit{
-			{"replica/snapshot.go", "return c.reported && (", "return true || ("},
+			{"replica/confirm.go", "return c.reported && (", "return true || ("},
 		}},
 		{"silence-confirms-a-snapshot", "", []edit{
-			{"replica/snapshot.go", "(c.For > 1 || r.config.SingleReplica) && (waited", "(waited"},
+			{"replica/confirm.go", "(c.For > 1 || r.config.SingleReplica) && (waited", "(waited"},
 		}},
 		{"restart-clears-the-outvoted", "", []edit{
 			{"replica/bookmark.go", "b.Checks.essential()", "nil"},
@@ -34,7 +34,7 @@ func init() {
 			{"replica/correction.go", "if len(p.without(r.Plan)) == 0 {", "if true {"},
 		}},
 		{"gap-stops-the-replica", "", []edit{
-			{"replica/apply.go", "return r.crossGap(boundary.Value)", "return obstacle"},
+			{"replica/apply.go", "step = r.crossGap", "return obstacle"},
 		}},
 		{"each-keeps-its-own-state-after-a-loss", "", []edit{
 			{"replica/gap.go", "	c := &crossing[R]{", "r.mu.Lock()\nr.Position = next\nr.mu.Unlock()\nif next > 0 {\nreturn nil\n}\nc := &crossing[R]{"},

@@ -195,7 +195,7 @@ func verify(dir, overlay, faults string) (string, error) {
 	if out, err := run("go", "build", "-overlay", overlay, "-o", binary, "./cmd/switchyard"); err != nil {
 		return "", fmt.Errorf("it does not build: %s", out)
 	}
-	args := []string{"verify", "--json", "--seed", "1", "--duration", verifyFor.String(), "--patience", "20s", "--dir", filepath.Join(dir, "cluster")}
+	args := []string{"verify", "--json", "--seed", "1", "--duration", verifyFor.String(), "--step-timeout", "20s", "--dir", filepath.Join(dir, "cluster")}
 	if faults != "" {
 		args = append(args, "--faults", faults)
 	}

@@ -40,10 +40,20 @@ func BuildDiskRig(t testing.TB) (string, error) {
 	require.NoError(t, err, "building the disk rig: %s", output)
 
 	trial, err := localcluster.MountDisk(rig, filepath.Join(dir, "trial"))
-	if errors.Is(err, localcluster.ErrNoFUSE) {
+	if errors.Is(err, localcluster.ErrNoFUSE) && !needsFUSE() {
 		return "", err
 	}
 	require.NoError(t, err)
 	trial.Unmount()
 	return rig, nil
+}
+
+// needsFUSE reports whether this is CI on a machine that offers FUSE. A test that skipped there would hide a broken rig.
+func needsFUSE() bool {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	device.Close()
+	return os.Getenv("CI") == "true"
 }

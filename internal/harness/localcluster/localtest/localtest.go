@@ -88,14 +88,39 @@ func checkLogs(t testing.TB, dir string) {
 // race detector if the test has it.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := build()
+	if !Race() {
+		return PlainBinary(t)
+	}
+	path, err := buildWithRace()
 	require.NoError(t, err)
 	return path
 }
 
+// PlainBinary is [Binary] without the race detector, which multiplies a node's memory and its
+// processor time. A test that bounds either starts its nodes from this one.
+func PlainBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildPlain()
+	require.NoError(t, err)
+	return path
+}
+
+// EachBinary runs a test on [PlainBinary], and then on [Binary] if that is another.
+func EachBinary(t *testing.T, test func(t *testing.T, binary string)) {
+	t.Run("plain", func(t *testing.T) { test(t, PlainBinary(t)) })
+	if Race() {
+		t.Run("race", func(t *testing.T) { test(t, Binary(t)) })
+	}
+}
+
+var (
+	buildPlain    = sync.OnceValues(func() (string, error) { return build(false) })
+	buildWithRace = sync.OnceValues(func() (string, error) { return build(true) })
+)
+
 // build keeps the binary in the tree's bin folder, where the go command finds it
 // up to date for all but the first of a suite's packages.
-var build = sync.OnceValues(func() (string, error) {
+func build(race bool) (string, error) {
 	os.Setenv("GOGC", "100") // A suite has too many nodes for each to keep a large heap warm.
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
@@ -107,7 +132,7 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 
 	path, flags := filepath.Join(root, "bin", "test", "switchyard"), []string{"build", "-buildvcs=false"}
-	if Race() {
+	if race {
 		path, flags = path+"-race", append(flags, "-race")
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
@@ -125,7 +150,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("building the binary: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // dependOnSources lists the tree's folders. The go command caches a test's result
 // until something that the test imported or opened changes, and would otherwise

@@ -1,0 +1,59 @@
+# Checks that had been relaxed
+
+**Question:** which checks were weaker than they looked, and which relaxations were right?
+**Answer:** most relaxations corrected a check that accused the system wrongly. But memory was never checked in `make test`, `verify` allowed a minute where the promise says seconds, and two tests passed with their old bugs put back.
+**Commits:** "tests: memory and outages are bounded wherever the tests run".
+
+## Bounds
+
+| Check | It was | It is |
+|---|---|---|
+| A node stays under 1 GiB | Skipped under the race detector, which is how `make test` runs | The tests start their nodes from a build without the detector. Those that can afford it run again with it, without the bound. The worst hog reached 912 MiB |
+| `verify`'s probes | Could wait a minute, or two in its own test, which had four nodes | 10 s, on five nodes and all three protocols. Repairs and reading back keep a minute |
+| Tests of bad disks | Skipped on any failure to mount | Fail in CI if `/dev/fuse` can be opened |
+| The rolling upgrade | Always skipped | Always runs. There is no release to come from, so **it goes from this tree to this tree, and tests only the procedure** |
+
+A second `go test` in the Makefile, with a list of names, was the other way to check memory. A renamed test would have dropped out of that list unnoticed.
+
+Each old bug was then put back, on a machine with a load average of 60 to 130.
+
+| Bug | Without it | With it |
+|---|---|---|
+| One budget serves all logs | 30 appends beside a stuck log took 4.2 s. The new bound is 10 s | An append was refused, which the test had always checked |
+| Each poll copies and sorts all 60,000 access tokens | 600 polls took 2.5 s of the nodes' processor time. The new bound is 6 s | 34 s. The old test bounded only the size of the answer |
+| A disk counts as hung only while a segment's write waits | | **The test of a hung sequencer still passed.** A new test hangs a disk that holds no log, and fails |
+| A hung disk is noticed after 30 s | Replaced in 3 to 9 s. The new bounds are 10 s to notice and 20 s to replace | Fails at 30 s. The old test allowed a minute |
+
+At first `verify` also gave 10 s to the whole of its flood beside a stuck log. That failed under the race detector at 13.5 s, and it timed the flood's build-up and eight appends together. It now bounds each append.
+
+## The second reading
+
+Someone who had written none of these commits read each diff beside the check as it now is.
+
+| Commit | What it relaxed | Verdict |
+|---|---|---|
+| `16206d3` | A batch may cross the highest known tail, if only reads that asked to stop there reached it | Right. A tail check or a full read ends the exemption. Its other half was replaced by `b2ceac3` |
+| `b2ceac3` | A log that a restore has not found is not deleted; a zone may not be lost if two of five nodes remain | The first is stricter than what it replaced. The second excused a real outage, and `9ef6bcd` had already taken it back |
+| `c0ace97` | With an operator's own etcd, five nodes need three to serve | It narrowed the promise and not only the check. It stands, since the guarantees list it |
+| `7e49bd8` | A writer that was silent for a whole window may get `EXPIRED` for earlier appends | Right. Only sequence numbers from before the silence are exempt |
+| `83e45ce` | A segment's age counts from when a node shows its end | Right. The store may record a handover seconds later |
+| `398b072` | A corrupt copy that a rebuild left out still counts towards a batch's majority | Right for one copy, but with enough of them no copy at all was required. **One is now always required** |
+| `a9bb21d` | A restored log may believe an uncommitted begin at or below its trim point | Right. Nothing can read it, and the check applies again once the end is decided |
+| `72588d3` | `verify` deletes a log that a restore brings back disabled | Right. Any other state of that log still fails |
+| `1571405` | No read was required in a seed with greedy readers | It excused a real unfairness, and `91f0c69` had already taken it back |
+| `2edb150` | `verify` waits 3 s for a status, not 0.2 | Right. A status waits for the nodes that are down. The same commit made the check of stalled reads stricter |
+| `1aa73ca` | A node that is cut off may answer an append in place of telling the writer to leave | Right, and stricter as a whole: it catches a planted bug that the old check missed |
+| `fd283e4` | After an accepted loss, an append that nobody read may have raised the fence | Sound but wide: it also covers appends that began after the loss. It stands, because it affects only the cross-check by porcupine |
+| `a35c222` | The simulator's spy ignores a seal of a placement that a segment has moved to | Right. Such a placement takes no appends, and any other unknown one still stops the run |
+| `eb7ef7f` | A test of allocations takes the fewest of 100 calls | Right. An allocation for each entry or span would show in every call |
+| `186af8d` | `penalty_test.go` lost its cases of stale dropouts and a stale choke | **Coverage was lost.** The rule is unchanged, and no unit test now pins how long that evidence counts |
+| The test of a promotion behind a witness's back | It waits for a node's clean stop, where it used to kill the node after 5 s | Right. A kill would leave another state than the one that the test is about |
+| `df72fa5`, `781390f`, `7ca9803`, `f4e8f4b`, `b67b978`, `7cf623f`, `394a8dd` | They set the stage again, or in another order | Right: each repeats only what comes before the fault, and asserts what it did before. A needless handover there goes unnoticed, so those must be counted elsewhere |
+
+## Tests that failed now and then
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestTheAlertsGrafanaAndTheDocument…` | It scraped once, just after setting a cursor, before the node's mirror of the store had that cursor. It failed 5 of 10 runs without the race detector, and none of 42 with it. I first blamed the reader's series | It waits for both series |
+| `TestAfterALossNoRevision…` | A client that has seen lost revisions may be watching from one that its replica has yet to reach. The leap after a correction passed that idle watch without a word. That fits the one failure, which did not recur | A leap cancels every watch from before it. `TestALeapCancelsEveryWatchFromBeforeIt` failed first |
+| `verify`, seeds 7300018 and 31014: a healed disk stayed bad | The disk rig's log went into the same pipe as its answers. After one line there, a fault that had been injected seemed to have failed, and nobody healed it. The eighth run of 150 s showed it again: a disk went dead with no fault on record | The log has a pipe of its own, and a fault is undone whatever the answer was. `TestWhatTheDiskRigLogsIsNoAnswer` failed first |
