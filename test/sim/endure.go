@@ -30,6 +30,8 @@ type ordeal struct {
 	away, broken, slow []*machine
 	// logletDown is set while the loglet that has no members is cut off.
 	logletDown bool
+	// waiting are the probes that may be unanswered until some cuts have been mended.
+	waiting []*loop.Task
 }
 
 // A lastingFault harms a cluster around one machine, unless that would cost it a majority.
@@ -55,6 +57,12 @@ var lastingFaults = []lastingFault{
 	}},
 	{"a zone restarts", (*ordeal).restartZone},
 	{"a zone is cut off and comes back", (*ordeal).cutAndReturn},
+	{"some links are cut for a while", func(o *ordeal, t *loop.Task, _ *machine) {
+		if o.whole() {
+			o.holdCuts(t)
+			o.awaitWhole(t)
+		}
+	}},
 	{"a disk hangs", func(o *ordeal, _ *loop.Task, m *machine) {
 		if o.plan.Vouching && o.canLose(m) { // Without vouching a node keeps no count, and so has no fsync to go by.
 			o.broken = append(o.broken, m)
@@ -105,7 +113,14 @@ func (w *world) endure(t *loop.Task, loads []*workload) {
 	}
 	w.reachIf(Endured, !o.whole())
 	w.reachIf(EnduredSeveral, len(o.broken)+len(o.slow) > 0 && len(o.away) > 0)
-	for _, l := range loads {
+	o.finish(t)
+}
+
+func (o *ordeal) finish(t *loop.Task) {
+	o.within(t, "answer the probes that met a cut", func(t *loop.Task) {
+		o.until(t, func() bool { return !slices.ContainsFunc(o.waiting, (*loop.Task).Running) })
+	})
+	for _, l := range o.loads {
 		l.finish(t, o.sound(), nil)
 	}
 }

@@ -91,6 +91,7 @@ var (
 	Endured              = mark("the logs served through a fault that lasted")
 	EnduredSeveral       = mark("the logs served with a bad disk and a zone away")
 	BackFromCut          = mark("a zone came back from a cut")
+	ServedThroughCuts    = mark("the logs served with a random set of links cut")
 	ServedThroughOverlap = mark("a log served although a machine was lost during another's restart")
 	NeededOperator       = mark("a log waited for an operator, in one of the listed cases")
 )

@@ -73,6 +73,7 @@ var faultKinds = []faultKind{
 		one, rest := n.split(rng, 1)
 		return n.cut(rng, one, rest[:1+rng.IntN(len(rest)-1)], oneIn(rng, 2))
 	}},
+	{name: "held-cuts", weight: 3, inject: (*nemesis).holdCuts},
 	{name: "cut-metadata", weight: 3, inject: func(n *nemesis, rng *rand.Rand) (string, func()) {
 		// Nodes go on with a stale chain, and their changes to it win unheard.
 		from, to := n.split(rng, 1)

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// The other four nodes are all in touch, with the store and a majority of the open segment.
+// Nobody may defer to the one node that still hears the sequencer.
+func TestFourNodesServeWhileTheSequencerKeepsOneLink(t *testing.T) {
+	for _, kept := range []string{"the standby", "n2", "n3"} {
+		t.Run("to "+kept, func(t *testing.T) {
+			tell(t, setting{nodes: 5}, func(s *story) {
+				s.wait(3 * time.Second)
+				for _, m := range s.machines[1:] {
+					if m.name != kept && (kept != "the standby" || m != s.standby()) {
+						s.cutFrom("n1", m.name)
+					}
+				}
+				s.soon(2*time.Second, "an append through a replica is answered", s.start(s.n2).answered)
+			})
+		})
+	}
+}
+
+// With the store down and the standby gone, no node could take over. The sequencer must then still be there when its links return.
+func TestASequencerWithoutItsQuorumClosesNothingBeforeAnotherCanTakeOver(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.standby().kill()
+		s.drop(across(storeName))
+		mend := s.hold(func(m *message) bool { return across("n1")(m) && (across("n2")(m) || across("n3")(m)) })
+		s.wait(3 * time.Second)
+		mend()
+		s.write(s.n2)
+		s.expect(s.chain().Open().Number == 0, "the log was handed over")
+	})
+}
+
+func TestNothingMovesWhenTheWholeClusterFreezesAndResumesNodeByNode(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.keepBusy(s.n2)
+		s.trickle(s.n2, 200*time.Millisecond)
+		var resumes []func()
+		for _, m := range s.machines {
+			resumes = append(resumes, s.pause(m))
+		}
+		s.wait(3 * time.Second)
+		for i := range resumes { // The sequencer has the longest backlog, and is the last to be heard.
+			resumes[len(resumes)-1-i]()
+			s.wait(150 * time.Millisecond)
+		}
+		s.trickle(s.n2, 2*time.Second)
+		s.expect(s.chain().Open().Number == 0, "the log was handed over because %s", s.chain().Open().Origin.Reason)
+	})
+}
+
+// A sweep of seeds reaches the cuts only at the end of some runs. This goes straight to them.
+func TestRandomCutsHeldInPlace(t *testing.T) {
+	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			p := drawPlan(random)
+			p.Nodes, p.Logs, p.Vouching = max(p.Nodes, 3+random.IntN(5)), 1, true
+			w := newWorld(p, random, tracer{io.Discard, Silent})
+			if *seedsFlag == 1 {
+				w.tracer = tracer{t.Output(), Detail(*detailFlag)}
+			}
+			result := w.play(func() {
+				w.await(w.outside.loop.Go(func(t *loop.Task) {
+					l, wish := &workload{client: w.newClient("log")}, w.drawWish()
+					for wish.ID = t.NewID(); l.create(t, pick(w.dice, w.machines...), wish) != nil; {
+						t.Sleep(5 * time.Millisecond)
+					}
+					o := &ordeal{world: w, loads: []*workload{l}}
+					o.awaitWhole(t)
+					o.holdCuts(t)
+					o.finish(t)
+				}))
+			})
+			for _, v := range result.Violations {
+				t.Errorf("%s\nreplay it with: -run TestRandomCuts -first-seed %d -seeds 1", v, seed)
+			}
+		})
+	}
+}
