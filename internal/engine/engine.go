@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -94,6 +95,7 @@ func New(config Config) *Engine {
 	e.Feeds = fanout.New(endpoint, e.Logs, e.Peers, config.Logger)
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Feeds)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
+	e.Controller.Witnesses = func() int { return min(len(e.Witnesses()), vouch.Holders) }
 	e.Keeper = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
 	e.Notebook = recovery.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
 	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush

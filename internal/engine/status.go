@@ -92,7 +92,8 @@ func (e *Engine) hear(t *loop.Task, p *health.Peer, storeAnswers bool) *testimon
 		return testifyMethod.Call(t, e.Endpoint, p.Name, &testifyRequest{storeAnswers}, 2*stuckAfter)
 	})
 	for !call.DoneWithin(t, stuckAfter/20) {
-		if e.Peers.Watch(p.Name); p.Down {
+		e.Peers.Quicken()
+		if p.Down {
 			return nil
 		}
 	}
@@ -103,11 +104,8 @@ func (e *Engine) hear(t *loop.Task, p *health.Peer, storeAnswers bool) *testimon
 func (e *Engine) surveyNodes(s *Survey, nodes []*health.Peer, heard []*testimony) {
 	const checkLink = "check the network, the addresses and the certificates between them"
 	for i, p := range nodes {
-		reaches := func(other *health.Peer) bool {
-			return other.Up && other.Name != e.Name && !slices.Contains(other.Unreachable, p.Name)
-		}
 		switch {
-		case p.Down && e.Since(p.Since) > stuckAfter && slices.ContainsFunc(nodes, reaches):
+		case p.Down && e.Since(p.Since) > stuckAfter && len(e.Peers.HeardBy(p.Name)) > 0:
 			s.say("nodes %s and %s cannot connect: %s", min(e.Name, p.Name), max(e.Name, p.Name), checkLink)
 		case !p.Up:
 			s.say("node %s has been down for %v: start it again, or retire it", p.Name, e.Since(p.Since).Round(time.Second))

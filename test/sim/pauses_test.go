@@ -57,7 +57,7 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 	}{
 		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1},
 		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6},
-		// This log is not busy, so detection takes 100 ms and a tick, which is up to three units.
+		// The links have only just become slow, so detection may take up to three units.
 		{"a failover", func(s *story, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -97,19 +97,31 @@ func (s *story) keepBusy(m *machine) {
 // failsOverPromptly freezes the sequencer. Detection ends when the standby starts to seal.
 func (s *story) failsOverPromptly() {
 	var sealed time.Duration
-	s.at(messages("quorum.seal", "", ""), func() bool { sealed = s.now; return false })
+	open := s.chain().Open()
+	s.at(messages("quorum.seal", s.standby().name, ""), func() bool { sealed = s.now; return false })
 	lost := s.now
-	s.pause(s.n1)
-	s.awaitSegment(1)
+	s.pause(s.machine(open.Sequencer))
+	s.awaitSegment(open.Number + 1)
 	const roundTrip = time.Millisecond // at the most
-	s.expect(sealed-lost < 10*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
+	s.expect(sealed-lost < 16*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
 }
 
-func TestTheSequencerOfABusyLogIsMissedWithinTenMillisecondsFromItsFirstSecondOn(t *testing.T) {
-	tell(t, setting{nodes: 5, timed: true}, func(s *story) {
-		s.keepBusy(s.n2)
-		s.failsOverPromptly()
-	})
+func TestASequencerIsMissedWithinSixteenMilliseconds(t *testing.T) {
+	for name, before := range map[string]func(*story){
+		"of a busy log":                        func(s *story) { s.keepBusy(s.n2) },
+		"of a quiet log, written on that node": func(s *story) { s.trickle(s.n1, 300*time.Millisecond) },
+		"just after it has moved": func(s *story) {
+			s.swapTo("", "n3")
+			s.trickle(s.n3, 50*time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 5, timed: true}, func(s *story) {
+				before(s)
+				s.failsOverPromptly()
+			})
+		})
+	}
 }
 
 func TestASequencerThatOnlyItsStandbyMissesForAMomentKeepsTheLog(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *story) {
-		// The standby's table falls behind. It then takes n1 for lost, and is slow to read what it lacks.
+		// The standby's table falls behind. It and the replicas then take n1 for lost, and is slow to read what it lacks.
 		noFeed := s.drop(messages("sequencer.feed", "n4", "n1"))
 		for range 3 {
 			s.write(s.n1)
@@ -22,8 +22,10 @@ func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) 
 		begin := s.hold(func(m *message) bool {
 			return messages("quorum.append", "n1", "")(m) && len(batch.Batch(m.frame.Blobs[0]).Description()) > 0
 		})
-		mend := s.drop(messages("", "n4", "n1"))
-		s.net.reset("n1", "n4")
+		mend := s.drop(messages("", "", "n1"))
+		for _, voter := range []string{"n2", "n3", "n4"} {
+			s.net.reset("n1", voter)
+		}
 		s.soon(time.Second, "the standby has sealed the segment", func() bool { return len(s.open().tails) > 0 })
 		s.wait(5 * time.Millisecond)
 		noFeed()

@@ -291,6 +291,7 @@ func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
 		s.drop(messages("quorum.held", "", "")) // Repair has not got round to it.
 		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && (m.to == "n3" || m.to == "n4") })
 		s.write(s.n1)
+		failOver := s.hold(messages("quorum.check", "", "")) // The store is lost before the standby has sealed.
 		s.n1.cutPower()
 		mend()
 		sealed := s.chain().Open().Placement
@@ -302,6 +303,7 @@ func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
 		})
 		s.hold(func(m *message) bool { return m.method == "quorum.seal.reply" && (m.from == "n1" || m.from == "n2") })
 		s.restore(nil)
+		failOver()
 		s.expect(s.awaitRebuild(s.task), "the log does not go on")
 		s.wait(time.Second)
 		s.expect(len(s.audit.dossiers[sealed.ID].tails) == 0, "the rebuilt segment has been sealed")

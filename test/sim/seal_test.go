@@ -104,6 +104,7 @@ func TestWhatASealTakesInSurvivesItsOnlyHolder(t *testing.T) {
 		a := s.send(s.n3) // It is synced on n2 alone.
 		s.n1.cutPower()
 		s.awaitAnswer(a)
+		s.awaitSegment(1)
 		s.expect(s.chain().Segment(0).End.Position == 2, "the seal left the append out")
 
 		s.n2.cutPower()

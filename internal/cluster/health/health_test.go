@@ -1,7 +1,6 @@
 package health
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +29,14 @@ func story(t *testing.T, body func(*pair)) {
 		if task.Sleep(time.Second); !p.a.Get("a").Up || !p.a.Get("b").Up {
 			t.Fatalf("after a second, a knows %+v and %+v", p.a.Get("a"), p.a.Get("b"))
 		}
-		p.a.OnChange(func() { p.changes++ })
+		last := *p.a.Get("b")
+		p.a.OnChange(func() {
+			b := p.a.Get("b")
+			if b.Down != last.Down || b.Run != last.Run || b.Draining != last.Draining {
+				p.changes++
+			}
+			last = *b
+		})
 		body(p)
 	})
 }
@@ -40,7 +46,7 @@ func (p *pair) restartB() {
 	New(p.Join("b"), func() Report { return p.b }).SetNodes([]string{"a"})
 }
 
-func (p *pair) watch() { p.Every(tick, func() { p.a.Watch("b") }) }
+func (p *pair) watch() { p.Every(tick, p.a.Quicken) }
 
 // until returns how long it takes b to be down, or up.
 func (p *pair) until(down bool) time.Duration {
@@ -58,7 +64,7 @@ func (p *pair) hiccup(d time.Duration) {
 	p.Sleep(d + time.Second)
 }
 
-func TestAWatchedNodeIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
+func TestALinkInUseIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
 	story(t, func(p *pair) {
 		frames := 0
 		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { frames++; deliver() }
@@ -68,11 +74,11 @@ func TestAWatchedNodeIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
 		p.watch()
 		p.Sleep(time.Second)
 		p.Isolate("b")
-		if took := p.until(true); took > minTimeout+2*tick {
+		if took := p.until(true); took > silence.Floor+2*tick {
 			t.Errorf("the silence was noticed after %v", took)
 		}
-		if report := p.a.ownReport(); !slices.Equal(report.Unreachable, []string{"b"}) {
-			t.Errorf("a says that it cannot reach %q", report.Unreachable)
+		if p.a.Get("a").Reaches("b") {
+			t.Error("a says that it reaches b")
 		}
 		p.Sleep(time.Minute)
 		p.Intercept = nil
@@ -103,100 +109,15 @@ func TestASlowNodeEarnsPatienceAndLosesItAgain(t *testing.T) {
 	story(t, func(p *pair) {
 		p.watch()
 		for range 10 {
-			p.hiccup(3 * minTimeout / 2)
+			p.hiccup(3 * silence.Floor / 2)
 		}
 		if p.changes != 2 {
 			t.Errorf("ten hiccups made %d changes; only the first should count", p.changes)
 		}
 		p.Sleep(2 * silence.HalfLife)
 		p.Isolate("b")
-		if took := p.until(true); took > minTimeout+2*tick {
+		if took := p.until(true); took > silence.Floor+2*tick {
 			t.Errorf("long afterwards, silence was noticed after %v", took)
-		}
-	})
-}
-
-func TestACloselyWatchedNodeIsMissedSoonerUnlessItHasBeenLate(t *testing.T) {
-	story(t, func(p *pair) {
-		p.Every(tick, func() { p.a.WatchClosely("b") })
-		p.Sleep(time.Second)
-		if p.hiccup(2 * minCloseTimeout); p.changes != 2 {
-			t.Errorf("the first hiccup made %d changes, want down and up", p.changes)
-		}
-		for range 2 * silence.HalfLife / time.Second {
-			p.hiccup(2 * minCloseTimeout)
-		}
-		if p.changes != 2 {
-			t.Errorf("later hiccups made %d changes", p.changes-2)
-		}
-		p.Sleep(3 * silence.HalfLife)
-		p.hiccup(time.Second) // An outage teaches nothing.
-		p.Isolate("b")
-		if took := p.until(true); took > minCloseTimeout+2*closeTick {
-			t.Errorf("long afterwards, silence was noticed after %v", took)
-		}
-	})
-}
-
-func TestAHiccupBeforeANodeWasBusyDoesNotSlowItsCloseWatch(t *testing.T) {
-	story(t, func(p *pair) {
-		p.watch()
-		p.hiccup(70 * time.Millisecond)
-		p.Every(tick, func() { p.a.WatchClosely("b") })
-		p.Sleep(closeTrial + 3*tick)
-		p.Isolate("b")
-		if took := p.until(true); took > minCloseTimeout+2*closeTick {
-			t.Errorf("silence was noticed after %v", took)
-		}
-	})
-}
-
-func TestANodeThatIsLateFromTheStartOfACloseWatchRaisesNoAlarm(t *testing.T) {
-	story(t, func(p *pair) {
-		p.Every(tick, func() { p.a.WatchClosely("b") })
-		p.Sleep(closeTrial / 2)
-		for range 5 {
-			p.hiccup(3 * minCloseTimeout)
-		}
-		if p.changes != 0 {
-			t.Errorf("the hiccups made %d changes", p.changes)
-		}
-	})
-}
-
-func TestADistantNodeSurvivesTheStartOfACloseWatch(t *testing.T) {
-	story(t, func(p *pair) {
-		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { p.After(15*time.Millisecond, deliver) }
-		p.watch()
-		p.Sleep(time.Second)
-		p.Every(tick, func() { p.a.WatchClosely("b") })
-		if p.Sleep(time.Second); p.changes != 0 {
-			t.Errorf("it made %d changes", p.changes)
-		}
-	})
-}
-
-func TestLongHiccupsOfACloselyWatchedNodeRaiseOneAlarm(t *testing.T) {
-	story(t, func(p *pair) {
-		p.Every(tick, func() { p.a.WatchClosely("b") })
-		p.Sleep(time.Second)
-		for range 2 * silence.HalfLife / time.Second {
-			p.hiccup(80 * time.Millisecond)
-		}
-		if alarms := p.changes / 2; alarms > 1 {
-			t.Errorf("the hiccups raised %d false alarms", alarms)
-		}
-	})
-}
-
-func TestDelaysThatGrowRaiseTheTimeoutBeforeTheyReachIt(t *testing.T) {
-	story(t, func(p *pair) {
-		p.Every(tick, func() { p.a.WatchClosely("b") })
-		p.Sleep(time.Second)
-		for delay := minCloseTimeout - closeTick; delay < silence.Ceiling/2; delay += delay / 2 {
-			if p.hiccup(delay); p.changes > 0 {
-				t.Fatalf("a delay of %v was taken for a failure", delay)
-			}
 		}
 	})
 }
@@ -228,7 +149,7 @@ func TestANewRunIsNotLostBecauseTheOneBeforeItWas(t *testing.T) {
 		if p.a.Lost("b", 2, heardOfRun2) || !p.a.Lost("b", 1, heardOfRun2) {
 			t.Error("the silence of run 1 condemned run 2, or did not condemn run 1")
 		}
-		if p.Sleep(downEvery + minTimeout); !p.a.Lost("b", 2, heardOfRun2) {
+		if p.Sleep(downEvery + silence.Floor); !p.a.Lost("b", 2, heardOfRun2) {
 			t.Error("a run that never answers is not lost")
 		}
 	})
@@ -283,7 +204,7 @@ func TestANodeIsAloneUntilAnotherAnswersAndAStrangerIsNotAwaitedForLong(t *testi
 		if p.Sleep(tick); c.Alone() || c.Acquainted() {
 			t.Errorf("after one answer, c knows %+v and %+v", c.Get("a"), c.Get("b"))
 		}
-		if p.Sleep(minTimeout + tick); c.Alone() || !c.Acquainted() {
+		if p.Sleep(silence.Floor + tick); c.Alone() || !c.Acquainted() {
 			t.Errorf("after a silence, c knows %+v and %+v", c.Get("a"), c.Get("b"))
 		}
 	})

@@ -28,7 +28,7 @@ func withClocks(t *testing.T, wrong map[string]time.Duration, body func(*clocks)
 		c := &clocks{Task: task, Network: rpctest.New(task.Loop), wrong: wrong}
 		c.a = New(c.Join("a"), func() Report { return Report{Run: 1} })
 		for _, name := range []string{"b", "c"} {
-			ping.Handle(c.Join(name), func(_ string, _ *pingRequest, reply func(*Report, error)) {
+			pingMethod.Handle(c.Join(name), func(_ string, _ *heartbeat, reply func(*Report, error)) {
 				reply(&Report{Run: 1, Clock: c.Now().Add(c.wrong[name]).UnixNano()}, nil)
 			})
 		}

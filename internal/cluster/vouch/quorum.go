@@ -13,8 +13,8 @@ import (
 //
 // spec/witness.pml is a model of this file.
 
-// holders is how many witnesses must keep a count. With more, a bare majority of five nodes could not serve.
-const holders = 2
+// Holders is how many witnesses must keep a count. With more, a bare majority of five nodes could not serve.
+const Holders = 2
 
 // Witnesses has the identity of each witness's disk, by name. A node with another disk has forgotten
 // what it kept, and is not that witness. With none, a run acknowledges alone and only its group vouches.
@@ -91,7 +91,7 @@ func (q *quorum) keep(witnesses Witnesses, count uint64) bool {
 			keeping++
 		}
 	}
-	return len(witnesses) == 0 || keeping >= holders
+	return len(witnesses) == 0 || keeping >= Holders
 }
 
 // Proven reports whether a quorum has vouched that the disk holds all that an earlier run acknowledged.
@@ -109,7 +109,7 @@ func (l *Ledger) prove() {
 				absent++
 			}
 		}
-		if absent < holders {
+		if absent < Holders {
 			l.proven = append(l.proven, run)
 			delete(l.unproven, run)
 		}

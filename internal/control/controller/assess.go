@@ -127,8 +127,8 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 // each log that the node has, and a copy to repair. A restart, a lost connection or a failed write is proof at once.
 func (s *steward) replicaLost(own *sequencer.Sequencer, m loglet.Member) bool {
 	p := s.peers.Get(m.Node)
-	proven := p.Up || p.Disconnected || slices.Contains(own.Failing(), m.Node)
-	return s.peers.Lost(m.Node, m.Run, s.log.Opened) && (proven || s.Since(p.Since) > timeouts.ReplicaLag)
+	proven := p.Up && p.Run != m.Run || p.Disconnected || slices.Contains(own.Failing(), m.Node)
+	return s.peers.Lost(m.Node, m.Run, s.log.Opened) && (proven || p.Down && s.Since(p.Since) > timeouts.ReplicaLag)
 }
 
 // AbsentWriters names the replicas that took part in an open segment and are down, if enough are up to open another.
@@ -149,61 +149,4 @@ func (c *Controller) AbsentWriters(open *chain.Segment) []string {
 		return nil
 	}
 	return absent
-}
-
-func (s *steward) assessOther() *cause {
-	open := s.log.Chain.Open()
-	if !s.peers.Lost(open.Sequencer, open.Run, s.log.Opened) {
-		if !s.lostSince.IsZero() {
-			s.lostSince = time.Time{}
-			s.backoff.Reset() // False alarms must not delay the answer to a true one.
-		}
-		if troubled := s.log.Troubled(); troubled > timeouts.Probe {
-			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
-		}
-		return nil
-	}
-	if s.lostSince.IsZero() {
-		s.lostSince = s.Now()
-	}
-	lost := s.peers.Get(open.Sequencer)
-	var wait time.Duration
-	for _, name := range s.successors() {
-		p := s.peers.Get(name)
-		if name == s.Name {
-			break
-		}
-		s.peers.Watch(name) // It may have been lost with the sequencer.
-		if p.Up && lost.Down && s.peers.Hears(p, lost.Name) {
-			return nil // Only this node is cut off from it.
-		}
-		if !p.Down {
-			wait += timeouts.Turn
-		}
-	}
-	if s.Since(s.lostSince) < wait {
-		return nil
-	}
-	since := s.lostSince
-	if lost.Down && s.Since(lost.Asked) < time.Second {
-		since = lost.Asked
-	}
-	return &cause{Kind: chain.ForTakeover, Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since}
-}
-
-// successors lists the nodes in the order in which they take over: the standby,
-// the replicas, and then anyone.
-func (s *steward) successors() []string {
-	open := s.log.Chain.Open()
-	names := append([]string{open.Standby}, open.Placement.Nodes()...)
-	for _, p := range s.peers.All() {
-		names = append(names, p.Name)
-	}
-	var unique []string
-	for _, name := range names {
-		if !slices.Contains(unique, name) {
-			unique = append(unique, name)
-		}
-	}
-	return unique
 }

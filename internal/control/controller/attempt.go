@@ -12,20 +12,18 @@ import (
 
 // attempt replaces the open segment, or has the next sequencer do so.
 func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
-	if cause, open := assess(), s.log.Chain.Open(); cause != nil && cause.Kind == chain.ForTakeover {
-		stillHeard := s.peers.SecondOpinion(open.Sequencer, open.Placement.Nodes())
-		if s.standbyIsReady(t) {
-			if cause = assess(); cause == nil || stillHeard() || !s.confirm(t, cause) {
-				return nil
-			}
+	lost := func(c *cause) bool { return c != nil && c.Kind == chain.ForTakeover && !c.Doubtful }
+	if lost(assess()) && s.standbyIsReady(t) {
+		if cause := assess(); lost(cause) { // The sequencer may have been heard during that round trip.
 			return s.handOver(t, cause, nil, true)
 		}
+		return nil
 	}
 	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
 		return err
 	}
-	cause := assess()
-	if cause == nil || !s.confirm(t, cause) {
+	cause := s.confirm(t, assess)
+	if cause == nil {
 		return nil
 	}
 	if next := s.nextSequencer(cause); next != s.Name {

@@ -44,6 +44,8 @@ type Controller struct {
 	penalties map[string]*nodePenalty
 	choke     choke
 
+	// Witnesses returns how many other nodes a replica must reach in order to acknowledge.
+	Witnesses func() int
 	// BeforeDelete is called before each attempt to delete the log with an ID, whose open segment has that number.
 	BeforeDelete func(t *loop.Task, log, open uint64) error
 }

@@ -65,13 +65,14 @@ func (s *steward) lastResort() string {
 }
 
 func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
-	s.peers.Watch(to)
+	s.peers.Quicken()
 	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.trial.passed}
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
 		return takeOverMethod.Call(t, s.Endpoint, to, request, timeouts.Delegation)
 	})
 	for !call.DoneWithin(t, pollEvery/4) {
-		if s.peers.Watch(to); s.peers.Get(to).Down {
+		s.peers.Quicken()
+		if s.peers.Get(to).Down {
 			return errors.New(to + " was lost while taking over")
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	unwell
 	// A node that is still joining, or whose disk is full or has failed, can only make up the number of a segment's members.
 	unwritable
+	// So can one that answers this node, but is lost to the majority or cut off from it.
+	stranded
 	down
 )
 
@@ -33,6 +35,8 @@ func (c *Controller) fitness(name string) fitness {
 	switch p := c.peers.Get(name); {
 	case !p.Up:
 		return down
+	case p.Lost || c.peers.IsCutOff(p) && !c.peers.CutOff():
+		return stranded
 	case node.Joining || p.DiskState == health.DiskFull || p.DiskState == health.DiskFailed:
 		return unwritable
 	case c.unwell(name) != nil:

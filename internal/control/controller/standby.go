@@ -23,7 +23,7 @@ func (c *Controller) chooseStandby(s *chain.Segment, warm ...string) string {
 	holders := s.Placement.Nodes()
 	rank := func(n Candidate) (demerits int) {
 		for _, bad := range []bool{
-			n.fitness >= unwell, n.Zone != "" && n.Zone == own.Zone, !n.Fit(), slices.Contains(holders, n.Node), !slices.Contains(warm, n.Node),
+			n.fitness >= stranded, n.fitness >= unwell, n.Zone != "" && n.Zone == own.Zone, !n.Fit(), slices.Contains(holders, n.Node), !slices.Contains(warm, n.Node),
 		} {
 			if demerits *= 2; bad {
 				demerits++
@@ -71,6 +71,9 @@ func (s *steward) betterStandby() string {
 	own, open := s.sequencers.Sequencer(s.log), s.log.Chain.Open()
 	if own == nil || own.Err != nil || open.Standby != "" && s.fitness(open.Standby) < unwell || !s.peers.Acquainted() {
 		return ""
+	}
+	if p := s.peers.Get(open.Standby); p.Lost && p.Up {
+		return "" // No append waits for a standby, so it is given until its link is down.
 	}
 	if better := s.chooseStandby(open); better != "" && s.fitness(better) < unwell {
 		return better

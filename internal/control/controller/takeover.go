@@ -1,63 +1,93 @@
 package controller
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A node that is cut off takes every sequencer for lost, and its takeovers wait for the metadata
-// store. When the cut ends, the store may answer before the sequencers do. So a node acts on its
-// own word only if the store answers while the silence is new. Otherwise the other nodes must agree.
-const (
-	newSilence = 50 * time.Millisecond
-	// Where no majority of the nodes answers, those that do answer decide after this long,
-	// which gives broken connections the time to be made again.
-	agreementPatience = 3 * time.Second
-)
+// Package health says whether a sequencer is lost. This file says which node then takes over, and when.
 
-// confirm reports whether a cause still holds once this node has ruled out that the fault is its
-// own. It is called when the metadata store has just answered.
-func (s *steward) confirm(t *loop.Task, cause *cause) bool {
-	if cause.Doubtful {
-		return sequencer.Probe(t, s.Endpoint, s.log) != nil
-	}
-	if cause.Kind != chain.ForTakeover {
-		return true
-	}
-	lost := s.peers.Get(s.log.Chain.Open().Sequencer)
-	if !lost.Down || s.Since(lost.Suspected) < newSilence {
-		return true // A sequencer that answers is lost only if it has restarted, which is certain.
-	}
-	for began := t.Now(); lost.Down; t.Sleep(pollEvery / 20) {
-		agree, disagree, absent := s.opinionsOf(lost.Name)
-		if agree > disagree && (absent == 0 || agree > disagree+absent+1) {
-			return true
+// assessOther says whether this node should take the log from a sequencer on another.
+func (s *steward) assessOther() *cause {
+	open := s.log.Chain.Open()
+	quorum := health.Quorum{Replicas: open.Placement.Nodes(), Witnesses: s.Witnesses}
+	verdict := s.peers.Judge(open.Sequencer, open.Run, s.log.Opened, quorum)
+	if verdict == health.Keep {
+		if !s.lostSince.IsZero() {
+			s.lostSince = time.Time{}
+			s.backoff.Reset() // False alarms must not delay the answer to a true one.
 		}
-		if t.Since(began) > agreementPatience {
-			_, err := s.logs.Store.Refresh(t, s.log.Name())
-			return err == nil && t.Running() && lost.Down && agree > disagree
+		if troubled := s.log.Troubled(); troubled > timeouts.Probe && s.peers.Get(open.Sequencer).Up {
+			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
 		}
+		return nil
 	}
-	return false
+	if s.lostSince.IsZero() {
+		s.lostSince = s.Now()
+	}
+	if s.Since(s.lostSince) < s.turn(quorum) {
+		return nil
+	}
+	since := s.lostSince
+	if last := s.LastHeard(open.Sequencer); last.Before(since) && s.Since(last) < time.Second {
+		since = last
+	}
+	return &cause{Kind: chain.ForTakeover, Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since, Doubtful: verdict == health.Unheard}
 }
 
-// opinionsOf counts the other nodes, this one included, that cannot reach a node, that can, and that
-// do not answer. It has them asked often, which also makes them check on that node.
-func (s *steward) opinionsOf(name string) (agree, disagree, absent int) {
+// turn is how long this node leaves a takeover to those that are before it in line and could serve:
+// the standby, the replicas, and then anyone.
+func (s *steward) turn(quorum health.Quorum) (wait time.Duration) {
+	open := s.log.Chain.Open()
+	line := append([]string{open.Standby}, quorum.Replicas...)
 	for _, p := range s.peers.All() {
-		s.peers.Watch(p.Name)
-		switch {
-		case p.Name == name:
-		case !p.Up:
-			absent++
-		case p.Name == s.Name || !s.peers.Hears(p, name):
-			agree++
-		default:
-			disagree++
+		line = append(line, p.Name)
+	}
+	for i, name := range line[:slices.Index(line, s.Name)] {
+		p := s.peers.Get(name)
+		// A sequencer that answers may have restarted, and can then succeed itself.
+		passed := name == open.Sequencer && (!p.Up || p.Run == open.Run)
+		if slices.Index(line, name) == i && !passed && !p.Down && !p.Lost && s.peers.CanServe(p, quorum) {
+			wait += timeouts.Turn
 		}
 	}
-	return agree, disagree, absent
+	return wait
+}
+
+// confirm returns the cause for a handover once this node has ruled out that the fault is its own, or else nil.
+// It is called when the metadata store has just answered.
+//
+// A sequencer that answers pings is asked whether it is coping. One that is unheard gets the time that connections
+// take to be made again, since a node that is back from a cut may reach the store before any other node.
+func (s *steward) confirm(t *loop.Task, assess func() *cause) *cause {
+	cause := assess()
+	if cause != nil && cause.Doubtful && cause.Kind != chain.ForTakeover && sequencer.Probe(t, s.Endpoint, s.log) == nil {
+		return nil
+	}
+	for began := t.Now(); cause != nil && cause.Doubtful && cause.Kind == chain.ForTakeover; {
+		if t.Since(began) > 2*timeouts.Reconnect {
+			if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
+				return nil
+			}
+			return s.assessLoss()
+		}
+		t.Sleep(pollEvery / 20)
+		cause = s.assessLoss()
+	}
+	return cause
+}
+
+// assessLoss is assess for a cause that is the loss of the sequencer.
+func (s *steward) assessLoss() *cause {
+	if cause := s.assess(); cause != nil && cause.Kind == chain.ForTakeover {
+		return cause
+	}
+	return nil
 }

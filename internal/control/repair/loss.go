@@ -137,7 +137,7 @@ func (k *Keeper) sureOfLoss(s *chain.Segment) error {
 
 func (k *Keeper) stillHears(p *health.Peer, name string) bool {
 	node, known := k.logs.Store.Node(name)
-	return known && node.State != metastore.Retired && !slices.Contains(p.Unreachable, name)
+	return known && node.State != metastore.Retired && p.Reaches(name)
 }
 
 // salvage returns the edge up to which a segment can be read.

@@ -81,15 +81,7 @@ func (k *Keeper) away(p *health.Peer) bool {
 	if !p.Down || k.Since(p.Since) < k.options.RepairAfter {
 		return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter
 	}
-	votes := 0
-	for _, witness := range k.peers.All() {
-		if witness.Up && slices.Contains(witness.Unreachable, p.Name) {
-			votes++
-		} else if witness.Up {
-			votes--
-		}
-	}
-	return votes > 0
+	return p.Lost || len(k.peers.HeardBy(p.Name)) == 0
 }
 
 // Leaving reports whether a node is retiring, or has been away for so long that its copies are replaced.

@@ -242,7 +242,7 @@ func (in *intake) probeParent(t *loop.Task) {
 	silentAt, stuckAt := t.Now().Add(timeout), t.Now().Add(timeout+stuckTimeout)
 	for ; in.next == next; in.changed.WaitFor(t, overdue/4) {
 		if !answered && !t.Now().Before(silentAt) {
-			in.peers.Watch(parent)
+			in.peers.Quicken()
 			release = in.avoid(parent)
 			return
 		}

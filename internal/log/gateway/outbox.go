@@ -160,7 +160,7 @@ func (o *outbox) send() {
 	o.unsentBytes -= bytes
 
 	stream, to, requests := o.step.Stream, o.target, slices.Clone(o.queue[from:o.sent])
-	sequencer.Watch(o.peers, to)
+	o.peers.Quicken()
 	sequencer.Submit(o.endpoint, o.log, to, o.step, records, func(answers []dedup.Answer, err error) {
 		switch current := stream == o.step.Stream; {
 		case err == nil && current:

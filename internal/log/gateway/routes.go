@@ -15,7 +15,7 @@ import (
 // nodes, so the node goes on holding its requests, and a client leaves only once another node has answered it.
 
 // secondOpinion is how long after this node has lost a sequencer another must still hear it, for the fault
-// to be this node's. The other is asked to watch the sequencer at once, and needs a timeout of its own.
+// to be this node's. The other pings the sequencer at once, and needs a timeout of its own.
 const secondOpinion = 2 * silence.Floor
 
 // Routes say which nodes this node's clients should know of.
@@ -51,25 +51,19 @@ func (g *Gateway) Routes() Routes {
 	if r.Settled = len(down) == 0; r.Settled {
 		return r
 	}
-	if 2*len(down) >= len(g.peers.All()) {
+	if g.peers.CutOff() {
 		r.Otherwise = down
 	}
 	r.Elsewhere = map[string][]string{}
-	blocked := false
 	for log := range g.doors {
 		var to []string
 		if target := log.Target(); g.outOfReach(target, r.Otherwise != nil) {
-			if blocked, to = true, r.Otherwise; to == nil {
+			if to = r.Otherwise; to == nil {
 				to = g.inTouchWith(g.peers.Get(target.Sequencer))
 			}
 		}
 		if to != nil || r.Otherwise != nil {
 			r.Elsewhere[log.Name()] = to
-		}
-	}
-	if blocked { // Nodes that nothing depends on are pinged only twice a second.
-		for _, p := range g.peers.All() {
-			g.peers.Watch(p.Name)
 		}
 	}
 	return r
@@ -89,14 +83,9 @@ func (g *Gateway) outOfReach(s *chain.Segment, inMinority bool) bool {
 }
 
 // inTouchWith names the nodes that still hear one which this node has lost.
-func (g *Gateway) inTouchWith(lost *health.Peer) (names []string) {
-	if !lost.Down {
+func (g *Gateway) inTouchWith(lost *health.Peer) []string {
+	if !lost.Down || lost.Lost || g.endpoint.Since(lost.Since) < secondOpinion {
 		return nil
 	}
-	for _, p := range g.peers.All() {
-		if p.Up && g.peers.Hears(p, lost.Name) && p.Asked.Sub(lost.Since) > secondOpinion {
-			names = append(names, p.Name)
-		}
-	}
-	return names
+	return g.peers.HeardBy(lost.Name)
 }

@@ -82,7 +82,7 @@ func (c *tails) ask(t *loop.Task) {
 	for len(c.waiting) > 0 {
 		sharing := c.arrived()
 		c.asked, began = sharing, t.Now()
-		sequencer.Watch(c.peers, c.log.Chain.Open())
+		c.peers.Quicken()
 		tail, err := sequencer.CheckTail(t, c.endpoint, c.log)
 		if err == nil {
 			if len(c.door(c.log).outbox.queue) == 0 { // A sequencer can answer tail checks and still commit nothing.

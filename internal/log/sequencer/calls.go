@@ -115,7 +115,7 @@ func (s Source) Mark(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (ba
 		return batch.Edge{}, err
 	}
 	if mark.Offset > after {
-		Watch(s.Peers, open)
+		s.Peers.Quicken()
 	}
 	return *mark, nil
 }
@@ -125,13 +125,6 @@ func (s Source) AskSuccessor(t *loop.Task, log *virtuallog.Log) {
 	if successor := log.Chain.Successor; successor != nil {
 		_, _ = Ask(t, s.Endpoint, log, successor) // If the trouble lasts, so does the asking.
 	}
-}
-
-// Watch is for the sequencer of a segment that has work. The standby is watched with it, so
-// that if both are lost, the next node in line learns of both at once.
-func Watch(peers *health.Table, open *chain.Segment) {
-	peers.Watch(open.Sequencer)
-	peers.Watch(open.Standby)
 }
 
 // Probe succeeds if the sequencer is working, or still replaying in order to.
@@ -161,9 +154,13 @@ func (h *Host) serve() {
 	})
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
 		with(h, req, reply, func(s *Sequencer) {
-			if s.Err == nil && s.Stalled() > timeouts.Coping {
+			switch {
+			case s.Err == nil && s.Stalled() > timeouts.Coping:
 				reply(nil, fmt.Errorf("nothing has committed for %v", s.Stalled()))
-			} else {
+			case s.is(Open) && len(s.flights) == 0:
+				// With no append to stall, only a tail check shows whether it reaches its loglet.
+				s.checkTail(func(_ *Tail, err error) { reply(&rpc.Nothing{}, err) })
+			default:
 				reply(&rpc.Nothing{}, s.Err)
 			}
 		})

@@ -84,16 +84,11 @@ func (l *ledger) take(f *feed, now time.Time) error {
 
 // follow keeps a role's ledger close behind the sequencer of the open segment, until it is cancelled.
 func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
-	for load := (gauge{log.Mark(), t.Now()}); ; {
+	for {
 		open, to := log.Chain.Open(), addressOf(log)
 		request := &feedRequest{*to, r.ledger.at}
 		f, err := feedMethod.Call(t, h.Endpoint, open.Sequencer, request, markHold+timeouts.Ask)
 		if err == nil {
-			if open.Standby == h.Name && load.busy(f.Mark, t.Now()) {
-				h.peers.WatchClosely(open.Sequencer)
-			} else if f.To != request.After {
-				h.peers.Watch(open.Sequencer)
-			}
 			log.Publish(open.ID, f.Mark)
 			err = r.ledger.take(f, t.Now())
 		}
@@ -106,29 +101,6 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 			t.Sleep(standbyPace)
 		}
 	}
-}
-
-// A log is busy if it commits busyBytes or busyEntries within busyPeriod. Its standby then watches the sequencer closely.
-const (
-	busyPeriod  = 100 * time.Millisecond
-	busyBytes   = 400 << 10
-	busyEntries = 2500
-)
-
-// A gauge is a commit point from which a log's progress is measured, and when that was seen.
-type gauge struct {
-	from  batch.Edge
-	since time.Time
-}
-
-// busy takes note of a later commit point, and reports whether that completes a busy period.
-func (g *gauge) busy(mark batch.Edge, now time.Time) bool {
-	late := now.Sub(g.since) > busyPeriod
-	enough := mark.Bytes >= g.from.Bytes+busyBytes || mark.Position >= g.from.Position+busyEntries
-	if late || enough {
-		*g = gauge{mark, now}
-	}
-	return enough && !late
 }
 
 func (h *Host) fetchTable(t *loop.Task, from string, to *address, r *role) error {

@@ -101,10 +101,8 @@ func (a *appender) Append(batch []byte, done func(error)) {
 		if a.committedBytes-s.syncedBytes > maxLagBytes {
 			a.drop(s, errLagging)
 		}
-		if s.err == nil {
-			a.peers.Watch(s.member.Node)
-		}
 	}
+	a.peers.Quicken()
 	a.flush()
 }
 

@@ -171,8 +171,8 @@ func (c *Cluster) awaitUp() {
 	for _, caller := range c.callers {
 		for _, n := range c.replicas {
 			_ = caller.loop.Do(context.Background(), func(t *loop.Task) error {
-				for p := caller.peers.Get(n.name); !p.Up || p.Asked.Before(began); t.Sleep(5 * time.Millisecond) {
-					caller.peers.Watch(n.name)
+				for p := caller.peers.Get(n.name); !p.Up || p.Asked.Before(began); {
+					t.Sleep(5 * time.Millisecond)
 				}
 				return nil
 			})

@@ -230,6 +230,11 @@ func (m Method[Req, Resp]) Go(e *Endpoint, to string, req *Req, timeout time.Dur
 	})
 }
 
+// Send gives a request to another node and expects no reply, so the handler must make none.
+func (m Method[Req, Resp]) Send(e *Endpoint, to string, req *Req) {
+	e.send(to, m.frame(head(kindRequest, 0, m.Name), req))
+}
+
 // begin makes a call wait for its reply.
 func (m Method[Req, Resp]) begin(e *Endpoint, to string, timeout time.Duration, done func(*Resp, error)) (id uint64, finish func(*Resp, error)) {
 	e.lastCall++

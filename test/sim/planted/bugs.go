@@ -118,10 +118,10 @@ var bugs = []bug{
 
 	// The quorum of witnesses.
 	{"one-witness-is-enough", "BUG_ONE_HOLDER", []edit{
-		{"internal/cluster/vouch/quorum.go", "keeping >= holders", "keeping >= 1"},
+		{"internal/cluster/vouch/quorum.go", "keeping >= Holders", "keeping >= 1"},
 	}},
 	{"two-witnesses-may-be-absent", "BUG_ALL_BUT_TWO", []edit{
-		{"internal/cluster/vouch/quorum.go", "absent < holders", "absent <= holders"},
+		{"internal/cluster/vouch/quorum.go", "absent < Holders", "absent <= Holders"},
 	}},
 	{"wiped-witness-counts", "BUG_WIPED_WITNESS_COUNTS", []edit{
 		{"internal/cluster/vouch/quorum.go", "l.peers[name].disk != disk", "disk == 0"},
@@ -589,13 +589,13 @@ var bugs = []bug{
 		{"internal/engine/testimony.go", "if err == nil && !e.checked[p.ID] {", "if false {"},
 	}},
 	{"a-late-ping-costs-a-replica", "", []edit{
-		{"internal/control/controller/assess.go", "s.Since(p.Since) > timeouts.ReplicaLag", "true"},
+		{"internal/control/controller/assess.go", "p.Down && s.Since(p.Since) > timeouts.ReplicaLag", "true"},
 	}},
 	{"penalty-never-grows", "", []edit{
 		{"internal/control/controller/penalty.go", "p.backoff = p.next(at)", "p.backoff = minBackoff"},
 	}},
 	{"stale-view-takes-over", "", []edit{
-		{"internal/control/controller/takeover.go", "s.Since(lost.Suspected) < newSilence", "true"},
+		{"internal/cluster/health/verdict.go", "t.suspects(p) && t.outvoted(p, q)", "t.suspects(p)"},
 	}},
 }
 

@@ -1,0 +1,78 @@
+package health
+
+import "time"
+
+// A Report is what a node says of itself.
+type Report struct {
+	Run, Disk  uint64
+	Free, Used uint64
+	// Load is how many logs it sequences.
+	Load int
+	// Sick says why its disk should get no new segments, and DiskState what else follows from that.
+	Sick      string
+	DiskState DiskState
+	// FailedFor is how long its disk has been slow or failed, and Fsync the disk's recent latency.
+	FailedFor, Fsync time.Duration
+	// Strained is set if its sequencers have lately had more to send than it could.
+	Strained bool
+	// Followers is how many readers it feeds with each busy log, by the log's ID.
+	Followers map[uint64]int `cbor:",omitempty"`
+	// Lagging is set for a while after it has failed to keep up with those, and Lagged for much longer.
+	Lagging, Lagged bool `cbor:",omitempty"`
+	// Draining is set once it has been told to stop.
+	Draining bool
+	// Clock is what its wall clock shows, in nanoseconds since 1970.
+	Clock int64
+}
+
+// A DiskState is a node's verdict on its own disk.
+type DiskState uint8
+
+// The states. A disk that stays slow or failed is replaced like a machine that stays down.
+const (
+	// DiskWorking is also the state of a disk on which the odd write has failed.
+	DiskWorking DiskState = iota
+	// DiskSlow works, but far more slowly than those of other nodes.
+	DiskSlow
+	// DiskFull keeps what it has, and takes no more.
+	DiskFull
+	// DiskFailed is hung or dead, so its copies and its vote are missing.
+	DiskFailed
+)
+
+// urgent is the part of a report that other nodes must learn of at once.
+type urgent struct {
+	sick      string
+	diskState DiskState
+	draining  bool
+}
+
+func (r *Report) urgent() urgent { return urgent{r.Sick, r.DiskState, r.Draining} }
+
+// DiskFailedFor is how long a node that answers has had a disk that is slow, hung or dead.
+func (t *Table) DiskFailedFor(name string) time.Duration {
+	if p := t.Get(name); p.Up && (p.DiskState == DiskSlow || p.DiskState == DiskFailed) {
+		return p.FailedFor + t.endpoint.Since(p.Asked)
+	}
+	return 0
+}
+
+// Refresh takes up a change in this node's own report at once.
+func (t *Table) Refresh() { t.ping(t.self) }
+
+func (t *Table) ownReport() *Report {
+	report := t.report()
+	report.Clock = t.endpoint.Now().UnixNano()
+	if report.urgent() != t.announced {
+		t.announced = report.urgent()
+		t.endpoint.Soon(t.Announce)
+	}
+	return &report
+}
+
+// Announce tells every node to ask for a new report. They otherwise ask twice a second,
+// and a gateway would go on sending appends to a full disk until its reserve was gone.
+func (t *Table) Announce() {
+	t.Refresh()
+	t.broadcast(true)
+}
