@@ -62,8 +62,7 @@ finish.`,
 	f.BoolVar(&config.Named, "named", false, "use named writers")
 	f.BoolVar(&config.TokenEach, "token-each", false, "make an access token for each client, which expires a day later")
 	f.Var(&buffer, "buffer", "what the writers may hold unanswered, all together (default 512MiB, or 32MiB with --rate 0)")
-	f.DurationVar(&config.CallAgain, "call-again", 0, "a client that has had no answer for this long sends one more append, as callers that give up do")
-	f.BoolVar(&driven, "commands", false, "report each tenth of a second as JSON, and obey lines of standard input: 'rate N', 'cut' and 'profile SECONDS FILE'")
+	f.BoolVar(&driven, "commands", false, "report each tenth of a second as JSON, and obey lines of standard input: "+benchCommands)
 	f.StringSliceVar(&sources, "sources", nil, "local `addresses` that the clients connect from, in turn")
 	f.IntVar(&config.Readers, "readers", 0, "how many readers follow each log")
 	f.DurationVar(&config.Behind, "behind", 0, "have the readers replay what is at least this old, instead of following")
@@ -126,6 +125,8 @@ finish.`,
 	return cmd
 }
 
+const benchCommands = "'rate N', 'deadline SECONDS', 'cut' and 'profile SECONDS FILE'"
+
 // steer carries out the commands of --commands.
 func steer(ctx context.Context, cmd *cobra.Command, load *bench.Load) {
 	for lines := bufio.NewScanner(cmd.InOrStdin()); lines.Scan(); {
@@ -138,6 +139,8 @@ func steer(ctx context.Context, cmd *cobra.Command, load *bench.Load) {
 			load.Cut()
 		case verb == "rate" && scans(rest, &number) && number > 0:
 			load.SetRate(number)
+		case verb == "deadline" && scans(rest, &number):
+			load.SetDeadline(time.Duration(number * float64(time.Second)))
 		case verb == "profile" && scans(rest, &number, &path):
 			go func() {
 				if err := profile(ctx, path, time.Duration(number*float64(time.Second))); err != nil {
@@ -145,7 +148,7 @@ func steer(ctx context.Context, cmd *cobra.Command, load *bench.Load) {
 				}
 			}()
 		default:
-			fmt.Fprintf(cmd.ErrOrStderr(), "%q is not 'rate N', 'cut' or 'profile SECONDS FILE'\n", lines.Text())
+			fmt.Fprintf(cmd.ErrOrStderr(), "%q is none of %s\n", lines.Text(), benchCommands)
 		}
 	}
 }

@@ -41,7 +41,7 @@ const (
 )
 
 // uneven gives the busiest of 6,000 clients 440 times the traffic of the quietest.
-const uneven = "--skew 0.7 --call-again 500ms"
+const uneven = "--skew 0.7"
 
 var (
 	atPeak      = load{rate: peak}

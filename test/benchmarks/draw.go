@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"image/color"
 	"math"
@@ -16,6 +15,8 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
+
+	"github.com/switchyard-log/switchyard/internal/harness/bench"
 )
 
 // drawAll turns the reports in a folder into a plot for each run, and one table of them all.
@@ -70,33 +71,25 @@ func rows(reports []report) (text string) {
 
 // drawLatency plots the latency over time, with the events above it.
 func drawLatency(r report, path string) error {
-	var worst, p99, median plotter.XYs
-	for _, point := range r.Timeline {
-		// A slot in which nothing was answered has no latency, and no place on a logarithmic axis.
-		if point.P50 > 0 {
-			worst = append(worst, plotter.XY{X: point.At, Y: point.Max})
-			p99 = append(p99, plotter.XY{X: point.At, Y: point.P99})
-			median = append(median, plotter.XY{X: point.At, Y: point.P50})
-		}
-	}
-	if len(worst) == 0 {
+	if len(r.Timeline) == 0 {
 		return nil
 	}
 	p := plot.New()
 	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = r.Case, "seconds, warm-up included", "latency in each tenth of a second, ms"
-	p.Y.Scale, p.Y.Tick.Marker, p.Legend.Top, p.Legend.Left = plot.LogScale{}, plot.LogTicks{Prec: -1}, true, true
+	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = nil, color.Gray{Y: 220}
 	p.Add(grid)
-	err := errors.Join(
-		addLine(p, "worst", worst, plotutil.DarkColors[0]),
-		addLine(p, "p99", p99, plotutil.DarkColors[3]),
-		addLine(p, "median", median, plotutil.DarkColors[2]))
-	p.Y.Min = min(p.Y.Min, 1)
+	addLine(p, "worst", r.Timeline, func(p bench.Point) float64 { return p.Max }, plotutil.DarkColors[0])
+	addLine(p, "p99", r.Timeline, func(p bench.Point) float64 { return p.P99 }, plotutil.DarkColors[3])
+	addLine(p, "median", r.Timeline, func(p bench.Point) float64 { return p.P50 }, plotutil.DarkColors[2])
+	p.Y.Min, p.Y.Max, p.X.Max = min(p.Y.Min, 1), max(p.Y.Max, 10), 1.08*p.X.Max // The legend is at the right.
 	if len(r.Events) > 0 {
-		err = errors.Join(err, addEvents(p, r))
+		if err := addEvents(p, r); err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, p.Save(12*vg.Inch, 4*vg.Inch, path))
+	return p.Save(12*vg.Inch, 4*vg.Inch, path)
 }
 
 // addEvents marks each event, and names the first of each kind. Neighbouring names are at different heights.
@@ -120,17 +113,21 @@ func addEvents(p *plot.Plot, r report) error {
 		return err
 	}
 	p.Add(labels, &plotter.Scatter{XYs: marks, GlyphStyle: draw.GlyphStyle{Color: color.Black, Radius: 2.5, Shape: draw.PyramidGlyph{}}})
-	p.Y.Max, p.Legend.YOffs = height*math.Pow(step, 2.5), -vg.Inch*2/3
+	p.Y.Max = height * math.Pow(step, 2.5)
 	return nil
 }
 
-func addLine(p *plot.Plot, name string, points plotter.XYs, c color.Color) error {
-	line, err := plotter.NewLine(points)
-	if err != nil {
-		return err
+// addLine leaves a gap wherever nothing was answered.
+func addLine(p *plot.Plot, name string, timeline []bench.Point, figure func(bench.Point) float64, c color.Color) {
+	style := draw.LineStyle{Color: c, Width: 0.75}
+	p.Legend.Add(name, &plotter.Line{LineStyle: style})
+	var stretch plotter.XYs
+	for _, point := range append(slices.Clip(timeline), bench.Point{}) {
+		if point.P50 > 0 {
+			stretch = append(stretch, plotter.XY{X: point.At, Y: figure(point)})
+		} else if len(stretch) > 0 {
+			p.Add(&plotter.Line{XYs: stretch, LineStyle: style})
+			stretch = nil
+		}
 	}
-	line.Color = c
-	p.Add(line)
-	p.Legend.Add(name, line)
-	return nil
 }

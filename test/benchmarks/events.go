@@ -65,9 +65,7 @@ func swapsTo(name string, n int, protocols ...string) phase {
 // cuts breaks every writer's connections at once.
 func cuts(name string, n int) phase {
 	return repeat(name, n, 3*time.Second, func(r *rig, _ int) error {
-		for _, p := range r.fleet.processes {
-			p.tell("cut")
-		}
+		r.fleet.tell("cut")
 		r.sleep(2 * bench.SlotLength)
 		return nil
 	})
@@ -126,8 +124,8 @@ func (r *rig) fail(n *node, harm fault, calm baseline) error {
 	return nil
 }
 
-// blackout freezes every node. It reports the connections that clients opened because of that,
-// how long after its end the last of them had an answer, and the rate at which the backlog went.
+// blackout freezes every node, under callers that give up after half a second and call again. It reports
+// the connections that clients opened, how long after its end the last had an answer, and how fast the backlog went.
 func blackout(name string, d time.Duration) phase {
 	return phase{name, func(r *rig) error {
 		signalAll := func(s syscall.Signal) (err error) {
@@ -138,6 +136,8 @@ func blackout(name string, d time.Duration) phase {
 		}
 		calm, began := baseline(r.rest(restBeforeFault)), r.nextSlot()
 		r.report.mark(name)
+		r.fleet.tell("deadline", 0.5)
+		defer r.fleet.tell("deadline", 0)
 		err := signalAll(syscall.SIGSTOP)
 		r.sleep(d - bench.SlotLength/2)
 		ended := r.nextSlot()

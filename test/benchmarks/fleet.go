@@ -170,11 +170,15 @@ func (p *loadProcess) tell(command ...any) {
 	_, _ = fmt.Fprintln(p.commands, command...) // If the process has ended, stop says why.
 }
 
+func (f *fleet) tell(command ...any) {
+	for _, p := range f.processes {
+		p.tell(command...)
+	}
+}
+
 func (f *fleet) setRate(rate float64) {
 	f.rate = rate
-	for _, p := range f.processes {
-		p.tell("rate", rate/float64(len(f.processes)))
-	}
+	f.tell("rate", rate/float64(len(f.processes)))
 }
 
 func (f *fleet) pids() (pids []int) {

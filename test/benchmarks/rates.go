@@ -50,15 +50,15 @@ func (r *rig) during(do func() error) error {
 	return err
 }
 
-// riseTo raises the rate over two seconds, and warms up there.
+// riseTo raises the rate over five seconds, and warms up there.
 func riseTo(rate float64) phase {
 	return phase{"", func(r *rig) error {
-		const steps = 10
+		const steps = 25
 		from, to := r.fleet.rate, rate**size
 		r.report.mark("rise")
 		for step := range steps {
 			r.fleet.setRate(from + (to-from)*float64(step+1)/steps)
-			r.sleep(2 * time.Second / steps)
+			r.sleep(5 * time.Second / steps)
 		}
 		r.sleep(*warmup)
 		return nil

@@ -43,9 +43,6 @@ type Config struct {
 	Named, TokenEach bool
 	// Buffer, if set, is how many bytes the writers may hold unanswered, all together. Each may hold one append in any case.
 	Buffer int
-	// CallAgain, if set, stands for callers that give up after this long and call again. An append that its
-	// caller has given up on stays in the writer, so a client sends one more for each such period without any answer.
-	CallAgain time.Duration
 
 	// The load runs for Warmup, which the result leaves out, and then for
 	// Duration, or if that is zero until it is stopped.
@@ -94,14 +91,14 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("name the log to load")
 	case c.Size < headerBytes || c.Size > api.MaxBatchBytes:
 		return c, fmt.Errorf("the size must be from %d to %d bytes", headerBytes, api.MaxBatchBytes)
-	case min(c.Rate, c.TailRate, c.LookupRate, c.Skew) < 0 || min(c.Logs, c.Readers, c.Buffer) < 0 || min(c.CallAgain, c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
+	case min(c.Rate, c.TailRate, c.LookupRate, c.Skew) < 0 || min(c.Logs, c.Readers, c.Buffer) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
 		return c, errors.New("rates, counts and durations cannot be negative")
 	case c.LookupRate > 0 && c.LookupLog == "" && c.Retain > 0:
 		return c, errors.New("trimming would remove what is to be looked up: name another log for the lookups")
 	case c.Clients < c.Logs:
 		return c, fmt.Errorf("%d logs need at least as many clients", c.Logs)
-	case c.Rate == 0 && (c.Burst != 0 || c.Skew != 0 || c.CallAgain != 0):
-		return c, errors.New("bursts, skew and calling again need a rate")
+	case c.Rate == 0 && (c.Burst != 0 || c.Skew != 0):
+		return c, errors.New("bursts and skew need a rate")
 	}
 	return c, nil
 }

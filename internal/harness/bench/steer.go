@@ -12,8 +12,9 @@ import (
 
 // steering is what lets a load be changed while it runs.
 type steering struct {
-	change atomic.Pointer[rateChange]
-	dials  atomic.Uint64
+	change   atomic.Pointer[rateChange]
+	deadline atomic.Int64
+	dials    atomic.Uint64
 
 	mu sync.Mutex
 	// conns has each writer's latest connections. They are not wrapped, which would take the client off its fast path.
@@ -45,6 +46,10 @@ func (s *steering) track(writer int, dial dialFunc) dialFunc {
 func (l *Load) SetRate(rate float64) {
 	l.steering.change.Store(&rateChange{at: l.meter.now(), factor: rate / l.config.Rate})
 }
+
+// SetDeadline has the callers give up after that long and call again, or with zero wait for ever. An append that its
+// caller has given up on stays in the writer, so a client sends one more for each such period without any answer.
+func (l *Load) SetDeadline(d time.Duration) { l.steering.deadline.Store(int64(d)) }
 
 // Cut breaks all the writers' connections at once, as a proxy that restarts would. A writer
 // connects only when it has something to send, so each is given an empty batch.

@@ -144,10 +144,10 @@ func (l *Load) pace(ctx context.Context, writers []*writer) error {
 	return s.pace(ctx, l.meter, func(due time.Duration) {
 		i, _ := slices.BinarySearch(upTo, rand.Float64()*share)
 		writers[i].offer(from, due)
-		if l.config.CallAgain > 0 && due-checked >= SlotLength {
+		if deadline := time.Duration(l.steering.deadline.Load()); deadline > 0 && due-checked >= SlotLength {
 			checked = due
 			for _, w := range writers {
-				w.callAgain(from, due)
+				w.callAgain(from, due, deadline)
 			}
 		}
 	})
@@ -164,9 +164,9 @@ func (w *writer) offer(from *source, due time.Duration) {
 	w.sent++
 }
 
-// callAgain sends one more append if a caller has just given up. See [Config.CallAgain].
-func (w *writer) callAgain(from *source, now time.Duration) {
-	if w.unanswered.Load() > 0 && now-max(time.Duration(w.silentSince.Load()), w.calledAgain) >= w.load.config.CallAgain {
+// callAgain sends one more append if a caller has just given up. See [Load.SetDeadline].
+func (w *writer) callAgain(from *source, now, deadline time.Duration) {
+	if w.unanswered.Load() > 0 && now-max(time.Duration(w.silentSince.Load()), w.calledAgain) >= deadline {
 		w.calledAgain = now
 		w.offer(from, now)
 	}
