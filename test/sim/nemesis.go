@@ -9,7 +9,7 @@ import (
 
 // steps are the messages of a handover, and of what races with one.
 var steps = []string{
-	"controller.takeover", "quorum.prepare", "quorum.prepare.reply", "sequencer.table", "sequencer.table.reply", "sequencer.feed.reply",
+	"controller.takeover", "quorum.prepare", "quorum.prepare.reply", "sequencer.table", "sequencer.table.reply", "sequencer.feed.reply", "sequencer.heads.reply",
 	"sequencer.announce", "sequencer.announce", "sequencer.progress", "sequencer.progress.reply",
 	"quorum.seal", "quorum.seal", "quorum.seal.reply", "quorum.seal.reply", "central.seal", "central.seal.reply",
 	"quorum.repair", "quorum.repair.reply", "sequencer.close", "sequencer.close.reply",

@@ -134,4 +134,3 @@ func TestASequencerThatOnlyItsStandbyMissesForAMomentKeepsTheLog(t *testing.T) {
 		s.expect(s.chain().Open().Number == 0, "the log has failed over")
 	})
 }
-

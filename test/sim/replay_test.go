@@ -16,7 +16,9 @@ func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) 
 		}
 		own, replay := s.chain().Successor.ID, func() {}
 		s.at(messages("quorum.read.reply", "", "n4"), func() bool { // That read is the seal's.
-			replay = s.hold(messages("quorum.read", "n4", ""))
+			replay = s.hold(func(m *message) bool {
+				return messages("quorum.read", "n4", "")(m) || messages("sequencer.heads", "n4", "")(m)
+			})
 			return false
 		})
 		begin := s.hold(func(m *message) bool {
@@ -40,5 +42,25 @@ func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) 
 		s.wait(20 * time.Millisecond)
 		reconnect()
 		begin()
+	})
+}
+
+func TestAStandbyReplaysWithoutReadingTheEntries(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *story) {
+		s.write(s.n2)
+		s.wait(100 * time.Millisecond)
+		s.drop(messages("sequencer.feed", "n4", "n1"))
+		s.drop(messages("sequencer.feed.reply", "n1", "n4"))
+		var last sending
+		for range 5 {
+			last = s.write(s.n2)
+		}
+		s.at(messages("quorum.read.reply", "", "n4"), func() bool { // That read is the seal's.
+			s.drop(messages("quorum.read", "n4", ""))
+			return false
+		})
+		s.n1.cutPower()
+		s.soon(500*time.Millisecond, "the standby has taken over", func() bool { return s.chain().Open().Sequencer == "n4" })
+		s.retry(last, s.n2) // The history's check finds it if this lands again.
 	})
 }

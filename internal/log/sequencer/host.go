@@ -53,6 +53,7 @@ func NewHost(e *rpc.Endpoint, run uint64, logs *virtuallog.Logs, peers *health.T
 	h.serve()
 	h.serveStandbys()
 	h.serveHandovers()
+	headsMethod.Serve(e, h.serveHeads)
 	return h
 }
 

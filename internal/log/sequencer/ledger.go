@@ -133,7 +133,7 @@ func (l *ledger) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallo
 }
 
 // catchUp returns a ledger at the end of the last sealed segment: l itself, unless that is cold or of no use.
-func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits dedup.Limits) (*ledger, error) {
+func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*ledger, error) {
 	for l.encoders > 0 {
 		l.thawed.Wait(t)
 	}
@@ -141,7 +141,8 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits dedup.Limits)
 	l.draft = nil
 	c := log.Chain
 	open, end := c.Open(), virtuallog.Bookmark{Segment: c.Open().Number}
-	if last := c.Segment(open.Number - 1); last != nil {
+	last := c.Segment(open.Number - 1)
+	if last != nil {
 		end = virtuallog.Bookmark{Segment: last.Number, Offset: last.End.Offset}
 	}
 	base, ok := c.LastCheckpoint()
@@ -154,9 +155,12 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, limits dedup.Limits)
 		}
 		l = newLedger(table, virtuallog.Bookmark{Segment: base})
 	default:
-		l = newLedger(dedup.NewTable(limits), virtuallog.Bookmark{Segment: c.First})
+		l = newLedger(dedup.NewTable(h.limits), virtuallog.Bookmark{Segment: c.First})
 	}
 
+	if last != nil && c.LostTo <= last.Start {
+		h.fetchHeads(t, l, last)
+	}
 	for page, err := range log.ReadUrgently(t, l.at, open.Number) {
 		if err != nil {
 			return nil, err

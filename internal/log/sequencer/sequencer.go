@@ -139,7 +139,7 @@ func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	protocol, err := s.host.logs.Protocols.Loglet(s.Segment.Placement.Protocol)
 	var l *ledger
 	if err == nil {
-		l, err = r.ledger.catchUp(t, log, s.host.limits)
+		l, err = r.ledger.catchUp(t, log, s.host)
 	}
 	if err := cmp.Or(err, s.Err); err != nil {
 		s.close(err)

@@ -300,7 +300,7 @@ var bugs = []bug{
 	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
 		{
 			"internal/log/sequencer/ledger.go", "	l.at = end",
-			"state := l.table.State; l.table = dedup.NewTable(limits); l.table.State = state; l.at = end",
+			"state := l.table.State; l.table = dedup.NewTable(h.limits); l.table.State = state; l.at = end",
 		},
 	}},
 	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
