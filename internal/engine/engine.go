@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/fanout"
@@ -62,6 +63,7 @@ type Engine struct {
 	Sequencers *sequencer.Host
 	Feeds      *fanout.Feeds
 	Gateway    *gateway.Gateway
+	Placer     *placement.Placer
 	Controller *controller.Controller
 	Keeper     *repair.Keeper
 	Notebook   *recovery.Notebook
@@ -94,9 +96,10 @@ func New(config Config) *Engine {
 	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, e.Peers, config.Limits)
 	e.Feeds = fanout.New(endpoint, e.Logs, e.Peers, config.Logger)
 	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Feeds)
-	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Sequencers, config.Logger)
+	e.Placer = placement.New(endpoint, e.Logs, e.Peers)
+	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Placer, e.Sequencers, config.Logger)
 	e.Controller.Witnesses = func() int { return min(len(e.Witnesses()), vouch.Holders) }
-	e.Keeper = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Controller, config.Disk, config.Upkeep, config.Logger)
+	e.Keeper = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Placer, e.Controller.Handovers, config.Disk, config.Upkeep, config.Logger)
 	e.Notebook = recovery.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
 	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush
 	e.Keeper.BeforeSharedDelete, e.Keeper.SaveUnproven = e.Notebook.FlushEverywhere, config.SaveUnproven
@@ -182,7 +185,7 @@ func (e *Engine) sharesWith(absent []string) bool {
 // needed reports whether an open segment uses this node while another could take its place.
 func (e *Engine) needed() bool {
 	var fit, well int // of the others
-	for _, c := range e.Controller.Candidates() {
+	for _, c := range e.Placer.Candidates() {
 		if c.Fit() {
 			fit++
 		}

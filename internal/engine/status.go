@@ -176,7 +176,7 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 		if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimWish > c.Trim) {
 			s.say("log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
 		}
-		if warning := e.Controller.PinWarning(c); warning != "" {
+		if warning := e.Placer.PinWarning(c); warning != "" {
 			s.Warnings = append(s.Warnings, warning)
 		}
 		if c.Wish != nil {

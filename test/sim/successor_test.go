@@ -243,7 +243,7 @@ func TestABeginThatIsFoundAfterItsSuccessorWasReplacedIsNotRecorded(t *testing.T
 		// n2's seal finds the begin. The heir, for which it never committed, closes that successor as empty and records another.
 		sealer := s.inBackground(func(t *loop.Task) error {
 			_, err := askLog(t, s.client, s.n2, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (bool, error) {
-				return n.engine.Controller.EndSuccessor(t, log)
+				return n.engine.Keeper.EndSuccessor(t, log)
 			})
 			return err
 		})

@@ -7,6 +7,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // With six nodes in three zones, n3 and n6 are one zone.
@@ -134,5 +136,20 @@ func TestALostSequencerIsReplacedPromptlyOnceTheStoreIsBack(t *testing.T) {
 		s.wait(400 * time.Millisecond)
 		mend()
 		s.soon(500*time.Millisecond, "the append has its answer", a.answered)
+	})
+}
+
+func TestTheStandbyIsNoMemberOfTheMetadataStoreIfAnotherNodeIsFree(t *testing.T) {
+	tell(t, setting{nodes: 6}, func(s *story) {
+		for _, m := range s.machines[:5] {
+			_, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (any, error) {
+				return nil, n.engine.Store.UpdateNode(t, m.name, func(n *metastore.Node) error { n.Metadata = true; return nil })
+			})
+			s.succeed(err)
+		}
+		for range 5 {
+			s.swapTo("quorum", "n1", "n2", "n3")
+			s.expect(s.chain().Open().Standby == "n6", "the standby is %s", s.chain().Open().Standby)
+		}
 	})
 }

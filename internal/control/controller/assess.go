@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -87,10 +88,10 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 	open := own.Segment
 	spare := func(taken ...string) bool {
 		return slices.ContainsFunc(s.peers.All(), func(p *health.Peer) bool {
-			return !slices.Contains(taken, p.Name) && s.fitness(p.Name) <= distrusted
+			return !slices.Contains(taken, p.Name) && s.placer.Fitness(p.Name) <= placement.Distrusted
 		})
 	}
-	if why := s.unwell(s.Name); why != nil && (spare(s.Name) || s.lastResort() != s.Name) {
+	if why := s.degraded(s.Name); why != nil && (spare(s.Name) || s.lastResort() != s.Name) {
 		return why
 	}
 	var (
@@ -98,7 +99,7 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 		fault *cause
 	)
 	for _, m := range open.Placement.AllMembers() {
-		if why := s.unwell(m.Node); why != nil {
+		if why := s.degraded(m.Node); why != nil {
 			fault = why
 		} else if m.Run == 0 || s.replicaLost(own, m) {
 			fault = &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s was lost", m.Node)}
@@ -109,16 +110,24 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 		}
 	}
 	slices.Sort(sound)
-	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.fitBeside(sound)) {
+	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.placer.FitBeside(sound)) {
 		return fault
 	}
-	if absent := s.AbsentWriters(open); len(absent) > 0 && s.Since(s.peers.Get(absent[0]).Since) > probation {
+	if absent := s.AbsentWriters(open); len(absent) > 0 && s.Since(s.peers.Get(absent[0]).Since) > placement.Probation {
 		return &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s stayed away", absent[0])}
 	}
-	if fault == nil && s.crowded(open.Placement) {
+	if fault == nil && s.placer.Crowded(open.Placement) {
 		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
 	}
 	return s.returnToPin(open)
+}
+
+// degraded is the cause for leaving a node that answers, if there is one.
+func (s *steward) degraded(name string) *cause {
+	if why := s.placer.Degraded(name); why != nil {
+		return &cause{Kind: why.Kind, Reason: why.Reason}
+	}
+	return nil
 }
 
 // replicaLost reports whether a replica is gone, and not merely late with its pings.

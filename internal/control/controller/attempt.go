@@ -44,7 +44,7 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 		Origin:  chain.Origin{Kind: cause.Kind, Reason: cause.Reason, By: s.Name, Retry: s.stuck != nil},
 		Since:   cause.Since,
 		Broken:  s.broken,
-		Standby: func(next *chain.Segment) string { return s.chooseStandby(next, old.Standby, old.Sequencer) },
+		Standby: func(next *chain.Segment) string { return s.placer.ChooseStandby(next, old.Standby, old.Sequencer) },
 	}
 	if wish != nil {
 		plan.Origin.Wish, plan.Origin.By = wish.ID, wish.By

@@ -14,6 +14,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -34,15 +35,14 @@ type Controller struct {
 
 	logs       *virtuallog.Logs
 	peers      *health.Table
+	placer     *placement.Placer
 	sequencers *sequencer.Host
 	Handovers  *handover.Driver
 	logger     *slog.Logger
 
 	stewards []*steward // oldest first
 	byLog    map[*virtuallog.Log]*steward
-	// penalties has what speaks against each node, in its present run.
-	penalties map[string]*nodePenalty
-	choke     choke
+	choke    choke
 
 	// Witnesses returns how many other nodes a replica must reach in order to acknowledge.
 	Witnesses func() int
@@ -55,7 +55,7 @@ type steward struct {
 	*Controller
 	log *virtuallog.Log
 	// moves is the log's own penalty, for leaving sequencers that seemed slow.
-	moves penalty
+	moves placement.Penalty
 	// lastDropout is when a member last dropped out of a segment that this node sequenced.
 	lastDropout time.Time
 	trial       trial
@@ -80,11 +80,11 @@ type steward struct {
 }
 
 // New starts a node's controller.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *placement.Placer, sequencers *sequencer.Host, logger *slog.Logger) *Controller {
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
 		Handovers: handover.New(e, logs, peers, sequencers, logger),
-		byLog:     map[*virtuallog.Log]*steward{}, penalties: map[string]*nodePenalty{},
+		byLog:     map[*virtuallog.Log]*steward{}, placer: placer,
 	}
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
@@ -121,7 +121,7 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 }
 
 func (c *Controller) reviewAll() {
-	c.notePeers()
+	c.placer.NotePeers()
 	for _, s := range c.stewards {
 		s.review()
 	}

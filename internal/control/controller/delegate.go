@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -30,7 +31,7 @@ func (s *steward) nextSequencer(cause *cause) string {
 		return s.Name
 	}
 	if wish := s.wish(); wish != nil && len(wish.Nodes) > 0 {
-		if name := wish.Nodes[0]; s.fitness(name) <= onProbation && !s.declined[name] {
+		if name := wish.Nodes[0]; s.placer.Fitness(name) <= placement.OnProbation && !s.declined[name] {
 			return name
 		}
 	}
@@ -42,9 +43,9 @@ func (s *steward) nextSequencer(cause *cause) string {
 	}
 	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
 	// If that copy has dropped out, a new segment here would only have the same fault.
-	leave, free := s.unwell(s.Name) != nil || slices.Contains(own.Failing(), s.Name), s.peers.Get(s.Name).Free
+	leave, free := s.degraded(s.Name) != nil || slices.Contains(own.Failing(), s.Name), s.peers.Get(s.Name).Free
 	for _, c := range s.heirs() {
-		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.penalty(c.Node).clean(s.Now())
+		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.placer.Penalty(c.Node).Clean(s.Now())
 		if c.Fit() && !s.declined[c.Node] && (leave || roomier) {
 			return c.Node
 		}
@@ -55,7 +56,7 @@ func (s *steward) nextSequencer(cause *cause) string {
 // lastResort names the node to which this one, if it is stopping, gives the log when none is fit. Failing that it names this one.
 func (s *steward) lastResort() string {
 	if s.peers.Get(s.Name).Draining {
-		for _, c := range s.Candidates(s.log.Chain.Open().Standby) {
+		for _, c := range s.placer.Candidates(s.log.Chain.Open().Standby) {
 			if c.Well() && !s.declined[c.Node] {
 				return c.Node
 			}
@@ -94,7 +95,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 	}
 	if s := c.byLog[log]; s != nil && s.segment == req.Segment && !s.handover.Running() {
 		if req.Kind == chain.ForSlow {
-			c.charge(from, log.Chain.Open().Run, slowSequencer) // Before the replicas are chosen.
+			c.placer.Charge(from, log.Chain.Open().Run, placement.SlowSequencer) // Before the replicas are chosen.
 		}
 		s.trial.passed = req.Tried
 		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/handover"
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -44,7 +45,7 @@ func CheckName(kind, name string) error {
 
 // settle fills the blanks of a wish from a layout, checks that it can be met, and
 // returns the nodes to meet it with.
-func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, error) {
+func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]placement.Candidate, error) {
 	l := &wish.Layout
 	l.Protocol, l.Replicas = cmp.Or(l.Protocol, base.Protocol), cmp.Or(l.Replicas, base.Replicas)
 	l.Stripes, l.SegmentBytes = cmp.Or(l.Stripes, base.Stripes), cmp.Or(l.SegmentBytes, base.SegmentBytes)
@@ -67,14 +68,14 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]Candidate, e
 			return nil, fmt.Errorf("%s is still joining, and takes no copies yet", name)
 		}
 	}
-	if err := settlePin(wish, base.Pin); err != nil {
+	if err := placement.SettlePin(wish, base.Pin); err != nil {
 		return nil, err
 	}
-	candidates := c.candidatesFor(l.Pin, wish.Nodes...)
-	if len(candidates) == 0 || candidates[0].fitness == down {
+	candidates := c.placer.CandidatesFor(l.Pin, wish.Nodes...)
+	if len(candidates) == 0 || candidates[0].Fitness == placement.Down {
 		return nil, errors.New("no node is ready")
 	}
-	_, _, err := c.plan(*l, candidates, chain.Origin{})
+	_, _, err := c.placer.Plan(*l, candidates, chain.Origin{})
 	return candidates, err
 }
 
@@ -109,7 +110,7 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 	if err := c.logs.Store.Sync(t); err != nil {
 		return nil, err
 	}
-	var candidates []Candidate
+	var candidates []placement.Candidate
 	anywhere := len(wish.Nodes) == 0 && (wish.Pin == nil || !*wish.Pin)
 	err := c.awaitNodes(t, func() (err error) {
 		if anywhere {
@@ -123,9 +124,9 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 	if err != nil {
 		return nil, err
 	}
-	first, protocol, err := c.plan(wish.Layout, candidates, chain.Origin{Time: t.Now(), Reason: "created", By: wish.By})
+	first, protocol, err := c.placer.Plan(wish.Layout, candidates, chain.Origin{Time: t.Now(), Reason: "created", By: wish.By})
 	if err == nil {
-		first.Standby = c.chooseStandby(&first)
+		first.Standby = c.placer.ChooseStandby(&first)
 		err = protocol.Prepare(t, first.Placement)
 	}
 	if err != nil {
@@ -152,8 +153,8 @@ func (c *Controller) leastLoaded() []string {
 		load[s.log.Chain.Open().Sequencer]++
 	}
 	var best []string
-	for _, candidate := range c.Candidates() {
-		if candidate.fitness == fit && (best == nil || load[candidate.Node] < load[best[0]]) {
+	for _, candidate := range c.placer.Candidates() {
+		if candidate.Fitness == placement.Healthy && (best == nil || load[candidate.Node] < load[best[0]]) {
 			best = []string{candidate.Node}
 		}
 	}
@@ -251,13 +252,4 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		}
 	}
 	return nil
-}
-
-// EndSuccessor tries to make sure that a log's successor can never take over,
-// before an operator gives up the open segment. It reports whether that could be done.
-func (c *Controller) EndSuccessor(t *loop.Task, log *virtuallog.Log) (ended bool, err error) {
-	if err = c.Handovers.EndSuccessor(t, log); err != nil && !errors.Is(err, handover.ErrUnended) {
-		return false, api.Errorf(api.Error_UNKNOWN, "log %q is being handed over meanwhile", log.Name())
-	}
-	return err == nil, nil
 }

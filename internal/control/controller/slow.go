@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
@@ -38,12 +39,12 @@ func (c *choke) lasting(now time.Time) bool {
 }
 
 // Strained reports whether a sequencer on this node has lately been choked.
-func (c *Controller) Strained() bool { return c.Since(c.choke.to) < minBackoff }
+func (c *Controller) Strained() bool { return c.Since(c.choke.to) < placement.MinBackoff }
 
 // starved names the nodes that have lately dropped out, which may have been this node's fault.
 func (c *Controller) starved() (names []string) {
 	for _, p := range c.peers.All() {
-		if penalty := c.penalty(p.Name); penalty.fault == droppedOut && c.Since(penalty.at) < minBackoff && p.Name != c.Name {
+		if penalty := c.placer.Penalty(p.Name); penalty.Fault == placement.DroppedOut && c.Since(penalty.At) < placement.MinBackoff && p.Name != c.Name {
 			names = append(names, p.Name)
 		}
 	}
@@ -54,19 +55,19 @@ func (c *Controller) starved() (names []string) {
 func (s *steward) noteDropout(open *chain.Segment, name string) {
 	s.lastDropout = s.Now()
 	for _, m := range open.Placement.AllMembers() {
-		if m.Node == name && name != s.Name && !s.peers.Lost(name, m.Run, s.log.Opened) && s.unwell(name) == nil {
-			s.charge(name, m.Run, droppedOut)
+		if m.Node == name && name != s.Name && !s.peers.Lost(name, m.Run, s.log.Opened) && s.degraded(name) == nil {
+			s.placer.Charge(name, m.Run, placement.DroppedOut)
 			return
 		}
 	}
-	s.penalty(name).charge(interrupted, s.Now())
+	s.placer.Penalty(name).Charge(placement.Interrupted, s.Now())
 }
 
 // noteHandover is how every node learns of a slow sequencer: from the chain.
 func (s *steward) noteHandover(open *chain.Segment) {
 	if last := s.log.Chain.Segment(open.Number - 1); open.Origin.Kind == chain.ForSlow && last != nil && s.segment != 0 {
-		s.moves.charge(slowSequencer, s.Now())
-		s.charge(last.Sequencer, last.Run, slowSequencer)
+		s.moves.Charge(placement.SlowSequencer, s.Now())
+		s.placer.Charge(last.Sequencer, last.Run, placement.SlowSequencer)
 	}
 }
 
@@ -74,8 +75,8 @@ func (s *steward) noteHandover(open *chain.Segment) {
 func (s *steward) tooSlow(own *sequencer.Sequencer) bool {
 	now := s.Now()
 	choked := s.choke.lasting(now) && own.Choked()
-	starving := now.Sub(s.lastDropout) < minBackoff && starves(len(s.starved()), len(s.peers.All())-1, s.Strained())
-	return (choked || starving) && !s.moves.avoided(now) && s.relief() != s.Name
+	starving := now.Sub(s.lastDropout) < placement.MinBackoff && starves(len(s.starved()), len(s.peers.All())-1, s.Strained())
+	return (choked || starving) && !s.moves.Avoided(now) && s.relief() != s.Name
 }
 
 // starves reports whether too many of a sequencer's peers have dropped out for the fault to be theirs.
@@ -92,7 +93,7 @@ func starves(starved, peers int, choked bool) bool {
 func (s *steward) shed() string {
 	to := s.relief()
 	for _, name := range s.starved() {
-		*s.penalty(name) = penalty{}
+		*s.placer.Penalty(name) = placement.Penalty{}
 	}
 	s.choke.from = s.Now()
 	return to
@@ -102,12 +103,12 @@ func (s *steward) shed() string {
 // One that it may have starved will do, after those with a clean record.
 func (s *steward) relief() string {
 	now, starved := s.Now(), s.starved()
-	best, least := s.Name, maxBackoff+1
-	for _, c := range s.Candidates(s.log.Chain.Open().Standby) {
-		penalty := s.penalty(c.Node)
-		record, avoided := penalty.next(now), penalty.avoided(now)
+	best, least := s.Name, placement.MaxBackoff+1
+	for _, c := range s.placer.Candidates(s.log.Chain.Open().Standby) {
+		penalty := s.placer.Penalty(c.Node)
+		record, avoided := penalty.Next(now), penalty.Avoided(now)
 		if slices.Contains(starved, c.Node) {
-			record, avoided = minBackoff+1, false
+			record, avoided = placement.MinBackoff+1, false
 		}
 		willing := c.Node != s.Name && c.Fit() && !s.declined[c.Node] && !s.peers.Get(c.Node).Strained && s.mayRelieve(c.Node)
 		if willing && !avoided && record < least {

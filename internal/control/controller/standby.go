@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -16,27 +17,6 @@ import (
 // word. The successor is therefore placed on the open segment's own nodes: whoever can seal the one can
 // seal the other. And where there is a node to spare, the standby holds no copy, so that a sequencer
 // which has lost all its replicas can still have the standby's word and leave them.
-
-// chooseStandby names the best standby for a segment, or none. Among equals it takes one of those that have the table already.
-func (c *Controller) chooseStandby(s *chain.Segment, warm ...string) string {
-	own, _ := c.logs.Store.Node(s.Sequencer)
-	holders := s.Placement.Nodes()
-	rank := func(n Candidate) (demerits int) {
-		for _, bad := range []bool{
-			n.fitness >= stranded, n.fitness >= unwell, n.Zone != "" && n.Zone == own.Zone, !n.Fit(), slices.Contains(holders, n.Node), !slices.Contains(warm, n.Node),
-		} {
-			if demerits *= 2; bad {
-				demerits++
-			}
-		}
-		return demerits
-	}
-	candidates := slices.DeleteFunc(c.Candidates(holders...), func(n Candidate) bool { return n.Node == s.Sequencer || n.fitness == down })
-	if len(candidates) == 0 {
-		return ""
-	}
-	return slices.MinFunc(candidates, func(a, b Candidate) int { return rank(a) - rank(b) }).Node
-}
 
 // reviewStandby has the sequencer replace a standby that is unfit, and the standby record its successor.
 func (s *steward) reviewStandby() {
@@ -69,13 +49,13 @@ func (s *steward) reviewStandby() {
 // betterStandby names the node that this one, if it is the sequencer, should have as its standby in place of an unfit one.
 func (s *steward) betterStandby() string {
 	own, open := s.sequencers.Sequencer(s.log), s.log.Chain.Open()
-	if own == nil || own.Err != nil || open.Standby != "" && s.fitness(open.Standby) < unwell || !s.peers.Acquainted() {
+	if own == nil || own.Err != nil || open.Standby != "" && s.placer.Fitness(open.Standby) < placement.Degraded || !s.peers.Acquainted() {
 		return ""
 	}
 	if p := s.peers.Get(open.Standby); p.Lost && p.Up {
 		return "" // No append waits for a standby, so it is given until its link is down.
 	}
-	if better := s.chooseStandby(open); better != "" && s.fitness(better) < unwell {
+	if better := s.placer.ChooseStandby(open); better != "" && s.placer.Fitness(better) < placement.Degraded {
 		return better
 	}
 	return ""
@@ -107,10 +87,10 @@ func (s *steward) prepareTakeover(t *loop.Task) error {
 	}
 	open := s.log.Chain.Open()
 	holders := open.Placement.Nodes()
-	candidates := slices.DeleteFunc(s.Candidates(holders...), func(n Candidate) bool {
+	candidates := slices.DeleteFunc(s.placer.Candidates(holders...), func(n placement.Candidate) bool {
 		return len(holders) > 0 && !slices.Contains(holders, n.Node)
 	})
-	segment, _, err := s.plan(s.log.Chain.Layout, candidates, chain.Origin{})
+	segment, _, err := s.placer.Plan(s.log.Chain.Layout, candidates, chain.Origin{})
 	if err != nil {
 		return err
 	}
@@ -137,11 +117,11 @@ func (s *steward) planNext(cause *cause, wish *chain.Wish) (*chain.Successor, er
 	if layout.Replicas == 1 { // The wish may have been made before an earlier one gave the log more.
 		layout.Replicas = s.log.Chain.Layout.Replicas
 	}
-	candidates := s.candidatesFor(layout.Pin, preferred...)
+	candidates := s.placer.CandidatesFor(layout.Pin, preferred...)
 	if len(candidates) == 0 || candidates[0].Node != s.Name {
 		return nil, errors.New("this node is not in the cluster")
 	}
-	segment, _, err := s.plan(layout, candidates, chain.Origin{Kind: cause.Kind})
+	segment, _, err := s.placer.Plan(layout, candidates, chain.Origin{Kind: cause.Kind})
 	segment.Placement.Busy = cause.Busy || s.busy()
 	return &chain.Successor{Segment: segment, Layout: layout}, err
 }

@@ -59,11 +59,11 @@ func (s *steward) reviewTrial() {
 }
 
 func (s *steward) try(t *loop.Task, wish *chain.Wish) error {
-	candidates := s.Candidates(append([]string{s.Name}, wish.Nodes...)...)
+	candidates := s.placer.Candidates(append([]string{s.Name}, wish.Nodes...)...)
 	if len(candidates) == 0 {
 		return errors.New("this node is not in the cluster")
 	}
-	scratch, protocol, err := s.plan(wish.Layout, candidates, chain.Origin{})
+	scratch, protocol, err := s.placer.Plan(wish.Layout, candidates, chain.Origin{})
 	if err != nil {
 		return err
 	}

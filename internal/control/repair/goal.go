@@ -20,7 +20,7 @@ func (k *Keeper) Check(log *virtuallog.Log, to chain.Destination) error {
 		return api.Errorf(api.Error_INVALID, "a location has at most %d bytes, not %d", maxLocation, len(to.Location))
 	}
 	var serving []loglet.Member
-	for _, c := range k.controller.Candidates() {
+	for _, c := range k.placer.Candidates() {
 		if n, _ := k.logs.Store.Node(c.Node); n.State == metastore.Serving {
 			serving = append(serving, c.Member)
 		}

@@ -14,7 +14,8 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
-	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/control/handover"
+	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/flow/background"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -54,7 +55,8 @@ type Keeper struct {
 	logs       *virtuallog.Logs
 	peers      *health.Table
 	sequencers *sequencer.Host
-	controller *controller.Controller
+	placer     *placement.Placer
+	handovers  *handover.Driver
 	disk       *disk.Store
 	options    Options
 	logger     *slog.Logger
@@ -100,10 +102,10 @@ type address struct {
 
 // New starts a node's keeper.
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host,
-	controller *controller.Controller, disk *disk.Store, o Options, logger *slog.Logger,
+	placer *placement.Placer, handovers *handover.Driver, disk *disk.Store, o Options, logger *slog.Logger,
 ) *Keeper {
 	k := &Keeper{
-		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, controller: controller, disk: disk, logger: logger,
+		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, placer: placer, handovers: handovers, disk: disk, logger: logger,
 		options: Options{
 			RepairAfter: cmp.Or(o.RepairAfter, Defaults.RepairAfter),
 			Rate:        cmp.Or(o.Rate, Defaults.Rate),

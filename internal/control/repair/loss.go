@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -51,7 +53,7 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 		ended     = true
 	)
 	if s.End == nil {
-		if ended, err = k.controller.EndSuccessor(t, log); err != nil {
+		if ended, err = k.EndSuccessor(t, log); err != nil {
 			return Loss{}, err
 		}
 	}
@@ -179,4 +181,13 @@ func (k *Keeper) readable(t *loop.Task, s *chain.Segment, from, to loglet.Offset
 			from, failures = batches[len(batches)-1].End().Offset, 0
 		}
 	}
+}
+
+// EndSuccessor tries to make sure that a log's successor can never take over,
+// before an operator gives up the open segment. It reports whether that could be done.
+func (k *Keeper) EndSuccessor(t *loop.Task, log *virtuallog.Log) (ended bool, err error) {
+	if err = k.handovers.EndSuccessor(t, log); err != nil && !errors.Is(err, handover.ErrUnended) {
+		return false, api.Errorf(api.Error_UNKNOWN, "log %q is being handed over meanwhile", log.Name())
+	}
+	return err == nil, nil
 }

@@ -180,7 +180,7 @@ func (k *Keeper) place(to chain.Destination, c *chain.Chain, candidates []loglet
 // candidates ranks the nodes that take new copies, as companions of some others.
 func (k *Keeper) candidates(beside ...string) []loglet.Member {
 	var members []loglet.Member
-	for _, c := range k.controller.Candidates(beside...) {
+	for _, c := range k.placer.Candidates(beside...) {
 		if k.view.nodes[c.Node].target && !slices.Contains(beside, c.Node) {
 			members = append(members, c.Member)
 		}

@@ -260,7 +260,7 @@ var bugs = []bug{
 		{"internal/log/fanout/tree.go", "peer.Lagging && !p.closed", "peer.Lagging && p.closed"},
 	}},
 	{"replicas-displace-readers", "", []edit{
-		{"internal/control/controller/place.go", "followerWeight = 50", "followerWeight = 0"},
+		{"internal/control/placement/placement.go", "followerWeight = 50", "followerWeight = 0"},
 	}},
 	{"lagging-readers-fetch-alone", "", []edit{
 		{"internal/log/virtuallog/read.go", "recent || want.follows", "recent"},
@@ -574,7 +574,7 @@ var bugs = []bug{
 		{"internal/control/repair/view.go", "return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter", "return false"},
 	}},
 	{"open-segment-stays-crowded", "", []edit{
-		{"internal/control/controller/assess.go", "fault == nil && s.crowded(open.Placement)", "false"},
+		{"internal/control/controller/assess.go", "fault == nil && s.placer.Crowded(open.Placement)", "false"},
 	}},
 	{"sealed-segment-stays-crowded", "", []edit{
 		{"internal/control/repair/spread.go", "k.view.zoned && k.crowded(group) >= 0", "false"},
@@ -592,7 +592,7 @@ var bugs = []bug{
 		{"internal/control/controller/assess.go", "p.Down && s.Since(p.Since) > timeouts.ReplicaLag", "true"},
 	}},
 	{"penalty-never-grows", "", []edit{
-		{"internal/control/controller/penalty.go", "p.backoff = p.next(at)", "p.backoff = minBackoff"},
+		{"internal/control/placement/penalty.go", "p.backoff = p.Next(at)", "p.backoff = MinBackoff"},
 	}},
 	{"stale-view-takes-over", "", []edit{
 		{"internal/cluster/health/verdict.go", "t.suspects(p) && t.outvoted(p, q)", "t.suspects(p)"},

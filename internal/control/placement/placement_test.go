@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"math/rand/v2"
@@ -7,8 +7,8 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-func candidate(name, zone string, f fitness) Candidate {
-	return Candidate{Member: loglet.Member{Node: name}, Zone: zone, Free: 1 << 40, fitness: f}
+func candidate(name, zone string, f Fitness) Candidate {
+	return Candidate{Member: loglet.Member{Node: name}, Zone: zone, Free: 1 << 40, Fitness: f}
 }
 
 // rankings counts the orders that a thousand draws give the first n nodes.
@@ -25,7 +25,7 @@ func rankings(nodes []Candidate, n int, preferred ...string) map[string]int {
 }
 
 func TestAPreferenceBeatsFitnessUnlessTheNodeIsDown(t *testing.T) {
-	nodes := []Candidate{candidate("d", "", down), candidate("u", "", unwell), candidate("p", "", onProbation), candidate("f", "", fit)}
+	nodes := []Candidate{candidate("d", "", Down), candidate("u", "", Degraded), candidate("p", "", OnProbation), candidate("f", "", Healthy)}
 	nodes[3].Free, nodes[3].Load = 0, 1000
 	for want, preferred := range map[string][]string{"fpud": nil, "upfd": {"d", "u", "p"}} {
 		if got := rankings(nodes, 4, preferred...); got[want] != 1000 {
@@ -36,13 +36,13 @@ func TestAPreferenceBeatsFitnessUnlessTheNodeIsDown(t *testing.T) {
 
 func TestReplicasSpreadOverZonesAsFarAsThoseAreFit(t *testing.T) {
 	nodes := []Candidate{
-		candidate("a", "x", fit), candidate("b", "x", fit), candidate("c", "x", fit), candidate("y", "y", fit), candidate("z", "z", fit),
+		candidate("a", "x", Healthy), candidate("b", "x", Healthy), candidate("c", "x", Healthy), candidate("y", "y", Healthy), candidate("z", "z", Healthy),
 	}
 	nodes[3].Free, nodes[4].Free = 1<<30, 1<<30
 	if got := rankings(nodes, 3, "a"); got["ayz"]+got["azy"] != 1000 {
 		t.Errorf("with three zones, the orders were %v", got)
 	}
-	nodes[4].fitness = unwell
+	nodes[4].Fitness = Degraded
 	if got := rankings(nodes, 3, "a"); got["ayb"]+got["ayc"] != 1000 {
 		t.Errorf("with one zone unwell, the orders were %v", got)
 	}
@@ -58,7 +58,7 @@ func TestSpaceAndALightLoadAreFavouredButDoNotTakeAll(t *testing.T) {
 		"many logs":      {func(c *Candidate) { c.Load = 15 }, 100, 400},
 		"a full disk":    {func(c *Candidate) { c.Free = 0 }, 0, 0},
 	} {
-		nodes := []Candidate{candidate("a", "", fit), candidate("b", "", fit)}
+		nodes := []Candidate{candidate("a", "", Healthy), candidate("b", "", Healthy)}
 		c.burden(&nodes[0])
 		if got := rankings(nodes, 1)["a"]; got < c.least || got > c.most {
 			t.Errorf("with %s, a node came first %d times in 1000", name, got)

@@ -1,0 +1,72 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+)
+
+// A pin keeps a log's open segments on the nodes that an operator chose, such as the machines with the
+// fastest links. It is a preference and never a condition: a pinned node that fails is replaced as any
+// other would be, and the log returns to it once its penalty has ended. Failovers take no notice of it,
+// and the spread over zones comes first.
+
+// SettlePin gives a wish's layout its pin, given the one that the log has.
+func SettlePin(wish *chain.Wish, had chain.Pin) error {
+	switch {
+	case wish.Pin == nil:
+		if wish.Layout.Pin = had; slices.ContainsFunc(wish.Nodes, func(name string) bool { return !PinAllows(had, name) }) {
+			return api.Errorf(api.Error_INVALID, "the log is pinned to %s, and would return there: "+
+				"add --pin to pin it to the new nodes, or --pin=false to unpin it", had)
+		}
+	case !*wish.Pin:
+		wish.Layout.Pin = ""
+	case len(wish.Nodes) == 0:
+		return api.Errorf(api.Error_INVALID, "name the nodes to pin the log to")
+	default:
+		wish.Layout.Pin = chain.PinTo(wish.Nodes...)
+	}
+	return nil
+}
+
+func PinAllows(pin chain.Pin, name string) bool {
+	return pin == "" || slices.Contains(pin.Nodes(), name)
+}
+
+// Pinned returns the nodes of a pin that can take a segment, in its order but for those that have been too slow.
+// One that has just been relieved as the sequencer stays a replica, which has less to send.
+func (pl *Placer) Pinned(pin chain.Pin) []string {
+	nodes := slices.DeleteFunc(pin.Nodes(), func(name string) bool {
+		f := pl.Fitness(name)
+		return f > OnProbation || f == OnProbation && pl.Penalty(name).Fault != SlowSequencer
+	})
+	slices.SortStableFunc(nodes, func(a, b string) int { return int(pl.Fitness(a) - pl.Fitness(b)) })
+	return nodes
+}
+
+// PinWarning says so if a log cannot be where it is pinned.
+func (pl *Placer) PinWarning(log *chain.Chain) string {
+	pin, open := log.Layout.Pin, log.Open()
+	var gone, absent []string
+	for _, name := range pin.Nodes() {
+		if n, ok := pl.logs.Store.Node(name); !ok || n.State != metastore.Serving {
+			gone = append(gone, name)
+		} else if !slices.Contains(open.Nodes(), name) {
+			absent = append(absent, name)
+		}
+	}
+	others := slices.DeleteFunc(open.Nodes(), func(name string) bool { return PinAllows(pin, name) })
+	switch {
+	case len(gone) > 0:
+		return fmt.Sprintf("log %q is pinned to %s, which takes no segments any more: choose other nodes with 'switchyard swap %[1]s --nodes NODES --pin'",
+			log.Name, strings.Join(gone, ","))
+	case len(absent) > 0 && len(others) > 0:
+		return fmt.Sprintf("log %q uses %s in place of the pinned %s: it returns by itself once that is well, unless it shares a zone with another copy",
+			log.Name, strings.Join(others, ","), strings.Join(absent, ","))
+	}
+	return ""
+}
