@@ -35,7 +35,8 @@ type nodes struct {
 	mu      sync.Mutex
 	open    map[*conn]struct{} // nil once closed
 	failure string             // the latest, for error messages
-	spread  time.Duration      // as the cluster last gave it: see [api.WatchNodeResponse]
+	failed  time.Time
+	spread  time.Duration // as the cluster last gave it: see [api.WatchNodeResponse]
 }
 
 type node struct {
@@ -142,15 +143,22 @@ func (ns *nodes) currentSpread() time.Duration {
 
 // blame has the whole client try the other nodes before this one.
 func (ns *nodes) blame(n *node, why error) {
+	ns.noteFailure(n, why)
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	n.failed, ns.failure = time.Now(), fmt.Sprintf("%s: %v", n.endpoint, api.AsError(why))
+	n.failed = time.Now()
+}
+
+func (ns *nodes) noteFailure(n *node, why error) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	ns.failure, ns.failed = fmt.Sprintf("%s: %v", n.endpoint, api.AsError(why)), time.Now()
 }
 
 func (ns *nodes) lastFailure() string {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if !slices.ContainsFunc(ns.all, func(n *node) bool { return time.Since(n.failed) < maxConnectTimeout }) {
+	if time.Since(ns.failed) > maxConnectTimeout {
 		return ""
 	}
 	return ns.failure

@@ -24,6 +24,7 @@ func (r *retrier) failed(at *conn, why error) time.Duration {
 	if refused {
 		// An overloaded node is likely as good as any. If it goes on refusing, it is refusing its other clients too.
 		at.hear(nil)
+		at.nodes.noteFailure(at.node, why)
 		if r.refusals++; r.refusals > 1 {
 			return backoff(r.refusals) + rand.N(at.nodes.currentSpread()+1)
 		}

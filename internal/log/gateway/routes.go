@@ -39,7 +39,7 @@ func (g *Gateway) Routes() Routes {
 		down []string
 	)
 	for _, p := range g.peers.All() {
-		if p.Down || p.Draining {
+		if p.Lost || p.Draining {
 			r.Lost = append(r.Lost, p.Name)
 		}
 		if p.Down {
