@@ -126,6 +126,7 @@ var faultKinds = []faultKind{
 	{name: "cursor-storm", weight: 3, survivable: true, inject: (*nemesis).cursorStorm},
 	{name: "combination", weight: 3, inject: (*nemesis).combine},
 	{name: "lose-metadata", weight: 2, inject: (*nemesis).loseMetadata},
+	{name: "accept-loss", weight: 2, inject: (*nemesis).acceptLoss},
 	{name: "swap-volumes", weight: 1, inject: (*nemesis).swapVolumes},
 	{name: "copy-member", weight: 1, inject: (*nemesis).copyMember},
 	{name: "rehearsal", weight: 1, inject: (*nemesis).rehearse},

@@ -17,7 +17,8 @@ import (
 
 // loseMetadata kills every node under load, destroys the metadata store, and restores it from a backup that
 // is seconds or many rounds old, or from none. Some nodes come back late, and the round's other faults hit
-// the rebuild. Every disk is intact, so nothing may be lost, and no loss may need accepting.
+// the rebuild. Every disk is intact, so nothing may be lost, and no loss may need accepting. Sometimes
+// one machine stays away until the logs have gone on without it.
 func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	if !n.calm() {
 		return "", nil
@@ -57,14 +58,19 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 		}
 	}
 	var late []*localcluster.Process
-	for _, p := range n.cluster.Nodes() {
-		if oneIn(rng, 3) {
+	nodes := n.cluster.Nodes()
+	oneMissing := len(nodes) > founders && !n.Secure && oneIn(rng, 3)
+	for i, p := range nodes {
+		if oneMissing && i == len(nodes)-1 || !oneMissing && oneIn(rng, 3) {
 			late = append(late, p)
 		} else {
 			n.start(p)
 		}
 	}
-	if len(late) > 0 {
+	if oneMissing {
+		what += ", and without " + names(late)
+		n.workload.patiently(checker.ServiceResumes, "the restored logs did not go on without "+names(late), n.checkTails)
+	} else if len(late) > 0 {
 		what += ", and " + names(late) + " late"
 	}
 	return what, func() {
@@ -74,6 +80,19 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 			}
 		}
 	}
+}
+
+// founders is how many of the first nodes a restored cluster needs in order to start.
+const founders = 3
+
+// checkTails returns once every log has answered a tail check.
+func (n *nemesis) checkTails(ctx context.Context) error {
+	for _, t := range n.workload.targets() {
+		if _, err := n.workload.gateways[0].client.Log(t.name).Tail(ctx); err != nil {
+			return fmt.Errorf("%s: %w", t.name, err)
+		}
+	}
+	return nil
 }
 
 // finishRestore does the operator's part of a restore, if this round had one, and reports whether the cluster is whole again.
@@ -97,11 +116,11 @@ func (n *nemesis) finishRestore() bool {
 				return err
 			}
 		}
+		if err := n.checkTails(ctx); err != nil {
+			return err
+		}
 		for _, t := range n.workload.targets() {
 			log := n.workload.gateways[0].client.Log(t.name)
-			if _, err := log.Tail(ctx); err != nil {
-				return fmt.Errorf("%s: %w", t.name, err)
-			}
 			if err := log.SetCursor(ctx, cursor, t.trimmed.Load()); err != nil {
 				return fmt.Errorf("setting the cursor of %s again: %w", t.name, err)
 			}
