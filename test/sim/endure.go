@@ -153,7 +153,7 @@ func (o *ordeal) segments() (all []*chain.Segment) {
 	return slices.DeleteFunc(all, (*chain.Segment).Empty)
 }
 
-// canLose reports whether every segment would keep a majority without some more machines.
+// canLose reports whether every segment and every successor would keep a majority without some more machines.
 func (o *ordeal) canLose(machines ...*machine) bool {
 	left := o.except(o.away, o.broken, machines)
 	if len(o.except(o.away, o.broken, o.slow, machines)) == 0 || len(left) <= slices.Max(o.plan.Replicas)/2 {
@@ -162,7 +162,13 @@ func (o *ordeal) canLose(machines ...*machine) bool {
 	if o.lacksWitnesses(left) {
 		return false
 	}
-	return !slices.ContainsFunc(o.segments(), func(s *chain.Segment) bool {
+	needed := o.segments()
+	for _, c := range o.audit.truth.Chains() {
+		if c.Successor != nil {
+			needed = append(needed, &c.Successor.Segment)
+		}
+	}
+	return !slices.ContainsFunc(needed, func(s *chain.Segment) bool {
 		return slices.ContainsFunc(stripes(s.Placement), func(p loglet.Placement) bool {
 			intact := p.Filter(func(member loglet.Member) bool {
 				m := o.machine(member.Node)

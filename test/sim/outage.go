@@ -6,6 +6,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -125,9 +126,16 @@ func (c *combination) requireService(t *loop.Task, l *workload, up []*machine) {
 	probe := c.outside.loop.Go(func(t *loop.Task) {
 		var from batch.Position
 		c.retry(t, func() (err error) { from, err = l.checkTail(t, through(), time.Second); return err })
-		w := l.newWriter(true)
-		for w.add(checker.Batch{Entries: 1, Fence: l.fence}, 0); !w.flush(t, through(), time.Second); {
-			t.Sleep(5 * time.Millisecond)
+		// A full deduplication table keeps a new writer out for as long as the others fill it. The log serves all the same, if their appends land.
+		for served := false; !served; t.Sleep(5 * time.Millisecond) {
+			w := l.newWriter(true)
+			a := w.add(checker.Batch{Entries: 1, Fence: l.fence}, 0)
+			for !w.flush(t, through(), time.Second) && !(a.noRoom && l.tail > from) {
+				t.Sleep(5 * time.Millisecond)
+			}
+			if served = !w.expired; !served {
+				_, _ = l.checkTail(t, through(), time.Second) // The next writer needs a later birth.
+			}
 		}
 		c.retry(t, func() error {
 			return l.read(t, through(), gateway.Range{From: new(from), Client: "probe:1"}, time.Second, &from)
@@ -143,15 +151,25 @@ func (c *combination) requireService(t *loop.Task, l *workload, up []*machine) {
 	case c.needsOperator():
 		c.reach(NeededOperator)
 	default:
-		c.violate("%s: %s does not serve through %s after %v, though %d of %d machines and a majority of its open segment are up",
+		c.violate("%s: %s does not serve through %s after %v, though %d of %d machines and the majorities of its open segment and its successor are up",
 			checker.NoOutage, l.name, m.name, serviceLimit, len(up), len(c.machines))
 	}
 }
 
-// majoritiesLive takes a majority of the machines, but no more than three, for that of the metadata store.
+// majoritiesLive takes a majority of the machines, but no more than three, for that of the metadata store. Nobody can replace
+// the open segment without ending its successor, which takes a majority of that one too, or the process that may write it.
 func (c *combination) majoritiesLive(client *client, up int) bool {
-	for _, p := range stripes(client.chain().Open().Placement) {
-		if alive := p.Filter(func(m loglet.Member) bool { return !c.lost(c.machine(m.Node)) }); len(p.Members) > 0 && 2*len(alive.Members) <= len(p.Members) {
+	lacksMajority := func(s *chain.Segment) bool {
+		return slices.ContainsFunc(stripes(s.Placement), func(p loglet.Placement) bool {
+			alive := p.Filter(func(m loglet.Member) bool { return !c.lost(c.machine(m.Node)) })
+			return 2*len(alive.Members) <= len(p.Members)
+		})
+	}
+	if lacksMajority(client.chain().Open()) {
+		return false
+	}
+	if s := client.chain().Successor; s != nil && lacksMajority(&s.Segment) {
+		if m := c.machine(s.Sequencer); c.lost(m) || m.node.engine.Run != s.Run {
 			return false
 		}
 	}

@@ -249,11 +249,27 @@ func (c *client) finish(t *loop.Task, machines []*machine, followers []*follower
 	}
 	c.within(t, "read all of "+c.name, func(t *loop.Task) {
 		m := pick(c.dice, machines...)
-		c.retry(t, func() error { return c.read(t, m, gateway.Range{}, forever, new(batch.Position)) })
+		c.readThrough(t, func() *machine { return m }, nil)
 	})
 	if s := pick(c.dice, slices.Collect(c.chain().Segments.All())...); s.End != nil {
 		c.audit.checkDurable(s, s.End.Offset)
 	}
+}
+
+// readThrough reads from the trim point to a position, or else to the tail. Like a real client it goes on where a
+// refusal has stopped it. One that began again each time might never finish a log that is longer than its share.
+func (c *client) readThrough(t *loop.Task, through func() *machine, to *batch.Position) {
+	var next batch.Position
+	c.retry(t, func() error {
+		r := gateway.Range{To: to}
+		if next > 0 || to != nil {
+			r.From = new(max(next, c.chain().Trim))
+		}
+		if to != nil && *r.From >= *to {
+			return nil
+		}
+		return c.read(t, through(), r, forever, &next)
+	})
 }
 
 // serve returns once a machine has answered a tail check and an append.

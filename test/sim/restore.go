@@ -422,12 +422,7 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 func (c *client) readKept(t *loop.Task, kept batch.Position) {
 	c.record.GaveUp(uint64(kept))
 	c.within(t, "read what is left of "+c.name, func(t *loop.Task) {
-		c.retry(t, func() error {
-			if from := c.chain().Trim; from < kept {
-				return c.read(t, pick(c.dice, c.machines...), gateway.Range{From: &from, To: &kept}, forever, new(batch.Position))
-			}
-			return nil
-		})
+		c.readThrough(t, func() *machine { return pick(c.dice, c.machines...) }, &kept)
 	})
 }
 

@@ -42,6 +42,8 @@ type appending struct {
 	began    time.Duration
 	// answer is set once it is final.
 	answer *dedup.Answer
+	// noRoom is set once the sequencer has refused it because the deduplication table is full.
+	noRoom bool
 }
 
 // newWriter returns one that has the latest birth seen so far, or that gives none.
@@ -133,6 +135,7 @@ func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends 
 			w.expired = true
 		case api.Error_REFUSED:
 			w.reach(TableFull)
+			a.noRoom = a.noRoom || answer.Code == api.Error_REFUSED
 			return
 		default:
 			return
