@@ -63,7 +63,7 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 		for _, l := range loads {
 			l.readHeld(t)
 		}
-		wentOn := true
+		wentOn, awaited := true, false
 		if left == 1 || w.chance(0.7) { // Or else the store is lost again before the logs have gone on.
 			n.relent()
 			if w.chance(0.6) {
@@ -71,7 +71,7 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 			} else if len(late) > 1 && w.chance(0.5) {
 				w.bringBack(late[1:])
 			}
-			wentOn = w.awaitRebuild(t)
+			wentOn, awaited = w.awaitRebuild(t), true
 			w.reachIf(RebuiltFromBackup, wentOn && backup != nil)
 			w.reachIf(RebuiltFromCopies, wentOn && backup == nil)
 			if wentOn {
@@ -91,7 +91,7 @@ func (w *world) loseMetadata(t *loop.Task, n *nemesis, loads []*workload) *nemes
 			w.acceptLosses(t, loads, late)
 			return nil
 		}
-		if w.rebuilt() {
+		if awaited || w.rebuilt() {
 			for _, l := range loads {
 				l.record.Restored(lost, w.now)
 			}
