@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
@@ -61,6 +62,9 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	nodes := n.cluster.Nodes()
 	oneMissing := len(nodes) > founders && !n.Secure && oneIn(rng, 3)
 	for i, p := range nodes {
+		if oneMissing {
+			keepFewestFounders(p)
+		}
 		if oneMissing && i == len(nodes)-1 || !oneMissing && oneIn(rng, 3) {
 			late = append(late, p)
 		} else {
@@ -82,8 +86,14 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	}
 }
 
-// founders is how many of the first nodes a restored cluster needs in order to start.
+// founders is the fewest nodes that can found a cluster.
 const founders = 3
+
+// keepFewestFounders leaves a restored node only the first of its founders, since all that it names must be up.
+func keepFewestFounders(p *localcluster.Process) {
+	at := slices.Index(p.Command, "--founders") + 1
+	p.Command[at] = strings.Join(strings.Split(p.Command[at], ",")[:founders], ",")
+}
 
 // checkTails returns once every log has answered a tail check.
 func (n *nemesis) checkTails(ctx context.Context) error {
