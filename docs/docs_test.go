@@ -51,8 +51,13 @@ func TestProductionAndRunbooks(t *testing.T) {
 		t.Skip("only Linux has many loopback addresses")
 	}
 	t.Parallel()
-	network := fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256))
-	follow(t, nil, strings.NewReplacer("10.0.0.", network), "production.md", "runbooks.md")
+	for i, document := range []string{"runbooks.md", "restore.md"} {
+		t.Run(document, func(t *testing.T) {
+			t.Parallel()
+			network := fmt.Sprintf("127.%d.%d.", 1+rand.N(254), 2*rand.N(128)+i)
+			follow(t, nil, strings.NewReplacer("10.0.0.", network), "production.md", document)
+		})
+	}
 }
 
 func TestEveryErrorIsDocumented(t *testing.T) {

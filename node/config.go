@@ -37,7 +37,7 @@ type Config struct {
 	// Listen is the host and the first of the node's ports. Advertise is the same
 	// as others see it, if that differs.
 	Listen, Advertise string
-	// Zone names what the node may fail together with. Copies are spread over zones.
+	// Zone names what the node may fail together with. Copies are spread over zones. A node that has had one does not start without.
 	Zone string
 	// Version names this build in the cluster's status.
 	Version string

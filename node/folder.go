@@ -70,6 +70,8 @@ type memory struct {
 	Founders string `json:"founders,omitempty"`
 	// Secure is set for good once the node has served with a certificate.
 	Secure bool `json:"secure,omitempty"`
+	// Zone is the one that the node last had. It outlives a restore, so that settings which have lost it are noticed.
+	Zone string `json:"zone,omitempty"`
 	charter
 	Members members.State `json:"members,omitzero"`
 	// Etcd is about the etcd protocol's cluster. It outlives a restore, as the segments do.
@@ -146,6 +148,15 @@ func openFolder(dir, node, founders string) (_ *folder, err error) {
 		return nil, err
 	}
 	return f, errors.Join(f.update(func(*memory) {}), disk.SyncDir(f.dir))
+}
+
+// keepZone records the node's zone. It fails if the node had one and now has none, since
+// nothing would then keep a segment's copies, or the metadata store's members, out of one zone.
+func (f *folder) keepZone(zone string) error {
+	if had := f.get().Zone; had != "" && zone == "" {
+		return fmt.Errorf("this node was in the zone %q, and its settings now name none: start it with --zone %[1]s, or with its new zone", had)
+	}
+	return f.update(func(m *memory) { m.Zone = zone })
 }
 
 func (f *folder) get() *memory { return f.memory.Load() }

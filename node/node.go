@@ -40,6 +40,10 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := folder.keepZone(config.Zone); err != nil {
+		folder.close()
+		return nil, err
+	}
 	n := &Node{config: config, folder: folder, ready: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	if err := n.beginRun(); err != nil {

@@ -140,6 +140,9 @@ func (e *Engine) Join(t *loop.Task) (err error) {
 		if n.State == metastore.Retired {
 			return fmt.Errorf("node %s has been retired: to use this machine again, give it a new name and an empty folder", n.Name)
 		}
+		if n.Zone != "" && self.Zone == "" { // Its data directory is new, and does not remember that.
+			return fmt.Errorf("node %s was in the zone %q, and its settings now name none: start it with --zone %[2]s, or with its new zone", n.Name, n.Zone)
+		}
 		if n.Name == "" {
 			n.Metadata = self.Metadata // From now on, package members keeps it true.
 			n.Joining = true

@@ -67,3 +67,22 @@ func TestZonesAreSpreadAgainAndAnyOneCanBeLost(t *testing.T) {
 	requireSpread()
 	c.requireAgreement(t, "orders", want)
 }
+
+func TestANodeThatHadAZoneRefusesToStartWithoutOne(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 4, Zones: []string{"a", "b", "c"}})
+	n4 := c.Node("n4")
+	at := slices.Index(n4.Command, "--zone")
+	zoneless := slices.Concat(n4.Command[1:at], n4.Command[at+2:])
+
+	// The metadata store remembers the zone of a node whose disk is new.
+	n4.Kill()
+	require.NoError(t, n4.Wipe())
+	require.Contains(t, c.command(t).dies(zoneless...), "--zone a")
+	c.restart(t, n4)
+
+	// The disk remembers it when the store does not.
+	c.Kill()
+	c.command(t).ok("metadata", "restore", "--name", n4.Name, "--dir", n4.Dir)
+	require.Contains(t, c.command(t).dies(zoneless...), "--zone a")
+}
