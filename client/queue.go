@@ -78,6 +78,10 @@ func (b *batch) finish() {
 }
 
 // A queue holds a writer's unanswered batches, and decides what to send when.
+//
+// Suppose that a batch is sent to a node that then freezes, and the next node refuses it. The first may still
+// pass it on when it wakes, so the caller must not be told that it was not appended. Each batch therefore counts
+// its attempts that may have landed, and one with any is never changed, renumbered or reported as refused.
 type queue struct {
 	join  bool // whether Sends may share a batch
 	quiet bool // whether the writer has lately sent little
@@ -230,6 +234,9 @@ func (q *queue) inDoubt() bool { return len(q.batches) > 0 && q.batches[0].attem
 // discount notes that the current stream's attempts at its n oldest batches did not land.
 func (q *queue) discount(n int) {
 	for _, b := range q.batches[:min(n, q.sent)] {
+		if b.attempts == 0 {
+			panic("client: an attempt was discounted that had not been counted")
+		}
 		b.attempts--
 	}
 }

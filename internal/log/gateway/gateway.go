@@ -2,6 +2,28 @@
 // it holds their appends and tail checks until some sequencer has answered.
 //
 // So clients never see the chain, and a swap costs the same however many there are.
+//
+// # An append's stages
+//
+// An append may wait at each of these, and each is bounded, so a slow stage pushes back on the one before it.
+//
+//  1. The client's window (client/queue.go). Sends that come while a request is out share the next.
+//  2. Its stream's turn (grpcapi/turn.go). If the log has a queue at this node, the request stays in its socket.
+//  3. The stream's budget, and then the log's share of the node's (grpcapi/budget.go).
+//  4. The gateway's window (outbox.go). The appends of all this node's clients go to the sequencer as one stream.
+//  5. The sequencer's window (package sequencer). It drops duplicates, checks conditions, gives positions and cuts a batch.
+//  6. A replica's limit of unacknowledged bytes (package quorum).
+//  7. The disk's group commit (package disk). What arrives during one fsync shares the next.
+//  8. On a quiet log, a witness's fsync (package vouch).
+//
+// When a majority of the replicas has acknowledged the batch, the sequencer moves its commit
+// point, and the answer goes back by stages 4 and 3. Package window paces stages 1, 4 and 5 alike.
+//
+// # What the gateway must keep true
+//
+// Suppose that a sequencer dies with an append in flight. The gateway cannot know whether it landed, so it sends
+// it to the next with the same token, and the deduplication table settles it. For that to keep each writer's
+// order, the gateway starts again from its oldest unanswered append, and answers in the order of arrival.
 package gateway
 
 import (

@@ -149,6 +149,9 @@ func (o *outbox) sendAll() {
 }
 
 func (o *outbox) send() {
+	if o.step.Index == 0 && o.sent != 0 {
+		panic("gateway: a new stream does not start at the oldest unanswered append")
+	}
 	var records []batch.Record
 	from, bytes := o.sent, 0
 	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.StepBytes); o.sent++ {
@@ -193,6 +196,9 @@ func (o *outbox) retry(err error) {
 // deliver takes the answers to a submission, and hands out those that have no unanswered append before them.
 func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []dedup.Answer) {
 	for _, r := range requests {
+		if r.attempts == 0 || from.Attempt > r.latest {
+			panic("gateway: an append was answered by a segment that it was not sent to")
+		}
 		if r.answers == nil {
 			r.answers = answers[:len(r.records)]
 			r.inDoubt = from.Attempt < r.latest && slices.ContainsFunc(r.answers, dedup.Answer.Temporary)
