@@ -35,7 +35,7 @@ PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 
 # These bring dependencies that the binary does without. After a change to go.mod, run 'make tidy'.
-MODULES := replica/raftfsm examples/pebblekv
+MODULES := replica/raftfsm examples/pebblekv examples/raftloglet
 
 tidy: ## Tidy go.mod, and those of the modules that depend on this one.
 	@for module in . $(MODULES) tools/kubernetes; do go -C $$module mod tidy || exit 1; done

@@ -10,12 +10,14 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/node"
 )
 
-func newNodeCommand() *cobra.Command {
+func newNodeCommand(loglets map[string]func(*loop.Loop) loglet.Loglet) *cobra.Command {
 	var (
-		config node.Config
+		config = node.Config{Loglets: loglets}
 		level  slog.Level
 		format string
 		memory byteSize

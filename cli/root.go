@@ -11,9 +11,11 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
-func commands() []*cobra.Command {
+func commands(settings settings) []*cobra.Command {
 	return []*cobra.Command{
 		// One to a line, in the order that help shows them.
 		newLogCommand(),
@@ -30,7 +32,7 @@ func commands() []*cobra.Command {
 		newAccessCommand(),
 		newCertsCommand(),
 		newDevCommand(),
-		newNodeCommand(),
+		newNodeCommand(settings.loglets),
 		newDemoCommand(),
 		newMetadataCommand(),
 		newBenchCommand(),
@@ -42,22 +44,39 @@ func commands() []*cobra.Command {
 	}
 }
 
+// An Option changes the binary that [Main] is.
+type Option func(*settings)
+
+type settings struct {
+	loglets map[string]func(*loop.Loop) loglet.Loglet
+}
+
+// WithLoglet adds a protocol to the binary's nodes, those of dev and verify included.
+// A node calls build on its loop, whenever it starts serving.
+func WithLoglet(name string, build func(*loop.Loop) loglet.Loglet) Option {
+	return func(s *settings) { s.loglets[name] = build }
+}
+
 // Main runs the command that the process's arguments name, and returns its exit
 // code. The command's context ends at the first interrupt; a second one kills
 // the process.
-func Main(version string) int {
+func Main(version string, options ...Option) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	if cmd, err := newRootCommand(version).ExecuteContextC(ctx); err != nil {
+	if cmd, err := newRootCommand(version, options...).ExecuteContextC(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), strings.Join(strings.Fields(err.Error()), " "))
 		return 1
 	}
 	return 0
 }
 
-func newRootCommand(version string) *cobra.Command {
+func newRootCommand(version string, options ...Option) *cobra.Command {
+	s := settings{loglets: map[string]func(*loop.Loop) loglet.Loglet{}}
+	for _, option := range options {
+		option(&s)
+	}
 	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "switchyard",
@@ -72,7 +91,7 @@ func newRootCommand(version string) *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.SetFlagErrorFunc(withHelpHint)
-	root.AddCommand(commands()...)
+	root.AddCommand(commands(s)...)
 	passJSONFlag(root)
 	acceptDays(root)
 	return root

@@ -22,6 +22,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The prepared successor](successor.md) | One successor, recorded ahead of time, takes the metadata store off the path of every handover |
 | [Draining](drain.md) | A planned handover waits for its batches in flight: not waiting gained nothing that clients could feel in a swap |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |
+| [A protocol from outside](outside-protocol.md) | One option builds it into the whole binary, and the contract has nothing of the built-in ones |
 | [Restoring](restore.md) | A restored log goes on beyond any position that it can have given out |
 | [Rebuilding](rebuild.md) | Segments describe themselves, so the chains can be made again without a backup |
 

@@ -7,7 +7,7 @@ import "github.com/switchyard-log/switchyard/loop"
 // cannot rule out a later segment there, and every log waits for its loss to be accepted.
 type Lister interface {
 	// Locations names where this node knows the protocol to keep data. It leaves out the
-	// locations that are in placements, such as an archive's URL: Switchyard remembers those.
+	// locations that are in placements, such as a URL: Switchyard remembers those.
 	Locations() []string
 
 	// List returns every placement at a location that has not been deleted and may hold a

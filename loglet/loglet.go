@@ -8,6 +8,8 @@
 // All methods are called on the node's loop and must not block it: they wait
 // through their task, and reach blocking libraries with [loop.Block]. Each call
 // ends, with an error if need be, within a few seconds of making no progress.
+//
+// A protocol implements [Loglet] and [Appender]. Every other interface is optional.
 // Package loglettest checks an implementation against everything said here.
 package loglet
 
@@ -35,7 +37,7 @@ var ErrSealed = errors.New("the segment is sealed")
 // make it whole. One that a segment was moving to is then given up for a new one.
 var ErrSpoiled = errors.New("the placement is spoiled")
 
-// A Store holds sealed segments. It is the part of a [Loglet] that an archive has too.
+// A Store holds sealed segments. It is the part of a [Loglet] that cold storage has too.
 // Fill and Delete may be given a placement with only some of its members.
 type Store interface {
 	// Place chooses where a new segment, or a new copy of one, will live. It
@@ -98,38 +100,6 @@ type Appender interface {
 	// finish may wait for ever; the caller bounds how many are outstanding.
 	Append(batch []byte, done func(error))
 
-	// Failing names the member nodes that have dropped out, so that the log can
-	// move to better ones while the rest still commit.
-	Failing() []string
-
 	// Close releases the appender. No done is called afterwards.
 	Close()
-}
-
-// A Limited protocol has a capacity that adding machines does not raise. An operator
-// is warned before a swap or a migration that would go beyond it.
-type Limited interface {
-	Capacity() Capacity
-}
-
-// A Capacity is what a protocol can be relied on to take, of all its logs together.
-type Capacity struct{ BytesPerSecond, Bytes uint64 }
-
-// Choked reports whether an appender's batches are queueing to leave its node.
-// One that can tell has a method of this name, and its log then leaves a slow machine.
-func Choked(a Appender) bool {
-	c, ok := a.(interface{ Choked() bool })
-	return ok && c.Choked()
-}
-
-// Committed returns an offset below which a placement's batches are known to have been
-// reported committed, by whichever of its copies answer. A store that can tell has a method of
-// this name, and less is then given up when an operator accepts the loss of its majority.
-func Committed(t *loop.Task, s Store, p Placement) Offset {
-	if c, ok := s.(interface {
-		Committed(*loop.Task, Placement) Offset
-	}); ok {
-		return c.Committed(t, p)
-	}
-	return 0
 }

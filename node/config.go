@@ -11,8 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -79,6 +81,11 @@ type Config struct {
 }
 
 func (c *Config) settle() error {
+	for _, name := range []string{"quorum", "striped", metastore.EtcdProtocol, api.ArchiveProtocol} {
+		if c.Loglets[name] != nil {
+			return fmt.Errorf("a loglet cannot be called %q: that protocol is built in", name)
+		}
+	}
 	if c.Advertise == "" {
 		c.Advertise = c.Listen
 	}

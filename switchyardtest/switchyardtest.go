@@ -48,17 +48,13 @@ func Start(t testing.TB, options ...Option) *Cluster {
 	for _, option := range options {
 		option(&s)
 	}
-	ports, err := localcluster.ReservePorts()
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(ports.Release)
+	port := Ports(t)
 
 	c := &Cluster{t: t, nodes: map[string]*node.Node{}}
 	dir, founding := t.TempDir(), map[string]string{}
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	for i := range s.nodes {
-		name, address := fmt.Sprint("n", i+1), fmt.Sprint("127.0.0.1:", ports.First+i*node.Ports)
+		name, address := fmt.Sprint("n", i+1), fmt.Sprint("127.0.0.1:", port+i*node.Ports)
 		if i < founders {
 			founding[name] = address
 		}
@@ -71,6 +67,17 @@ func Start(t testing.TB, options ...Option) *Cluster {
 	t.Cleanup(func() { c.Kill(c.Names()...) })
 	c.Restart(c.Names()...)
 	return c
+}
+
+// Ports returns the first of 200 ports on loopback, which no other caller gets until the test ends.
+func Ports(t testing.TB) int {
+	t.Helper()
+	ports, err := localcluster.ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ports.Release)
+	return ports.First
 }
 
 // Names lists the nodes.

@@ -244,8 +244,8 @@ func inspect(t *loop.Task, store loglet.Store, p loglet.Placement) (stored, erro
 	if err == nil {
 		found.description, err = chain.ReadDescription(first)
 	}
-	if _, owned := store.(loglet.Owned); owned && err == nil {
-		found.Log = found.description.Log
+	if _, owned := store.(chain.Archive); owned && err == nil {
+		found.Placement = chain.Archived{Log: found.description.Log, Mirror: chain.ArchivedOf(p).Mirror}.At(p.ID, p.Location)
 	}
 	found.exact = failure == nil && err == nil
 	return found, cmp.Or(failure, err)

@@ -279,7 +279,7 @@ func archivesOf(t *loop.Task, c *chain.Chain) []chain.Destination {
 	for s := range c.Segments.All() {
 		t.Breathe(int(s.Number-c.First) + 1)
 		for _, p := range s.Placements() {
-			archives = withArchive(archives, chain.Destination{Protocol: p.Protocol, Location: p.Location, Mirror: p.Mirror})
+			archives = withArchive(archives, chain.DestinationOf(p))
 		}
 	}
 	return archives

@@ -54,7 +54,7 @@ type archive struct {
 
 func (a *archive) find(p loglet.Placement) *shelf {
 	for _, s := range a.shelves[p.ID] {
-		if s.location == p.Location || s.location == p.Mirror {
+		if s.location == p.Location || s.location == chain.ArchivedOf(p).Mirror {
 			return s
 		}
 	}
@@ -446,7 +446,7 @@ func TestAMirrorAnswersForAnArchiveThatIsDown(t *testing.T) {
 		first.location, second.location = there, there
 		s.restore()
 		sealed := s.expect("0-6 6-7", "").Segment(0)
-		require.Equal(t, []any{here, there, false}, []any{sealed.Placement.Location, sealed.Placement.Mirror, sealed.Whole})
+		require.Equal(t, []any{here, there, false}, []any{sealed.Placement.Location, chain.ArchivedOf(sealed.Placement).Mirror, sealed.Whole})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -282,7 +283,13 @@ func (w *walk) locate(s *chain.Segment, length loglet.Offset) assembly {
 // findMirror gives an archived segment its second location again: the one at which it was also found,
 // or else the one that the log's archive has. Repair then writes the copy that is missing there.
 func (w *walk) findMirror(s *chain.Segment, found *traces) {
-	p := &s.Placement
+	p := s.Placement
+	if p.Protocol != api.ArchiveProtocol || p.Location == "" {
+		return
+	}
+	mirrored := func(location, mirror string) loglet.Placement {
+		return chain.Archived{Log: chain.ArchivedOf(p).Log, Mirror: mirror}.At(p.ID, location)
+	}
 	var locations []string
 	for _, other := range found.stored {
 		if other.ID == p.ID {
@@ -293,10 +300,10 @@ func (w *walk) findMirror(s *chain.Segment, found *traces) {
 		return d.Mirror != "" && !slices.ContainsFunc(locations, func(l string) bool { return l != d.Location && l != d.Mirror })
 	})
 	switch alone := slices.Contains(w.archives, chain.Destination{Protocol: p.Protocol, Location: p.Location}); {
-	case pair >= 0 && (len(locations) > 1 || !alone && p.Location != ""):
-		p.Location, p.Mirror, s.Whole = w.archives[pair].Location, w.archives[pair].Mirror, s.Whole && len(locations) > 1
-	case len(locations) > 1 && p.Location != "":
-		p.Location, p.Mirror = locations[0], locations[1]
+	case pair >= 0 && (len(locations) > 1 || !alone):
+		s.Placement, s.Whole = mirrored(w.archives[pair].Location, w.archives[pair].Mirror), s.Whole && len(locations) > 1
+	case len(locations) > 1:
+		s.Placement = mirrored(locations[0], locations[1])
 	}
 }
 

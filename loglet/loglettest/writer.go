@@ -46,7 +46,7 @@ func (w *writer) close() {
 	if w.closed {
 		return
 	}
-	for _, node := range w.appender.Failing() {
+	for _, node := range loglet.Failing(w.appender) {
 		if !slices.Contains(w.p.Nodes(), node) {
 			w.c.errorf("Failing named %q, which is not a member", node)
 		}

@@ -177,8 +177,6 @@ func (a *centralAppender) write(t *loop.Task) {
 	}
 }
 
-func (a *centralAppender) Failing() []string { return nil }
-
 func (a *centralAppender) Close() { a.writer.Cancel() }
 
 // A centralLister is the [loglet.Lister] of the segments that the service holds for one protocol.

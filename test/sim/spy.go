@@ -126,6 +126,8 @@ type spiedAppender struct {
 	*dossier
 }
 
+func (a *spiedAppender) Failing() []string { return loglet.Failing(a.Appender) }
+
 func (a *spiedAppender) Choked() bool { return loglet.Choked(a.Appender) }
 
 func (a *spiedAppender) Append(raw []byte, done func(error)) {

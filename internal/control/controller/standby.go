@@ -7,6 +7,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -70,7 +71,7 @@ func (s *steward) lacksSuccessor() bool {
 		return false
 	case slices.Equal(open.Placement.Nodes(), []string{open.Sequencer}):
 		return false // The only copy would be lost with the sequencer.
-	case open.Placement.Generation != 0:
+	case open.Placement.Protocol == metastore.EtcdProtocol:
 		// Any node may become a member of the etcd protocol, the standby too. If it were then lost
 		// with that cluster's majority, nobody could end its successor, and the log could not leave.
 		return false

@@ -26,7 +26,7 @@ func (k *Keeper) scrubArchives(t *loop.Task) {
 }
 
 func (k *Keeper) scrubArchived(t *loop.Task, w *ward, s *chain.Segment) {
-	t.Sleep(k.spend(s.End.Bytes * uint64(len(s.Placement.Sites()))))
+	t.Sleep(k.spend(s.End.Bytes * uint64(len(chain.Sites(s.Placement)))))
 	store := k.logs.Protocols[s.Placement.Protocol]
 	// A segment that was trimmed or moved meanwhile is expected to be gone.
 	if err := store.Fill(t, s.Placement, s.End.Offset, lacking); err != nil && w.has(s) {
@@ -46,7 +46,7 @@ func describeDamage(c *chain.Chain, s *chain.Segment, count int) string {
 	if count > 1 {
 		problem += fmt.Sprintf(", as are %d more segments", count-1)
 	}
-	if p := s.Placement; p.Mirror != "" {
+	if p := chain.DestinationOf(s.Placement); p.Mirror != "" {
 		return fmt.Sprintf("%s: they will be repaired from the intact copy once every node reaches both %s and %s", problem, p.Location, p.Mirror)
 	}
 	return fmt.Sprintf("%s: %s has the only copy, so restore the objects %016x.* there, %s", problem, s.Placement.Location, s.Placement.ID, remedy(c, s, s))

@@ -27,7 +27,9 @@ func (r *rig) archive(to chain.Destination) {
 func (r *rig) moveTo(to chain.Destination) {
 	_, err := r.home().MoveSegments(r.Task, "log", to, nil, "")
 	require.NoError(r.t, err)
-	r.await("the segment has moved", func() bool { return r.sealed()[0].Placement.Mirror == to.Mirror && to.Holds(r.sealed()[0].Placement) })
+	r.await("the segment has moved", func() bool {
+		return chain.ArchivedOf(r.sealed()[0].Placement).Mirror == to.Mirror && to.Holds(r.sealed()[0].Placement)
+	})
 }
 
 // objectsIn returns the contents of a folder's objects, by name.

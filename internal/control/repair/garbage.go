@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/flow/background"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -45,23 +45,23 @@ func (k *Keeper) empty(t *loop.Task, bin metastore.Bin) error {
 	}
 	t.Rand.Shuffle(len(garbage), func(i, j int) { garbage[i], garbage[j] = garbage[j], garbage[i] })
 	failing := map[logPlace]bool{}
-	var notOwned *loglet.NotOwnerError
+	var notOwned *chain.NotOwnerError
 	if bin == metastore.Shared {
 		defer func() { k.notOwned = notOwned }()
 	}
 	for some := range slices.Chunk(garbage, deletesAtOnce) {
 		var deleted []metastore.Garbage
 		err := loop.Each(t, some, func(t *loop.Task, _ int, g metastore.Garbage) error {
-			place := destinationOf(g.Placement)
-			if failing[logPlace{place, 0}] || failing[logPlace{place, g.Placement.Log}] {
+			place := chain.DestinationOf(g.Placement)
+			if failing[logPlace{place, 0}] || failing[logPlace{place, chain.ArchivedOf(g.Placement).Log}] {
 				return nil
 			}
 			store, err := k.logs.Protocols.Store(place.Protocol)
 			if err == nil {
 				err = store.Delete(t, g.Placement)
 			}
-			if other, ok := errors.AsType[*loglet.NotOwnerError](err); ok {
-				failing[logPlace{place, g.Placement.Log}], notOwned = true, other
+			if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
+				failing[logPlace{place, chain.ArchivedOf(g.Placement).Log}], notOwned = true, other
 			} else if err != nil {
 				failing[logPlace{place, 0}] = true
 			} else {

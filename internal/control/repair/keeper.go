@@ -22,7 +22,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -74,7 +73,7 @@ type Keeper struct {
 	// obstacles has, for a retiring node, a segment that needed it at the last look.
 	obstacles map[string]address
 	// notOwned is set if the last attempt to delete garbage met some that another cluster owns.
-	notOwned *loglet.NotOwnerError
+	notOwned *chain.NotOwnerError
 
 	survey, audit, retirement *background.Job
 }

@@ -97,7 +97,7 @@ func (k *Keeper) carry(t *loop.Task, w *ward, s *chain.Segment, step step) (*cha
 		return nil, err
 	}
 	if target.ID != s.Placement.ID {
-		for _, site := range target.Sites() {
+		for _, site := range chain.Sites(target) {
 			if err := k.verify(t, w, s, site); err != nil {
 				return nil, fmt.Errorf("reading the new copy back: %w", err)
 			}

@@ -9,12 +9,11 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
-	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A restored cluster reads its archives, but the cluster that it was restored from still owns them: see
-// [loglet.Owned]. Only an operator knows whether that one is gone for good, or whether this is a rehearsal.
+// [chain.Archive]. Only an operator knows whether that one is gone for good, or whether this is a rehearsal.
 
 const takeOverAdvice = "if that cluster is gone for good, see 'switchyard metadata take-archives'"
 
@@ -47,7 +46,7 @@ func (k *Keeper) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
 	for some := range slices.Chunk(places, deletesAtOnce) {
 		err = cmp.Or(loop.Each(t, some, func(t *loop.Task, _ int, place logPlace) error {
 			claim, err := Claim{Log: names[place.log], Location: place.Location}, k.claim(t, place, from)
-			if other, ok := errors.AsType[*loglet.NotOwnerError](err); ok {
+			if other, ok := errors.AsType[*chain.NotOwnerError](err); ok {
 				claim.Owner = other.Owner
 			} else if err != nil {
 				return fmt.Errorf("%s: %w", place.Location, err)
@@ -69,13 +68,13 @@ func (k *Keeper) Reserve(c *chain.Chain, to chain.Destination) {
 }
 
 func (k *Keeper) claim(t *loop.Task, place logPlace, from string) error {
-	site := loglet.Placement{Protocol: place.Protocol, Location: place.Location, Log: place.log}
-	return k.logs.Protocols[place.Protocol].(loglet.Owned).Claim(t, site, from)
+	site := chain.Archived{Log: place.log}.At(0, place.Location)
+	return k.logs.Protocols[place.Protocol].(chain.Archive).Claim(t, site, from)
 }
 
 // placesAt lists a log's part of each of a destination's locations, if they have owners.
 func (k *Keeper) placesAt(d chain.Destination, log uint64) (places []logPlace) {
-	if _, owned := k.logs.Protocols[d.Protocol].(loglet.Owned); !owned {
+	if _, owned := k.logs.Protocols[d.Protocol].(chain.Archive); !owned {
 		return nil
 	}
 	for _, location := range []string{d.Location, d.Mirror} {
@@ -102,7 +101,7 @@ func (k *Keeper) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 	}
 	for _, s := range k.Segments(t) {
 		for _, p := range s.Placements() {
-			add(destinationOf(p), p.Log)
+			add(chain.DestinationOf(p), chain.ArchivedOf(p).Log)
 		}
 	}
 	if err := store.SortGarbage(t); err != nil {
@@ -110,15 +109,11 @@ func (k *Keeper) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 	}
 	garbage, err := store.Garbage(t, metastore.Shared)
 	for _, g := range garbage {
-		add(destinationOf(g.Placement), g.Placement.Log)
+		add(chain.DestinationOf(g.Placement), chain.ArchivedOf(g.Placement).Log)
 	}
 	return slices.SortedFunc(maps.Keys(found), func(a, b logPlace) int {
 		return cmp.Or(cmp.Compare(a.Location, b.Location), cmp.Compare(a.log, b.log))
 	}), err
-}
-
-func destinationOf(p loglet.Placement) chain.Destination {
-	return chain.Destination{Protocol: p.Protocol, Location: p.Location, Mirror: p.Mirror}
 }
 
 // Warnings says if this node leaves garbage in an archive because another cluster owns it.

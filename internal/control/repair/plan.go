@@ -162,8 +162,15 @@ func (k *Keeper) place(to chain.Destination, c *chain.Chain, candidates []loglet
 	if err != nil {
 		return nil, err
 	}
+	if archive, ok := store.(chain.Archive); ok {
+		p, err := archive.PlaceLog(c.ID, to)
+		if err != nil {
+			return nil, fmt.Errorf("placing it in %s: %w", to.Protocol, err)
+		}
+		return &p, nil
+	}
 	request := loglet.Request{
-		Replicas: c.Layout.Replicas, Stripes: c.Layout.Stripes, Location: to.Location, Mirror: to.Mirror, Log: c.ID,
+		Replicas: c.Layout.Replicas, Stripes: c.Layout.Stripes, Location: to.Location,
 		Candidates: candidates, Zones: map[string]string{},
 	}
 	for _, n := range k.logs.Store.Nodes() {

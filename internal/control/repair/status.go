@@ -195,7 +195,7 @@ func (k *Keeper) problems(about topic) []string {
 			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)
 			if errors.Is(b.err, errUnreadable) {
 				problem += "; bring its copies back, " + remedy(w.Chain, s, s)
-			} else if _, ok := errors.AsType[*loglet.NotOwnerError](b.err); ok {
+			} else if _, ok := errors.AsType[*chain.NotOwnerError](b.err); ok {
 				problem += "; " + takeOverAdvice
 			} else {
 				problem += "; check the disks or the archive that they are copied to"

@@ -345,7 +345,7 @@ func (s *Sequencer) Failing() []string {
 	if s.appender == nil {
 		return nil
 	}
-	return s.appender.Failing()
+	return loglet.Failing(s.appender)
 }
 
 // Choked reports whether batches are queueing to leave this node.

@@ -22,6 +22,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -68,8 +69,13 @@ func partName(p loglet.Placement, n int) string { return fmt.Sprintf("%s%06d", p
 
 // Place implements [loglet.Store]. The storage decides how many copies each location keeps.
 func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
-	p := loglet.Placement{ID: s.loop.NewID(), Location: r.Location, Mirror: r.Mirror, Log: r.Log}
-	for _, site := range p.Sites() {
+	return s.PlaceLog(0, chain.Destination{Location: r.Location})
+}
+
+// PlaceLog implements [chain.Archive].
+func (s *Store) PlaceLog(log uint64, to chain.Destination) (loglet.Placement, error) {
+	p := chain.Archived{Log: log, Mirror: to.Mirror}.At(s.loop.NewID(), to.Location)
+	for _, site := range chain.Sites(p) {
 		if len(site.Location) > maxLocation {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive's URL has at most %d bytes", maxLocation)
 		}
@@ -77,7 +83,7 @@ func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "%v", err)
 		}
 	}
-	if blob.Same(p.Location, p.Mirror) {
+	if blob.Same(to.Location, to.Mirror) {
 		return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive cannot be its own mirror")
 	}
 	return p, nil
@@ -103,7 +109,7 @@ func (s *Store) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte
 
 // atAnySite tries a read at each of a placement's locations, with the index that is there.
 func atAnySite[T any](t *loop.Task, s *Store, p loglet.Placement, read func(blob.Store, loglet.Placement, index) (T, error)) (value T, err error) {
-	sites := p.Sites()
+	sites := chain.Sites(p)
 	if p.Location == s.failed {
 		slices.Reverse(sites)
 	}
@@ -199,7 +205,7 @@ func fetchIndex(t *loop.Task, blobs blob.Store, p loglet.Placement) (index, erro
 // Delete implements [loglet.Store].
 func (s *Store) Delete(t *loop.Task, p loglet.Placement) error {
 	var errs []error
-	for _, site := range p.Sites() {
+	for _, site := range chain.Sites(p) {
 		errs = append(errs, s.deleteSite(t, site))
 	}
 	return errors.Join(errs...)

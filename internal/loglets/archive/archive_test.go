@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/blob/blobtest"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loglet/loglettest"
 	"github.com/switchyard-log/switchyard/loop"
@@ -94,7 +95,7 @@ func TestAnArchiveIsNotItsOwnMirrorHoweverItIsSpelt(t *testing.T) {
 		{"file:///", "", false},
 	} {
 		_, err := loop.Run(t.Context(), n.Loop, func(*loop.Task) (loglet.Placement, error) {
-			return n.Store.Place(loglet.Request{Location: c.location, Mirror: c.mirror})
+			return n.Store.(chain.Archive).PlaceLog(1, chain.Destination{Location: c.location, Mirror: c.mirror})
 		})
 		if c.same {
 			require.ErrorContains(t, err, "its own mirror", "%+v", c)
@@ -118,14 +119,14 @@ func TestOnlyALogsOwnerWritesAndDeletes(t *testing.T) {
 		remove := func(n loglettest.Node, p loglet.Placement) error {
 			return do(n, func(task *loop.Task, s *archive.Store) error { return s.Delete(task, p) })
 		}
-		ownedBy := func(owner string) error { return errors.Join(&loglet.NotOwnerError{Location: location, Owner: owner}) }
-		p, next := loglet.Placement{ID: 1, Log: 7, Location: location}, loglet.Placement{ID: 2, Log: 7, Location: location}
+		ownedBy := func(owner string) error { return errors.Join(&chain.NotOwnerError{Location: location, Owner: owner}) }
+		p, next := chain.Archived{Log: 7}.At(1, location), chain.Archived{Log: 7}.At(2, location)
 		require.NoError(t, fill(live, p))
 
 		require.Equal(t, ownedBy("live"), remove(restored, p))
 		require.Equal(t, ownedBy("live"), fill(restored, next))
 		require.NoError(t, fill(restored, p), "a scrub writes nothing")
-		require.NoError(t, fill(restored, loglet.Placement{ID: 3, Log: 8, Location: location}), "another log shares the archive")
+		require.NoError(t, fill(restored, chain.Archived{Log: 8}.At(3, location)), "another log shares the archive")
 
 		// The owner's scrub replaces a record that is damaged.
 		blobs, err := blob.Open(t.Context(), location)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -19,7 +20,7 @@ import (
 // object is replaced atomically, and by the bytes that it should have had.
 func (s *Store) Fill(t *loop.Task, p loglet.Placement, length loglet.Offset, source loglet.Source) error {
 	var errs []error
-	for _, site := range p.Sites() {
+	for _, site := range chain.Sites(p) {
 		errs = append(errs, s.fillSite(t, site, length, source))
 	}
 	return errors.Join(errs...)

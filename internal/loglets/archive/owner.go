@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -21,14 +22,15 @@ import (
 // The record is read before each segment is written or deleted, and is never cached, so a cluster stops as soon as
 // another has taken a log over. It outlives the log, since a backup of the log may.
 
-var _ loglet.Owned = (*Store)(nil)
+var _ chain.Archive = (*Store)(nil)
 
 // maxOwnerBytes is more than any record has.
 const maxOwnerBytes = 1 << 10
 
 // ownerNames are the record's two copies. If the only one were lost, the log would go to whichever cluster came first.
 func ownerNames(p loglet.Placement) []string {
-	return []string{fmt.Sprintf("owners/%016x", p.Log), fmt.Sprintf("owners/%016x.copy", p.Log)}
+	name := fmt.Sprintf("owners/%016x", chain.ArchivedOf(p).Log)
+	return []string{name, name + ".copy"}
 }
 
 // ownerRecord is one line, with a checksum so that a damaged record does not name an owner that never was.
@@ -36,7 +38,7 @@ func ownerRecord(cluster string) []byte {
 	return fmt.Appendf(nil, "%s %08x\n", cluster, crc32.ChecksumIEEE([]byte(cluster)))
 }
 
-// Claim implements [loglet.Owned]. A record that is missing or damaged is written again.
+// Claim implements [chain.Archive]. A record that is missing or damaged is written again.
 func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 	blobs, err := s.open(t, site)
 	if err != nil {
@@ -51,7 +53,7 @@ func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 			case owner == "" || owner == from:
 				due = append(due, name)
 			case owner != s.cluster:
-				return &loglet.NotOwnerError{Location: site.Location, Owner: owner}
+				return &chain.NotOwnerError{Location: site.Location, Owner: owner}
 			}
 		}
 		for _, name := range due {

@@ -66,7 +66,4 @@ func (a *appender) Append(batch []byte, done func(error)) {
 	a.arrived.Broadcast()
 }
 
-// Failing names nobody: the segment would get the same members again, and etcd copes with those that fail.
-func (a *appender) Failing() []string { return nil }
-
 func (a *appender) Close() { a.task.Cancel() }

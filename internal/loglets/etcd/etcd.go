@@ -24,6 +24,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -75,7 +76,9 @@ func (l *Loglet) Capacity() loglet.Capacity {
 }
 
 // Holders implements [loglet.SelfRepairing].
-func (l *Loglet) Holders(p loglet.Placement) loglet.Holders { return l.cluster.Holders(p.Generation) }
+func (l *Loglet) Holders(p loglet.Placement) loglet.Holders {
+	return l.cluster.Holders(metastore.EtcdGeneration(p))
+}
 
 // keys names the keys of one placement.
 type keys string
@@ -99,7 +102,7 @@ func errGone(p loglet.Placement) error {
 // Place implements [loglet.Store]. The etcd cluster decides how many copies there are.
 func (l *Loglet) Place(loglet.Request) (loglet.Placement, error) {
 	generation, err := l.cluster.Generation()
-	return loglet.Placement{ID: l.loop.NewID(), Generation: generation}, err
+	return metastore.EtcdPlacement(l.loop.NewID(), generation), err
 }
 
 // Prepare implements [loglet.Loglet].
@@ -248,7 +251,7 @@ func persist[T any](t *loop.Task, l *Loglet, p loglet.Placement, request func(co
 	backoff := loop.Backoff{Min: 2 * time.Millisecond, Max: 100 * time.Millisecond}
 	for began := t.Now(); ; backoff.Wait(t) {
 		var answer *T
-		client, err := l.cluster.Client(p.Generation)
+		client, err := l.cluster.Client(metastore.EtcdGeneration(p))
 		if err == nil {
 			answer, err = loop.Block(t, timeout, func(ctx context.Context) (*T, error) { return request(ctx, client) })
 		}

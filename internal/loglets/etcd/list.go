@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -30,14 +31,14 @@ func (l *Loglet) List(t *loop.Task, location string) ([]loglet.Placement, error)
 	if err != nil {
 		return nil, err
 	}
-	found, err := l.read(t, loglet.Placement{Generation: generation}, &pb.RangeRequest{Key: []byte(keptPrefix), RangeEnd: etcd.PrefixEnd(keptPrefix)})
+	found, err := l.read(t, metastore.EtcdPlacement(0, generation), &pb.RangeRequest{Key: []byte(keptPrefix), RangeEnd: etcd.PrefixEnd(keptPrefix)})
 	if errors.Is(err, loglet.ErrSpoiled) {
 		return nil, nil // That generation has retired, and only a node that was away still knows it.
 	}
 	var all []loglet.Placement
 	for _, kept := range found.GetKvs() {
 		if id, err := strconv.ParseUint(string(kept.Key[len(keptPrefix):]), 16, 64); err == nil {
-			all = append(all, loglet.Placement{ID: id, Generation: generation})
+			all = append(all, metastore.EtcdPlacement(id, generation))
 		}
 	}
 	return all, err

@@ -157,7 +157,7 @@ func (p *Part) user(t *loop.Task) string {
 		for s := range c.All() {
 			seen++
 			t.Breathe(seen)
-			if s.Placement.Generation != 0 && !s.Empty() || s.Moving != nil && s.Moving.Generation != 0 {
+			if s.Placement.Protocol == metastore.EtcdProtocol && !s.Empty() || s.Moving != nil && s.Moving.Protocol == metastore.EtcdProtocol {
 				return c.Name
 			}
 		}

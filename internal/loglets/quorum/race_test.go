@@ -158,11 +158,11 @@ func TestAReplicaThatFallsBehindIsNamedAndPausesNothing(t *testing.T) {
 	story(t, func(s *stage) {
 		s.only("a", "c")
 		s.append()
-		if s.Sleep(time.Millisecond); s.committed != 1 || len(s.appender.Failing()) > 0 {
-			t.Errorf("at once, %d batches committed and %q are failing", s.committed, s.appender.Failing())
+		if s.Sleep(time.Millisecond); s.committed != 1 || len(loglet.Failing(s.appender)) > 0 {
+			t.Errorf("at once, %d batches committed and %q are failing", s.committed, loglet.Failing(s.appender))
 		}
-		if s.Sleep(2 * timeouts.ReplicaLag); !slices.Equal(s.appender.Failing(), []string{"b"}) {
-			t.Errorf("later, %q are failing", s.appender.Failing())
+		if s.Sleep(2 * timeouts.ReplicaLag); !slices.Equal(loglet.Failing(s.appender), []string{"b"}) {
+			t.Errorf("later, %q are failing", loglet.Failing(s.appender))
 		}
 	})
 }
@@ -172,8 +172,8 @@ func TestAReplicaIsNotBlamedForTheTimeThatTheMajorityTook(t *testing.T) {
 		delays := map[string]time.Duration{"a": 2 * timeouts.ReplicaLag, "b": 2 * timeouts.ReplicaLag, "c": 2*timeouts.ReplicaLag + timeouts.ReplicaLag/2}
 		s.Intercept = func(_, to string, _ rpc.Frame, deliver func()) { s.After(delays[to], deliver) }
 		s.append()
-		if s.Sleep(2*timeouts.ReplicaLag + timeouts.ReplicaLag/4); s.committed != 1 || len(s.appender.Failing()) > 0 {
-			t.Errorf("%d batches committed and %q are failing", s.committed, s.appender.Failing())
+		if s.Sleep(2*timeouts.ReplicaLag + timeouts.ReplicaLag/4); s.committed != 1 || len(loglet.Failing(s.appender)) > 0 {
+			t.Errorf("%d batches committed and %q are failing", s.committed, loglet.Failing(s.appender))
 		}
 	})
 }
@@ -200,8 +200,8 @@ func TestOnlyAWindowIsOutToAReplicaThatIsBehindAndTheRestFollows(t *testing.T) {
 		for _, deliver := range held {
 			deliver()
 		}
-		if s.Sleep(2 * timeouts.ReplicaLag); len(s.appender.Failing()) > 0 {
-			t.Errorf("%q never caught up", s.appender.Failing())
+		if s.Sleep(2 * timeouts.ReplicaLag); len(loglet.Failing(s.appender)) > 0 {
+			t.Errorf("%q never caught up", loglet.Failing(s.appender))
 		}
 	})
 }

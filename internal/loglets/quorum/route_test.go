@@ -165,7 +165,7 @@ func TestAMemberThatARelayCannotReachIsSentItsBatchesDirectly(t *testing.T) {
 		s.lose(func(from, to string) bool { return from == "b" && to == "c" })
 		s.load(2*int(silence.Floor/time.Millisecond), heavyBatch)
 		assert.Equal(t, s.appender.next, s.appender.streams[2].synced)
-		assert.Empty(t, s.appender.Failing())
+		assert.Empty(t, loglet.Failing(s.appender))
 
 		s.link = nil
 		s.Sleep(directFor)

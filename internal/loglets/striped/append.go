@@ -60,7 +60,7 @@ func (a *appender) settle() {
 func (a *appender) Failing() []string {
 	var nodes []string
 	for _, child := range a.children {
-		nodes = append(nodes, child.Failing()...)
+		nodes = append(nodes, loglet.Failing(child)...)
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)

@@ -86,7 +86,7 @@ type Destination struct {
 // Holds reports whether p is at the destination. A destination without a mirror does not take
 // away one that p has, so that a forgotten flag costs no copy.
 func (d Destination) Holds(p loglet.Placement) bool {
-	return p.Protocol == d.Protocol && (d.Location == "" || p.Location == d.Location) && (d.Mirror == "" || p.Mirror == d.Mirror)
+	return p.Protocol == d.Protocol && (d.Location == "" || p.Location == d.Location) && (d.Mirror == "" || ArchivedOf(p).Mirror == d.Mirror)
 }
 
 // A Goal sends the segments whose numbers are below some number to a destination.

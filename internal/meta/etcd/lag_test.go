@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -27,7 +28,7 @@ func TestAMemberThatMissedADeleteDoesNotServeTheSegment(t *testing.T) {
 	s.lead(t, s.Members[1])
 	others := etcdloglet.New(live.Loop, etcdtest.Dial(t, s.Endpoints()[1:]))
 	behind := etcdloglet.New(live.Loop, through{client: s.insider.Client()})
-	p := loglet.Placement{ID: 1, Generation: 1}
+	p := metastore.EtcdPlacement(1, 1)
 	require.NoError(t, live.Do(t.Context(), func(t *loop.Task) error {
 		return others.Fill(t, p, 1, func(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) {
 			return [][]byte{[]byte("x")}, nil

@@ -3,6 +3,7 @@ package metastore
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -67,6 +68,23 @@ func (s *Store) ReplaceEtcdCluster(t *loop.Task, old, next EtcdCluster, members 
 	return s.Sync(t)
 }
 
+// EtcdProtocol is the name of the protocol that keeps its batches in that cluster.
+const EtcdProtocol = "etcd"
+
+// EtcdPlacement returns a placement on one generation of the etcd protocol's cluster.
+func EtcdPlacement(id, generation uint64) loglet.Placement {
+	return loglet.Placement{Protocol: EtcdProtocol, ID: id, Private: strconv.FormatUint(generation, 10)}
+}
+
+// EtcdGeneration is the inverse of [EtcdPlacement]. It is zero for a placement of any other protocol.
+func EtcdGeneration(p loglet.Placement) uint64 {
+	if p.Protocol != EtcdProtocol {
+		return 0
+	}
+	generation, _ := strconv.ParseUint(p.Private, 10, 64)
+	return generation
+}
+
 // guardEtcdCluster lets a change bring in a placement on the etcd protocol only while
 // that placement's cluster is serving. So whoever has marked the cluster as retiring,
 // and then finds no segment on it, knows that none will come.
@@ -77,11 +95,12 @@ func (s *Store) guardEtcdCluster(c *chain.Chain, change *chain.Change) (conditio
 			before = old.Placements()
 		}
 		for _, p := range segment.Placements() {
-			if p.Generation == 0 || slices.ContainsFunc(before, func(old loglet.Placement) bool { return old.ID == p.ID }) {
+			generation := EtcdGeneration(p)
+			if generation == 0 || slices.ContainsFunc(before, func(old loglet.Placement) bool { return old.ID == p.ID }) {
 				continue
 			}
-			if s.etcdCluster.Generation != p.Generation || s.etcdCluster.State != Serving {
-				return nil, fmt.Errorf("generation %d of the etcd protocol's cluster has retired meanwhile", p.Generation)
+			if s.etcdCluster.Generation != generation || s.etcdCluster.State != Serving {
+				return nil, fmt.Errorf("generation %d of the etcd protocol's cluster has retired meanwhile", generation)
 			}
 			conditions = []Pair{{Key: etcdClusterKey, Revision: s.etcdCluster.revision}}
 		}

@@ -21,7 +21,7 @@ func TestNoSegmentLandsOnAnEtcdClusterThatIsRetiring(t *testing.T) {
 		s.must(nil, s.a.ReplaceEtcdCluster(s.Task, s.a.EtcdCluster(), retiring))
 
 		next := segment(2)
-		next.Placement.Generation = 1
+		next.Placement = metastore.EtcdPlacement(next.Placement.ID, 1)
 		swap := func() error {
 			_, err := s.b.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) {
 				return extend(c, 1, batch.Edge{}, chain.Layout{}, next), nil

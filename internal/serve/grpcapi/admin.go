@@ -174,7 +174,7 @@ func (s *Server) describe(segment *chain.Segment) *api.Segment {
 	described := &api.Segment{
 		Number: segment.Number, Start: uint64(segment.Start), Protocol: segment.Placement.Protocol,
 		Sequencer: segment.Sequencer, Nodes: s.Engine.Keeper.Nodes(segment), UnderReplicated: s.Engine.Keeper.UnderReplicated(segment),
-		Location: segment.Placement.Location, Mirror: segment.Placement.Mirror, Moving: segment.Moving != nil,
+		Location: segment.Placement.Location, Mirror: chain.ArchivedOf(segment.Placement).Mirror, Moving: segment.Moving != nil,
 		Opened: timestamppb.New(segment.Origin.Time), Reason: segment.Origin.Reason, By: segment.Origin.By,
 	}
 	if segment.End != nil {

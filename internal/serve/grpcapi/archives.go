@@ -27,7 +27,7 @@ func (s *Server) warnOfArchive(t *loop.Task, name string, to chain.Destination) 
 	}
 	risk := fmt.Sprintf("without a mirror, %s will hold the only copy of what log %q archives, and one lost or deleted object there destroys entries", to.Location, name)
 	for segment := range log.Chain.Segments.All() {
-		if p := segment.Placement; p.Mirror != "" && !to.Holds(p) {
+		if p := chain.DestinationOf(segment.Placement); p.Mirror != "" && !to.Holds(segment.Placement) {
 			return unconfirmed("%s; segments that move there from %s also lose their mirror in %s", risk, p.Location, p.Mirror)
 		}
 	}

@@ -1,0 +1,69 @@
+package chain
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// An Archive is a store that keeps data where more than one cluster can reach it. Two clusters that were restored
+// from one backup have the same logs, with the same placements, and each would delete what the other still needs.
+//
+// So at each location one cluster owns each log: the first that claims it there. Any cluster may read the
+// log's data. To any but the owner, a Fill that has something to write and a Delete fail with a [NotOwnerError].
+type Archive interface {
+	// PlaceLog is [loglet.Store.Place] for a segment of one log, at a destination that may have a mirror.
+	PlaceLog(log uint64, to Destination) (loglet.Placement, error)
+	// Claim makes this cluster the owner of a placement's log at the placement's one location, if that has no
+	// owner or has the one that is named. If it has another, the error is a [NotOwnerError]. The ID is ignored.
+	Claim(t *loop.Task, site loglet.Placement, from string) error
+}
+
+// A NotOwnerError says that another cluster owns a log at a location.
+type NotOwnerError struct{ Location, Owner string }
+
+func (e *NotOwnerError) Error() string {
+	return fmt.Sprintf("cluster %s owns this log's segments in %s", e.Owner, e.Location)
+}
+
+// Archived is what a placement in an archive has in its Private field.
+type Archived struct {
+	// Log is the ID of the log.
+	Log uint64
+	// Mirror is a second location with the same data, if there is one.
+	Mirror string
+}
+
+// At returns the placement of a segment at a location.
+func (a Archived) At(id uint64, location string) loglet.Placement {
+	return loglet.Placement{Protocol: api.ArchiveProtocol, ID: id, Location: location, Private: fmt.Sprintf("%x %s", a.Log, a.Mirror)}
+}
+
+// ArchivedOf is the inverse of [Archived.At]. It is zero for a placement of any other protocol.
+func ArchivedOf(p loglet.Placement) Archived {
+	if p.Protocol != api.ArchiveProtocol {
+		return Archived{}
+	}
+	digits, mirror, _ := strings.Cut(p.Private, " ")
+	log, _ := strconv.ParseUint(digits, 16, 64)
+	return Archived{Log: log, Mirror: mirror}
+}
+
+// DestinationOf says where a placement is.
+func DestinationOf(p loglet.Placement) Destination {
+	return Destination{Protocol: p.Protocol, Location: p.Location, Mirror: ArchivedOf(p).Mirror}
+}
+
+// Sites returns p as it would be with each of its locations alone.
+func Sites(p loglet.Placement) []loglet.Placement {
+	a := ArchivedOf(p)
+	if a.Mirror == "" {
+		return []loglet.Placement{p}
+	}
+	alone := Archived{Log: a.Log}
+	return []loglet.Placement{alone.At(p.ID, p.Location), alone.At(p.ID, a.Mirror)}
+}
