@@ -24,7 +24,7 @@ import (
 
 const (
 	// folderFormat keeps out a build that would take the files for damage, or overlook some of them.
-	folderFormat = 5
+	folderFormat = 6
 
 	lockFile    = "lock"
 	memoryFile  = "node.json"

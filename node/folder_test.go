@@ -13,7 +13,7 @@ import (
 
 // A build would take the batches of another format for damage.
 func TestAFolderOfAnotherFormatIsRefused(t *testing.T) {
-	for format, known := range map[int]bool{3: false, 4: false, 5: true, 6: false} {
+	for format, known := range map[int]bool{4: false, 5: false, 6: true, 7: false} {
 		dir := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), fmt.Appendf(nil, `{"format": %d, "node": "a"}`, format), 0o600))
 		f, err := openFolder(dir, "a", "")
@@ -25,7 +25,7 @@ func TestAFolderOfAnotherFormatIsRefused(t *testing.T) {
 		f.close()
 		saved, err := os.ReadFile(filepath.Join(dir, memoryFile))
 		require.NoError(t, err)
-		require.Contains(t, string(saved), `"format": 5`)
+		require.Contains(t, string(saved), `"format": 6`)
 	}
 }
 
