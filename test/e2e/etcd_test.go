@@ -5,13 +5,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -221,4 +226,31 @@ func TestSegmentsOnTheEtcdProtocolOutliveARestoreOfTheMetadata(t *testing.T) {
 	c.restart(t, c.Nodes()...)
 	require.Equal(t, "first", strings.TrimSpace(c.command(t).ok("read", "orders", "--to", "1")))
 	await(t, "the etcd protocol has its members", func() bool { return len(c.etcdMembers(t)) == 3 })
+}
+
+// Each member keeps its last transactions in memory, and in an overload all of them are as large as they may be.
+func TestAnOverloadedEtcdLogPushesBackAndThenDrains(t *testing.T) {
+	c := start(t, localcluster.Config{Nodes: 3})
+	log := c.createLog(t, "orders", onEtcd, "x")
+	var writers []*client.Writer
+	for range 4 {
+		writer := log.NewWriter()
+		defer writer.Close()
+		writers = append(writers, writer)
+	}
+	entry := client.Batch{Entries: [][]byte{make([]byte, 16<<10)}}
+	for i := range (900 << 20) / (16 << 10) {
+		require.NoError(t, writers[i%len(writers)].Send(t.Context(), entry, func(_ uint64, err error) { assert.NoError(t, err) }))
+	}
+	ended := time.Now()
+	for _, writer := range writers {
+		require.NoError(t, writer.Flush(bounded(t)))
+	}
+	require.Less(t, time.Since(ended), 15*time.Second, "the time that the backlog took to drain")
+
+	for _, node := range c.Nodes() {
+		_, profile := fetch(t, node.HTTP+"/debug/pprof/heap?gc=1&debug=1")
+		live := must(strconv.Atoi(regexp.MustCompile(`# HeapAlloc = (\d+)`).FindStringSubmatch(profile)[1]))(t)
+		require.Less(t, live>>20, 512, "MiB that %s has live", node.Name)
+	}
 }

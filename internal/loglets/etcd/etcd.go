@@ -33,9 +33,10 @@ const (
 	// timeout bounds one request with its retries. It outlasts an election.
 	timeout = 5 * time.Second
 
-	// etcd's default limits are 128 operations and 1.5 MiB in a transaction.
+	// etcd's default limit is 128 operations in a transaction.
 	maxGroupBatches = 128
-	maxGroupBytes   = 1<<20 + 256<<10
+	// Every member keeps its last 600 transactions in memory, whatever their size, and in an overload all are full.
+	maxGroupBytes = 576 << 10
 
 	// A read asks for few batches at first, and for more once it has seen their size.
 	firstPage, maxPage = 4, 128

@@ -54,3 +54,6 @@ func (m *Member) HoldMembers() (release func()) {
 	lock.Lock()
 	return lock.Unlock
 }
+
+// Compacted is the revision of the last compaction.
+func (m *Member) Compacted() int64 { return m.server.KV().FirstRev() }

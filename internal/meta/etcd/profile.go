@@ -25,6 +25,8 @@ type tuning struct {
 	// logEntries is about how much of the Raft log stays in memory, and on disk.
 	logEntries uint64
 	quota      int64
+	// compactionKeys is how many keys a compaction reads while writes wait.
+	compactionKeys int
 	// history is the least time for which a revision stays readable.
 	history time.Duration
 	// patience is the least that a client waits before it asks another member.
@@ -37,6 +39,7 @@ var tunings = [...]tuning{
 		commitInterval: 2 * time.Second,
 		logEntries:     2000,
 		quota:          2 << 30,
+		compactionKeys: 1000,
 		history:        time.Minute,
 		patience:       15 * time.Millisecond,
 	},
@@ -45,6 +48,7 @@ var tunings = [...]tuning{
 		commitInterval: 100 * time.Millisecond,
 		logEntries:     500,
 		quota:          32 << 30,
+		compactionKeys: 128,
 		history:        time.Second,
 		patience:       100 * time.Millisecond,
 	},
@@ -60,6 +64,6 @@ func (p Profile) tune(c *embed.Config) {
 	c.BackendBatchInterval, c.BackendBatchLimit = t.commitInterval, 1000
 	c.SnapshotCount, c.SnapshotCatchUpEntries = t.logEntries, t.logEntries
 	c.MaxWalFiles = 2
-	c.QuotaBackendBytes = t.quota
+	c.QuotaBackendBytes, c.CompactionBatchLimit = t.quota, t.compactionKeys
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, time.Second
 }

@@ -9,9 +9,17 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
 
-// worthFreeing is the least free space that justifies rewriting the database.
-// It is well above the 16 MiB by which the file grows.
-const worthFreeing = 40 << 20
+const (
+	// worthFreeing is the least free space that justifies rewriting the database.
+	// It is well above the 16 MiB by which the file grows.
+	worthFreeing = 40 << 20
+	// A compaction reads and hashes every value in the database, however little it drops, and writes wait
+	// for each part of that. So it is done only so often that it reads compactionRate bytes a second.
+	compactionRate = 128 << 20
+	// A database that has grown by more than this since the last look will soon use its free space again.
+	busyGrowth = 1 << 20
+	idleLooks  = 3
+)
 
 // keepSmall drops old revisions and gives their space back, until the member closes.
 func (m *Member) keepSmall() {
@@ -19,8 +27,10 @@ func (m *Member) keepSmall() {
 	ticker := time.NewTicker(history)
 	defer ticker.Stop()
 	var (
-		previous int64 // the revision at the last tick
-		wasteful int   // for how many ticks the file has been mostly free
+		previous  int64 // the revision at the last tick
+		wasteful  int   // for how many ticks the file has been mostly free
+		used      int64 // at the last tick
+		compacted time.Time
 	)
 	for {
 		select {
@@ -29,17 +39,26 @@ func (m *Member) keepSmall() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(m.stopping, history)
-		if m.Leads() {
+		wasUsed := used
+		used = m.server.Backend().SizeInUse()
+		if full := len(m.server.Alarms()) > 0; m.Leads() && (full || time.Since(compacted).Seconds()*compactionRate >= float64(used)) {
 			m.compact(ctx, previous)
+			compacted = time.Now()
 		}
 		m.clearAlarm(ctx)
 		cancel()
 		previous = m.server.KV().Rev()
 
-		// A member answers nothing while it defragments, so they take turns.
-		if wasteful++; !m.mostlyFree() {
+		// A member applies nothing while it defragments, and keeps in memory all that arrives meanwhile. So members
+		// take turns, and a large one waits until it is idle. One look cannot show that, if it follows a compaction.
+		wasteful++
+		turn := m.rank()
+		if used > worthFreeing {
+			turn += idleLooks
+		}
+		if busy := used > worthFreeing && used-wasUsed > busyGrowth; busy || !m.mostlyFree() {
 			wasteful = 0
-		} else if wasteful > m.rank() {
+		} else if wasteful > turn {
 			wasteful = 0
 			m.defragmenting.Store(true)
 			err := m.server.Defragment()
