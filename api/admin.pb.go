@@ -1123,6 +1123,8 @@ type StatusResponse struct {
 	Logs           []*LogSummary `protobuf:"bytes,5,rep,name=logs,proto3" json:"logs,omitempty"`
 	// What is stuck, why, and what can be done.
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	// What else is wrong, but follows from the problems. Mend those first.
+	Consequences []string `protobuf:"bytes,8,rep,name=consequences,proto3" json:"consequences,omitempty"`
 	// The size of the under-replicated segments that are sealed: what is left to repair.
 	UnderReplicatedBytes uint64 `protobuf:"varint,7,opt,name=under_replicated_bytes,json=underReplicatedBytes,proto3" json:"under_replicated_bytes,omitempty"`
 	// What will go wrong, such as an expiry, and what can be done. They leave the cluster healthy.
@@ -1199,6 +1201,13 @@ func (x *StatusResponse) GetLogs() []*LogSummary {
 func (x *StatusResponse) GetProblems() []string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetConsequences() []string {
+	if x != nil {
+		return x.Consequences
 	}
 	return nil
 }
@@ -2583,14 +2592,15 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06mirror\x18\x14 \x01(\tR\x06mirror\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmedB\x06\n" +
 	"\x04_end\"\x0f\n" +
-	"\rStatusRequest\"\xdd\x02\n" +
+	"\rStatusRequest\"\x81\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12:\n" +
 	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12'\n" +
 	"\x0fmetadata_leader\x18\x03 \x01(\tR\x0emetadataLeader\x12/\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x19.switchyard.v1.NodeStatusR\x05nodes\x12-\n" +
 	"\x04logs\x18\x05 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems\x124\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\"\n" +
+	"\fconsequences\x18\b \x03(\tR\fconsequences\x124\n" +
 	"\x16under_replicated_bytes\x18\a \x01(\x04R\x14underReplicatedBytes\x12\x1a\n" +
 	"\bwarnings\x18\x10 \x03(\tR\bwarnings\"\xb9\x02\n" +
 	"\n" +

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -33,6 +34,7 @@ It fails if --timeout comes sooner, or at once if waiting cannot help.`,
 	}
 	flags := addClientFlags(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, and could lose any one machine")
+	all := cmd.Flags().Bool("all", false, "list the problems' consequences too")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
 			status, err := c.Status(ctx)
@@ -45,7 +47,7 @@ It fails if --timeout comes sooner, or at once if waiting cannot help.`,
 					return api.Errorf(api.Error_CODE_UNSPECIFIED, "%v", err)
 				}
 			}
-			return flags.print(cmd, status, func(w io.Writer) { printStatus(w, status) })
+			return flags.print(cmd, status, func(w io.Writer) { printStatus(w, status, *all) })
 		})
 	}
 	return cmd
@@ -67,7 +69,7 @@ func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusRespon
 			}
 		}
 		if !sleep.For(ctx, pollEvery) {
-			problems := status.Problems
+			problems := slices.Concat(status.Problems, status.Consequences)
 			if status.Healthy {
 				problems = redundancy.Stuck
 			}
@@ -77,7 +79,7 @@ func awaitHealth(ctx context.Context, c *client.Client, status *api.StatusRespon
 	}
 }
 
-func printStatus(w io.Writer, status *api.StatusResponse) {
+func printStatus(w io.Writer, status *api.StatusResponse, all bool) {
 	if status.Healthy {
 		fmt.Fprintln(w, "The cluster is healthy.")
 	} else {
@@ -86,12 +88,19 @@ func printStatus(w io.Writer, status *api.StatusResponse) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(w, "  -", problem)
 	}
+	if all && len(status.Consequences) > 0 {
+		fmt.Fprintln(w, "As a consequence:\n  -", strings.Join(status.Consequences, "\n  - "))
+	} else if len(status.Consequences) > 0 {
+		fmt.Fprintf(w, "That has %d consequences, which --all lists.\n", len(status.Consequences))
+	}
 	for _, warning := range status.Warnings {
 		fmt.Fprintln(w, "Warning:", warning)
 	}
 
-	fmt.Fprintln(w)
-	printNodes(w, status)
+	if len(status.Nodes) > 0 {
+		fmt.Fprintln(w)
+		printNodes(w, status)
+	}
 	if len(status.Logs) > 0 {
 		fmt.Fprintln(w)
 		printLogStatuses(w, status.Logs)

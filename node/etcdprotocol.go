@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
@@ -40,7 +41,8 @@ func (r *run) startEtcdProtocol() error {
 		},
 	}
 	return r.loop.Do(context.Background(), func(*loop.Task) error {
-		r.engine.AddProblems(r.etcdCluster.Problems)
+		r.engine.AddProblems(engine.Fault, r.etcdCluster.Problems)
+		r.engine.AddProblems(engine.Symptom, func() []string { return r.etcdCluster.Host().Shortfall() })
 		r.engine.AddMargin(func(t *loop.Task) error { return r.etcdCluster.Host().CheckMargin(t) })
 		return r.etcdCluster.Start(config)
 	})

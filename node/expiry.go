@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -19,7 +20,7 @@ const (
 // It looks away from the loop, since that reads files and goes through every token.
 func (r *run) watchExpiries(t *loop.Task) {
 	var problems, warnings []string
-	r.engine.AddProblems(func() []string { return problems })
+	r.engine.AddProblems(engine.Cause, func() []string { return problems })
 	r.engine.AddWarnings(func() []string { return warnings })
 	for ; ; t.Sleep(t.UntilBeat(expiryEvery)) {
 		found, err := loop.Block(t, time.Minute, func(context.Context) ([2][]string, error) {

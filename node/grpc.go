@@ -15,7 +15,7 @@ import (
 )
 
 // statusPatience is how long a status waits for the node to be ready, before it says why it is not.
-const statusPatience = time.Second
+const statusPatience = 500 * time.Millisecond
 
 // serveGRPC opens the door before the node is ready, since that is when an operator needs it most.
 func (r *run) serveGRPC() error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/loop"
@@ -52,9 +53,10 @@ func (r *run) startMembers() error {
 
 			Client: r.kv.Client(), Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
 		})
-		r.engine.AddProblems(r.members.Problems)
+		r.engine.AddProblems(engine.Fault, r.members.Problems)
+		r.engine.AddProblems(engine.Symptom, r.members.Shortfall)
 		r.engine.AddMargin(r.members.CheckMargin)
-		r.engine.AddProblems(r.addressProblems)
+		r.engine.AddProblems(engine.Cause, r.addressProblems)
 		r.loop.Go(r.search)
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/tap"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/serve/admission"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
@@ -70,7 +71,7 @@ func (s security) guardClients(connections *overload.Connections, gate *admissio
 		guards    direct.Guards
 	)
 	if s.identity != nil {
-		authorizer := &auth.Authorizer{Identity: s.identity, Keyring: s.keyring, Rules: grpcapi.Rules}
+		authorizer := &auth.Authorizer{Identity: s.identity, Keyring: s.keyring, Rules: grpcapi.Rules, Unverified: api.Admin_Status_FullMethodName}
 		handshake, guards.Unary, guards.Stream = s.identity.ForGRPC(), authorizer.Unary, authorizer.Stream
 		identify = func(ctx context.Context, call *tap.Info) (context.Context, error) {
 			ctx, err := authorizer.Authenticate(ctx, call)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -52,10 +53,13 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 		}
 		return fmt.Sprintf("%s is still changing the nodes that keep its count: wait for that, and bring back any node that is down", r.config.Name)
 	})
-	r.engine.AddProblems(func() []string {
+	r.engine.AddProblems(engine.Cause, func() []string {
 		if err := r.witness.Err(); err != nil {
 			return []string{fmt.Sprintf("an older copy of the folder of %s would go unnoticed (%v): check its disk", r.config.Name, err)}
 		}
+		return nil
+	})
+	r.engine.AddProblems(engine.Symptom, func() []string {
 		if held := r.witness.Unwitnessed(); held > 4*vouch.Tick {
 			return []string{fmt.Sprintf("%s has acknowledged no append for %v, as fewer than two other nodes keep its count: bring back a third node",
 				r.config.Name, held.Round(time.Second))}

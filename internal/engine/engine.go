@@ -75,9 +75,10 @@ type Engine struct {
 	disk             diskJudge
 	joined, draining bool
 	// problems and warnings are the sources of what this node has to say in a survey.
-	problems, warnings []func() []string
-	passing            []func() string
-	margins            []func(*loop.Task) error
+	problems [depths][]func() []string
+	warnings []func() []string
+	passing  []func() string
+	margins  []func(*loop.Task) error
 	// storeAnswered is when the metadata store last passed a survey's check, and checked
 	// has the placements that have passed theirs since checkedSince.
 	storeAnswered, checkedSince time.Time
@@ -106,7 +107,7 @@ func New(config Config) *Engine {
 	e.sweepCursors()
 	e.sweepAccessTokens()
 	e.AddWarnings(e.Keeper.Warnings)
-	e.AddProblems(recovery.Start(e.Notebook, config.Disk, config.Witness).Problems)
+	e.AddProblems(Fault, recovery.Start(e.Notebook, config.Disk, config.Witness).Problems)
 
 	e.Store.OnNodes(func() {
 		var names []string
@@ -121,7 +122,9 @@ func New(config Config) *Engine {
 }
 
 // AddProblems adds a source of what this node has to say in a status.
-func (e *Engine) AddProblems(source func() []string) { e.problems = append(e.problems, source) }
+func (e *Engine) AddProblems(depth Depth, source func() []string) {
+	e.problems[depth] = append(e.problems[depth], source)
+}
 
 // AddPassingProblem adds a source of a problem that normally ends within moments, or of "". A status waits for that.
 func (e *Engine) AddPassingProblem(source func() string) { e.passing = append(e.passing, source) }

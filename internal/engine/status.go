@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -26,8 +26,12 @@ type Survey struct {
 	// Problems make the cluster unhealthy. Warnings are about what will go wrong, or would at
 	// the next fault, and no waiting cures them. Each is one line that says what to do.
 	Problems, Warnings []string
-	Logs               map[string]*LogSurvey
-	Repair             repair.Progress
+	// Consequences are what else is wrong, but follows from the problems. See [Depth].
+	Consequences []string
+	Logs         map[string]*LogSurvey
+	Repair       repair.Progress
+
+	found findings
 }
 
 // A LogSurvey is one log's part of a [Survey].
@@ -45,51 +49,59 @@ type LogSurvey struct {
 // Healthy reports whether there are no problems.
 func (s *Survey) Healthy() bool { return len(s.Problems) == 0 }
 
-func (s *Survey) say(format string, args ...any) {
-	s.Problems = append(s.Problems, fmt.Sprintf(format, args...))
+// Problems is those of a [Engine.Survey], and then their consequences.
+func (e *Engine) Problems(t *loop.Task) []string {
+	s := e.Survey(t)
+	return append(s.Problems, s.Consequences...)
 }
 
-// Problems is those of a [Engine.Survey].
-func (e *Engine) Problems(t *loop.Task) []string { return e.Survey(t).Problems }
-
-// Survey asks every node that is up. It takes up to three seconds if the store or a node does not answer.
+// Survey asks the store and every node that is up, all at once. It takes
+// about a second if the store does not answer, and two if a node answers only pings.
 func (e *Engine) Survey(t *loop.Task) *Survey {
 	s := &Survey{Logs: map[string]*LogSurvey{}}
-	storeErr := e.checkStore(t)
-	if storeErr != nil {
-		s.say("the metadata store does not answer: open segments keep working, but no log can be handed over until a majority of its members is back; start those, or see \"A lost majority\" in the runbooks")
-	}
-	if err := e.Store.Surveyed(); err != nil {
-		s.say("%v: wait for that", err)
-	}
-	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
-		s.say("%d access tokens come from a backup, and are disabled: revoke those that were revoked after it, and run 'switchyard access confirm'", disabled)
-	}
+	store := loop.Spawn(t, func(t *loop.Task) (bool, error) { return e.checkStore(t) == nil, nil })
+	store.DoneWithin(t, stuckAfter/10) // It may tell of new nodes and logs.
 	nodes := slices.Clone(e.Peers.All())
 	heard := make([]*testimony, len(nodes))
 	_ = loop.Each(t, nodes, func(t *loop.Task, i int, p *health.Peer) error {
-		heard[i] = e.hear(t, p, storeErr == nil)
+		heard[i] = e.hear(t, p)
 		return nil
 	})
+	storeAnswers, _ := store.Wait(t)
 
-	e.surveyNodes(s, nodes, heard)
+	if err := e.Store.Surveyed(); err != nil {
+		s.found.say(Fault, "%v: wait for that", err)
+	}
+	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
+		s.found.say(Fault, "%d access tokens come from a backup, and are disabled: revoke those that were revoked after it, and run 'switchyard access confirm'", disabled)
+	}
+	down := e.surveyNodes(s, nodes, heard)
+	for i, h := range heard {
+		if h != nil && h.NoStore && storeAnswers {
+			s.found.say(Cause, "node %s cannot reach the metadata store, though others can, so it can take over no log: "+
+				"check the network and the certificates between it and the members", nodes[i].Name)
+		}
+	}
 	heard = slices.DeleteFunc(heard, func(h *testimony) bool { return h == nil })
 	e.surveyLogs(s, heard)
 	for _, h := range heard {
-		s.Problems, s.Warnings = append(s.Problems, h.Problems...), append(s.Warnings, h.Warnings...)
+		for depth, lines := range h.Found {
+			s.found.add(Depth(depth), lines...)
+		}
+		s.Warnings = append(s.Warnings, h.Warnings...)
 	}
 	e.surveyCopies(t, s)
-	s.Problems, s.Warnings = tidy(s.Problems), tidy(s.Warnings)
+	e.diagnose(t, s, down, storeAnswers)
 	return s
 }
 
 // hear returns a node's testimony, or nil. It waits for no node that is down.
-func (e *Engine) hear(t *loop.Task, p *health.Peer, storeAnswers bool) *testimony {
+func (e *Engine) hear(t *loop.Task, p *health.Peer) *testimony {
 	if p.Down {
 		return nil
 	}
 	call := loop.Spawn(t, func(t *loop.Task) (*testimony, error) {
-		return testifyMethod.Call(t, e.Endpoint, p.Name, &testifyRequest{storeAnswers}, 2*stuckAfter)
+		return testifyMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, 2*stuckAfter)
 	})
 	for !call.DoneWithin(t, stuckAfter/20) {
 		e.Peers.Quicken()
@@ -101,36 +113,38 @@ func (e *Engine) hear(t *loop.Task, p *health.Peer, storeAnswers bool) *testimon
 	return heard
 }
 
-func (e *Engine) surveyNodes(s *Survey, nodes []*health.Peer, heard []*testimony) {
+// surveyNodes returns those that are down.
+func (e *Engine) surveyNodes(s *Survey, nodes []*health.Peer, heard []*testimony) (down []*health.Peer) {
 	const checkLink = "check the network, the addresses and the certificates between them"
 	for i, p := range nodes {
 		switch {
 		case p.Down && e.Since(p.Since) > stuckAfter && len(e.Peers.HeardBy(p.Name)) > 0:
-			s.say("nodes %s and %s cannot connect: %s", min(e.Name, p.Name), max(e.Name, p.Name), checkLink)
+			s.found.say(Cause, "nodes %s and %s cannot connect: %s", min(e.Name, p.Name), max(e.Name, p.Name), checkLink)
 		case !p.Up:
-			s.say("node %s has been down for %v: start it again, or retire it", p.Name, e.Since(p.Since).Round(time.Second))
+			down = append(down, p)
 		case heard[i] == nil:
-			s.say("node %s answers pings but not questions: see its log, and restart it if that lasts", p.Name)
+			s.found.say(Cause, "node %s answers pings but not questions: see its log, and restart it if that lasts", p.Name)
 		case p.DiskState == health.DiskSlow || p.DiskState == health.DiskFailed:
-			s.say("the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Sick)
+			s.found.say(Cause, "the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Sick)
 		case p.DiskState == health.DiskFull:
-			s.say("node %s gets no new segments: %s", p.Name, p.Sick)
+			s.found.say(Fault, "node %s gets no new segments: %s", p.Name, p.Sick)
 		case p.Sick != "":
-			s.say("node %s gets no new segments for now, after %s: check its disk", p.Name, p.Sick)
+			s.found.say(Fault, "node %s gets no new segments for now, after %s: check its disk", p.Name, p.Sick)
 		}
 		if heard[i] == nil {
 			continue
 		}
 		for _, name := range heard[i].Unreachable {
 			if other := e.Peers.Get(name); other.Up && e.Since(other.Since) > stuckAfter {
-				s.say("nodes %s and %s cannot connect: %s", min(p.Name, name), max(p.Name, name), checkLink)
+				s.found.say(Cause, "nodes %s and %s cannot connect: %s", min(p.Name, name), max(p.Name, name), checkLink)
 			}
 		}
 	}
-	s.Problems = append(s.Problems, e.Peers.ClockProblems()...)
+	s.found.add(Fault, e.Peers.ClockProblems()...)
 	if e.Store.Crowded() {
-		s.Problems = append(s.Problems, e.Store.Overcrowding().Error())
+		s.found.add(Fault, e.Store.Overcrowding().Error())
 	}
+	return down
 }
 
 func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
@@ -148,7 +162,7 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 				l.Tail = part.Tail
 			}
 			if part.TableFull {
-				s.Problems = append(s.Problems, TableFull(part.Name))
+				s.found.add(Fault, TableFull(part.Name))
 			}
 			commits[part.Name] = commits[part.Name] || part.Tail != nil && !part.SequencerFault
 			if part.Fault != "" && (part.SequencerFault || faults[part.Name] == "") { // The sequencer knows best.
@@ -158,29 +172,31 @@ func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
 	}
 	for _, c := range e.Store.Chains() {
 		l, open, log := s.Logs[c.Name], c.Open(), e.Logs.Get(c.Name)
-		before := len(s.Problems)
+		l.Stopped = true
 		if c.Held() {
-			s.say("%v", c.Refusal())
+			s.found.say(Fault, "%v", c.Refusal())
 		} else if e.Peers.Lost(open.Sequencer, open.Run, log.Opened) {
-			s.say("log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
+			s.found.say(Symptom, "log %q takes no appends: its sequencer on %s is lost, and no node has taken over yet; if that lasts, bring back the nodes that are down", c.Name, open.Sequencer)
 		} else if err := e.Gateway.NoRoom(log); err != nil {
-			s.say("%v", err)
+			s.found.say(Fault, "%v", err)
 		} else if faults[c.Name] != "" {
-			s.say("log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, faults[c.Name])
+			s.found.say(Symptom, "log %q does not serve, as %s: mend the nodes that are named here, or swap it to other nodes or another protocol", c.Name, faults[c.Name])
+		} else {
+			l.Stopped = false
 		}
 		// In a severe overload a gateway can go without an answer for seconds, though the sequencer commits.
-		if l.Stopped = len(s.Problems) > before; l.Saturated && (!l.Stopped || commits[c.Name]) {
-			s.say("log %q cannot keep up, and %s entries wait at the nodes alone: send it less, or swap it from %s to a faster protocol or faster nodes",
+		if l.Saturated && (!l.Stopped || commits[c.Name]) {
+			s.found.say(Fault, "log %q cannot keep up, and %s entries wait at the nodes alone: send it less, or swap it from %s to a faster protocol or faster nodes",
 				c.Name, humanize.Comma(int64(l.Backlog)), open.Placement.Protocol)
 		}
 		if c.TrimPaused && (c.Policy.Retain != chain.Limit{} || c.TrimWish > c.Trim) {
-			s.say("log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
+			s.found.say(Fault, "log %q is not trimmed, since a restore may have set back its policy or lost a cursor: check those, and run 'switchyard log confirm %[1]s'", c.Name)
 		}
 		if warning := e.Placer.PinWarning(c); warning != "" {
 			s.Warnings = append(s.Warnings, warning)
 		}
 		if c.Wish != nil {
-			s.say("log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Wish.Layout.Protocol, open.Placement.Protocol)
+			s.found.say(Symptom, "log %q has not finished its swap to %s: if that lasts, swap it back with 'switchyard swap %[1]s --to %[3]s'", c.Name, c.Wish.Layout.Protocol, open.Placement.Protocol)
 		}
 	}
 }
@@ -193,12 +209,15 @@ func TableFull(log string) string {
 
 func (e *Engine) surveyCopies(t *loop.Task, s *Survey) {
 	s.Repair = e.Keeper.Repair(t)
-	if s.Problems = append(s.Problems, s.Repair.Stuck...); !s.Repair.Done {
-		s.say("%d segments are under-replicated, with %s to repair: bring back any node that is down, or wait for the repair",
+	s.found.add(Fault, s.Repair.Stuck...)
+	if !s.Repair.Done {
+		s.found.say(Symptom, "%d segments are under-replicated, with %s to repair: bring back any node that is down, or wait for the repair",
 			s.Repair.Segments, humanize.IBytes(s.Repair.Bytes))
 	}
 	redundancy := e.Keeper.Redundancy(t)
-	s.Problems, s.Warnings = append(s.Problems, redundancy.Problems...), append(s.Warnings, redundancy.Warnings...)
+	s.found.add(Fault, redundancy.SingleCopies...)
+	s.found.add(Symptom, redundancy.Exposures...)
+	s.Warnings = append(s.Warnings, redundancy.Warnings...)
 	for name, l := range s.Logs {
 		if copies, known := redundancy.Copies[name]; known {
 			l.Copies = &copies

@@ -22,17 +22,15 @@ const stuckAfter = time.Second
 // A full deduplication table is a problem for this long after a refusal, which outlasts a client's backoff.
 const tableFullFor = 5 * time.Second
 
-var testifyMethod = rpc.Method[testifyRequest, testimony]{Name: "engine.testify"}
-
-type testifyRequest struct {
-	// StoreAnswers is set if the metadata store has just answered the node that asks.
-	StoreAnswers bool
-}
+var testifyMethod = rpc.Method[rpc.Nothing, testimony]{Name: "engine.testify"}
 
 // A testimony is what only one node can know, for another's [Survey].
 type testimony struct {
-	Problems, Warnings []string
-	Unreachable        []string
+	Found    findings
+	Warnings []string
+	// NoStore is set if the metadata store does not answer it.
+	NoStore     bool
+	Unreachable []string
 	// Logs are those that it sequences, or that its clients use.
 	Logs []logTestimony
 }
@@ -50,10 +48,10 @@ type logTestimony struct {
 	Load      gateway.Load
 }
 
-func (e *Engine) testify(t *loop.Task, _ string, req *testifyRequest) (*testimony, error) {
+func (e *Engine) testify(t *loop.Task, _ string, _ *rpc.Nothing) (*testimony, error) {
 	chains := e.Store.Chains()
 	store := loop.Spawn(t, func(t *loop.Task) (struct{}, error) {
-		if !req.StoreAnswers || t.Since(e.storeAnswered) < stuckAfter {
+		if t.Since(e.storeAnswered) < stuckAfter {
 			return struct{}{}, nil
 		}
 		return struct{}{}, e.checkStore(t)
@@ -67,24 +65,24 @@ func (e *Engine) testify(t *loop.Task, _ string, req *testifyRequest) (*testimon
 	own := &testimony{Logs: slices.DeleteFunc(logs, func(l logTestimony) bool {
 		return l.Tail == nil && l.Fault == "" && l.Load.Backlog == 0 && len(l.Load.Waits) == 0
 	})}
-	if _, err := store.Wait(t); err != nil {
-		own.Problems = append(own.Problems, fmt.Sprintf(
-			"node %s cannot reach the metadata store, though others can, so it can take over no log: check the network and the certificates between it and the members", e.Name))
-	}
+	_, err := store.Wait(t)
+	own.NoStore = err != nil
 	for _, source := range e.passing {
 		for source() != "" && t.Since(began) < stuckAfter {
 			t.Sleep(stuckAfter / 20)
 		}
 		if problem := source(); problem != "" {
-			own.Problems = append(own.Problems, problem)
+			own.Found.add(Symptom, problem)
 		}
 	}
 	if !e.joined {
-		own.Problems = append(own.Problems, fmt.Sprintf("node %s is starting, and has not yet joined the cluster: wait for it, or see its log", e.Name))
+		own.Found.say(Symptom, "node %s is starting, and has not yet joined the cluster: wait for it, or see its log", e.Name)
 	}
-	own.Problems = slices.Concat(own.Problems, e.Controller.Problems(), e.Gateway.Problems(), e.Keeper.Problems())
-	for _, source := range e.problems {
-		own.Problems = append(own.Problems, source()...)
+	own.Found.add(Symptom, slices.Concat(e.Controller.Problems(), e.Gateway.Problems(), e.Keeper.Problems())...)
+	for depth, sources := range e.problems {
+		for _, source := range sources {
+			own.Found.add(Depth(depth), source()...)
+		}
 	}
 	for _, source := range e.warnings {
 		own.Warnings = append(own.Warnings, source()...)

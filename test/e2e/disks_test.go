@@ -88,7 +88,7 @@ func awaitProblem(t *testing.T, c *client.Client, text string) {
 	await(t, "the status says "+text, func() bool {
 		status, err := c.Status(bounded(t))
 		require.NoError(t, err)
-		return strings.Contains(strings.Join(status.Problems, "\n"), text)
+		return strings.Contains(findings(status), text)
 	})
 }
 

@@ -46,7 +46,7 @@ func (c *cluster) awaitEtcdWhole(t *testing.T) {
 		await(t, p.Name+" finds the etcd protocol whole", func() bool {
 			status, err := client.Status(bounded(t))
 			require.NoError(t, err)
-			return status.UnderReplicatedSegments == 0 && !strings.Contains(strings.Join(status.Problems, "\n"), "etcd")
+			return status.UnderReplicatedSegments == 0 && !strings.Contains(findings(status), "etcd")
 		})
 	}
 }

@@ -29,7 +29,7 @@ func (c *cluster) awaitMembers(t *testing.T, want ...string) {
 				return false
 			}
 		}
-		return slices.Equal(members, want) && !strings.Contains(strings.Join(status.Problems, "\n"), "metadata")
+		return slices.Equal(members, want) && !strings.Contains(findings(status), "metadata")
 	}
 	// A status gathers its problems before it lists the nodes, so the second has no older ones than the first's list.
 	await(t, "the metadata members are "+strings.Join(want, ", "), func() bool {

@@ -41,7 +41,7 @@ func (c *cluster) awaitHealthy(t *testing.T) {
 
 func (c *cluster) awaitProblem(t *testing.T, text string) {
 	t.Helper()
-	await(t, "status says "+text, func() bool { return strings.Contains(strings.Join(c.status(t).Problems, "\n"), text) })
+	await(t, "status says "+text, func() bool { return strings.Contains(findings(c.status(t)), text) })
 }
 
 func awaitStuck(t *testing.T, text string, progress func() (*api.Progress, error)) {

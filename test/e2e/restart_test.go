@@ -57,7 +57,7 @@ func TestADeathDuringARestartNeedsNoOperatorOnFiveNodes(t *testing.T) {
 
 				// The restarted node votes again, so the cluster can do without yet another.
 				await(t, "n2 is not held back", func() bool {
-					return !strings.Contains(strings.Join(must(at(t, c.Node("n2")).Status(bounded(t)))(t).Problems, "\n"), "held back")
+					return !strings.Contains(findings(must(at(t, c.Node("n2")).Status(bounded(t)))(t)), "held back")
 				})
 				c.Node("n5").Kill()
 				requireService(t, log, 2)

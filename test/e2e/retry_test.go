@@ -32,7 +32,7 @@ func TestMembersTryAgainAfterAPassingIOError(t *testing.T) {
 			// The metadata store's members must try to write too. A new cursor is a write that needs no other disk first.
 			nudges++
 			_ = log.SetCursor(ctx, fmt.Sprint("nudge-", nudges), 0)
-			problems := strings.Join(c.status(t).Problems, "\n")
+			problems := findings(c.status(t))
 			for _, name := range names {
 				for _, member := range []string{"metadata member", "member of the etcd protocol"} {
 					if !strings.Contains(problems, fmt.Sprintf("the %s on %s is held back", member, name)) {

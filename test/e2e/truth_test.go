@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"io"
+	"net"
 	"net/http"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
@@ -41,6 +44,11 @@ func metric(t *testing.T, node *localcluster.Process, series string) float64 {
 	return must(strconv.ParseFloat(match[1], 64))(t)
 }
 
+// findings are a status's problems and their consequences, a line each.
+func findings(status *api.StatusResponse) string {
+	return strings.Join(slices.Concat(status.Problems, status.Consequences), "\n")
+}
+
 // awaitAllSay waits until status, /healthz and the metrics of every running node show a problem, or none if text is empty.
 func (c *cluster) awaitAllSay(t *testing.T, text string) {
 	t.Helper()
@@ -55,7 +63,7 @@ func (c *cluster) awaitAllSay(t *testing.T, text string) {
 			if text == "" {
 				return status.Healthy && code == http.StatusOK && metric(t, node, "switchyard_stuck") == 0
 			}
-			return !status.Healthy && strings.Contains(strings.Join(status.Problems, "\n"), text) &&
+			return !status.Healthy && strings.Contains(findings(status), text) &&
 				code == http.StatusServiceUnavailable && strings.Contains(body, text) && metric(t, node, "switchyard_stuck") > 0
 		})
 	}
@@ -198,4 +206,56 @@ func TestRunbookForAFullDeduplicationTable(t *testing.T) {
 	c.command(t).finishes("log", "policy", "orders", "--dedup-bytes", "64MiB")
 	c.awaitAllSay(t, "")
 	require.Greater(t, landed.Load(), before)
+}
+
+// The bound is in real time, so the test does not run beside others.
+func TestStatusNamesOneCauseWhenMostNodesAreDown(t *testing.T) {
+	c := startSecure(t, localcluster.Config{Nodes: 5})
+	for _, name := range []string{"orders", "audit", "config"} {
+		c.createLog(t, name, nil, "x")
+	}
+	says := func(text string, flags ...string) {
+		t.Helper()
+		args := slices.Concat([]string{"status", "--json", "--endpoints", strings.Join(c.Endpoints(), ",")}, flags)
+		began := time.Now()
+		var status struct{ Problems []string }
+		require.NoError(t, json.Unmarshal(must(exec.Command(localtest.Binary(t), args...).Output())(t), &status))
+		require.Less(t, time.Since(began), 3*time.Second)
+		require.Len(t, status.Problems, 1)
+		require.Contains(t, status.Problems[0], text)
+	}
+	for _, p := range c.Nodes()[:3] {
+		p.Kill()
+	}
+	time.Sleep(2 * time.Second) // Until everything that follows has been noticed.
+	says("too many nodes are down (n1, n2, n3): start them", c.ClientFlags()...)
+
+	for _, p := range c.Nodes()[3:] {
+		p.Kill()
+		require.NoError(t, p.Start())
+	}
+	for _, p := range c.Nodes()[3:] {
+		await(t, p.Name+" listens", func() bool {
+			conn, err := net.Dial("tcp", p.Endpoint)
+			return err == nil && conn.Close() == nil
+		})
+	}
+	says("switchyard status --as-node", c.ClientFlags()...)
+	says("too many nodes are down (n1, n2, n3): start them", "--as-node", c.Node("n4").Certs)
+}
+
+func TestADeadNodeIsOnlyAWarningOnceNothingDependsOnIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 5, NodeArgs: []string{"--repair-after", "3s"}})
+	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n5", "n1", "n2"}}, "x")
+	c.Node("n5").Kill()
+	await(t, "the node is the one problem", func() bool {
+		status := c.status(t)
+		return len(status.Problems) == 1 && strings.Contains(status.Problems[0], "node n5 has been down")
+	})
+	c.awaitAllSay(t, "")
+	status := c.status(t)
+	require.Zero(t, status.UnderReplicatedSegments)
+	require.Len(t, status.Warnings, 1)
+	require.Contains(t, status.Warnings[0], "node n5 has been down")
 }

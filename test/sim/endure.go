@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/engine"
@@ -284,10 +285,22 @@ func (o *ordeal) survey(t *loop.Task, m *machine) (*engine.Survey, error) {
 
 func (o *ordeal) requireUnhealthy(t *loop.Task, because string) {
 	for _, m := range o.except(o.away) {
-		if survey, err := o.survey(t, m); err == nil && survey.Healthy() {
+		if survey, err := o.survey(t, m); err == nil && survey.Healthy() && !o.onlyWarrantsWarnings(survey) {
 			o.violate("%s: %s says that the cluster is healthy, but %s", checker.TrueStatus, m.name, because)
 		}
 	}
+}
+
+// onlyWarrantsWarnings reports whether the only faults are machines that are away, on which no segment depends, and which the survey warns of.
+func (o *ordeal) onlyWarrantsWarnings(survey *engine.Survey) bool {
+	for _, m := range o.away {
+		warns := func(line string) bool { return strings.HasPrefix(line, "node "+m.name+" has been down") }
+		needs := func(s *chain.Segment) bool { return slices.Contains(s.Placement.Nodes(), m.name) }
+		if !slices.ContainsFunc(survey.Warnings, warns) || slices.ContainsFunc(o.segments(), needs) {
+			return false
+		}
+	}
+	return len(o.away) > 0 && len(o.broken)+len(o.slow) == 0
 }
 
 // requireTruth is called once the faults have had time to be noticed.

@@ -19,7 +19,8 @@ func (s *story) survey(m *machine) *engine.Survey {
 // says requires each of some nodes to have a problem with a text in it, or none if that is empty.
 func (s *story) says(text string, machines ...*machine) {
 	for _, m := range machines {
-		problems := strings.Join(s.survey(m).Problems, "\n")
+		survey := s.survey(m)
+		problems := strings.Join(append(survey.Problems, survey.Consequences...), "\n")
 		s.expect(strings.Contains(problems, text) && (text == "") == (problems == ""), "%s should say %q, and says %q", m.name, text, problems)
 	}
 }

@@ -14,14 +14,15 @@ import (
 // Redundancy is what the cluster could lose, beyond the repairs that [Keeper.Repair] counts.
 type Redundancy struct {
 	// Copies has, for each log that nodes hold, the fewest copies that any segment has within reach.
-	Copies             map[string]int
-	Problems, Warnings []string
+	Copies map[string]int
+	// SingleCopies are the problems of logs that one disk would destroy, and Exposures those that one zone would stop.
+	SingleCopies, Exposures, Warnings []string
 }
 
 // Redundancy finds the logs that the loss of one machine or one zone would stop.
 func (k *Keeper) Redundancy(t *loop.Task) Redundancy {
 	r := Redundancy{Copies: map[string]int{}}
-	say := func(format string, args ...any) { r.Problems = append(r.Problems, fmt.Sprintf(format, args...)) }
+	say := func(format string, args ...any) { r.Exposures = append(r.Exposures, fmt.Sprintf(format, args...)) }
 	var serving, members []string
 	for _, n := range k.logs.Store.Nodes() {
 		if n.State == metastore.Serving {
@@ -59,7 +60,8 @@ func (k *Keeper) Redundancy(t *loop.Task) Redundancy {
 		}
 	}
 	for _, name := range single {
-		say("log %q has entries with only one copy, which one lost disk destroys: run 'switchyard swap %[1]s --replicas 3', and wait for the copies", name)
+		r.SingleCopies = append(r.SingleCopies, fmt.Sprintf(
+			"log %q has entries with only one copy, which one lost disk destroys: run 'switchyard swap %[1]s --replicas 3', and wait for the copies", name))
 	}
 	if crowded > 0 {
 		say("%d segments have most of their copies in one zone, such as %s: bring back or add nodes in the other zones, and wait for the copies to move", crowded, fatal)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -93,12 +94,14 @@ func (n *nemesis) stoppedForItsDisk(p *localcluster.Process) bool {
 func limp(d *localcluster.Disk) error { return d.Slow(800 * time.Millisecond) }
 
 // awaitConfession requires each node to stop saying that the cluster is healthy, while a fault lasts.
+// A dead node whose work has all moved to others is only a warning, and that will do.
 func (w *workload) awaitConfession(fault string) bool {
 	return w.patiently(checker.TrueStatus, "status stayed healthy during "+fault, func(ctx context.Context) error {
 		return retry(ctx, func() error {
 			all := w.status(surveyTime)
 			for name, status := range all {
-				if status.Healthy {
+				warned := slices.ContainsFunc(status.Warnings, func(line string) bool { return strings.Contains(line, "has been down") })
+				if status.Healthy && !warned {
 					return fmt.Errorf("%s says so", name)
 				}
 			}

@@ -162,21 +162,27 @@ func (h *Host) Stop(t *loop.Task) {
 	_ = t.Block(diskTimeout, func(context.Context) error { h.Close(); return nil })
 }
 
-// Problems says what is wrong with the store's seats, as far as it concerns this node.
+// Problems says why this node's member is held back, if it is.
 func (h *Host) Problems() []string {
-	var problems []string
-	if h.held != "" {
-		problems = append(problems, fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, h.held))
+	if h.held == "" {
+		return nil
 	}
-	if h.member != nil && !h.diskFailed() {
-		if shortfall := h.shortfall(h.survey(h.member.Seats()), h.member.Leads()); shortfall != "" {
-			if !strings.Contains(shortfall, "--join") {
-				shortfall += ": wait for the leader to mend that, and bring back any node that is down"
-			}
-			problems = append(problems, "of "+h.Kind.Cluster+"'s members, "+shortfall)
-		}
+	return []string{fmt.Sprintf("the %s on %s is held back: %s", h.Kind.Member, h.Witness.Name, h.held)}
+}
+
+// Shortfall says what the membership lacks, as this node's member sees it. The host may be nil.
+func (h *Host) Shortfall() []string {
+	if h == nil || h.member == nil || h.diskFailed() {
+		return nil
 	}
-	return problems
+	shortfall := h.shortfall(h.survey(h.member.Seats()), h.member.Leads())
+	if shortfall == "" {
+		return nil
+	}
+	if !strings.Contains(shortfall, "--join") {
+		shortfall += ": wait for the leader to mend that, and bring back any node that is down"
+	}
+	return []string{"of " + h.Kind.Cluster + "'s members, " + shortfall}
 }
 
 // diskFailed reports whether this node's disk is hung or dead. Its member then hears of no

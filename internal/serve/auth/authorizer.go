@@ -23,6 +23,8 @@ type Authorizer struct {
 	Rules map[string]Need
 	// Log is the log that every call is about. If it is empty, each request names its own.
 	Log string
+	// Unverified, if set, is a method that is let through while the keyring is empty, with a caller who has no name and no grants.
+	Unverified string
 	// Certified gives the grants of callers who show a client certificate and no token, by its common name.
 	Certified map[string]Grants
 
@@ -48,6 +50,9 @@ func (a *Authorizer) Authenticate(ctx context.Context, call *tap.Info) (context.
 		return context.WithValue(ctx, callerKey{}, &Caller{"node:" + node, Grants{"cluster"}, context.Background()}), nil
 	}
 	caller, err := a.identify(text, a.certificateOf(ctx, call))
+	if err == error(errBehind) && call.FullMethodName == a.Unverified && a.Keyring.Cluster() == "" {
+		caller, err = &Caller{valid: context.Background()}, nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -96,12 +96,15 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 
 // Status implements [api.AdminServer].
 func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	if caller := auth.From(ctx); caller != nil && caller.Principal() == "" {
+		return s.statusForUnverified()
+	}
 	leader := make(chan string, 1)
 	go func() { leader <- s.MetadataLeader(ctx) }()
 	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
 		survey := s.Engine.Survey(t)
 		status := &api.StatusResponse{
-			Healthy: survey.Healthy(), Problems: survey.Problems, Warnings: survey.Warnings, Logs: s.summaries(),
+			Healthy: survey.Healthy(), Problems: survey.Problems, Consequences: survey.Consequences, Warnings: survey.Warnings, Logs: s.summaries(),
 			UnderReplicatedSegments: uint64(survey.Repair.Segments), UnderReplicatedBytes: survey.Repair.Bytes,
 		}
 		for _, log := range status.Logs {
@@ -116,6 +119,17 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 		status.MetadataLeader = name
 	}
 	return visibleStatus(ctx, status), err
+}
+
+// statusForUnverified is for a caller whose access token this node cannot check yet. It tells no more than the probes do.
+func (s *Server) statusForUnverified() (*api.StatusResponse, error) {
+	if s.Keyring.Cluster() != "" {
+		return nil, api.Errorf(api.Error_REFUSED, "this node has only just loaded the access tokens; try again")
+	}
+	return &api.StatusResponse{Problems: []string{
+		"this node has not reached the metadata store since it started, so it cannot check access tokens: " +
+			"start the nodes that are down, which 'switchyard status --as-node CERTS' names",
+	}}, nil
 }
 
 func logStatus(l *engine.LogSurvey) *api.LogStatus {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,7 +104,7 @@ func (m *Monitor) Healthy() error {
 	if err != nil || survey.Healthy() {
 		return err
 	}
-	return errors.New(strings.Join(survey.Problems, "\n"))
+	return errors.New(strings.Join(slices.Concat(survey.Problems, survey.Consequences), "\n"))
 }
 
 // survey returns one that may be shared with other callers. Anyone may ask for /healthz, and

@@ -567,6 +567,7 @@ class StatusResponse(_message.Message):
     NODES_FIELD_NUMBER: _builtins.int
     LOGS_FIELD_NUMBER: _builtins.int
     PROBLEMS_FIELD_NUMBER: _builtins.int
+    CONSEQUENCES_FIELD_NUMBER: _builtins.int
     UNDER_REPLICATED_BYTES_FIELD_NUMBER: _builtins.int
     WARNINGS_FIELD_NUMBER: _builtins.int
     healthy: _builtins.bool
@@ -585,6 +586,10 @@ class StatusResponse(_message.Message):
         """What is stuck, why, and what can be done."""
 
     @_builtins.property
+    def consequences(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """What else is wrong, but follows from the problems. Mend those first."""
+
+    @_builtins.property
     def warnings(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """What will go wrong, such as an expiry, and what can be done. They leave the cluster healthy."""
 
@@ -597,12 +602,13 @@ class StatusResponse(_message.Message):
         nodes: _abc.Iterable[Global___NodeStatus] | None = ...,
         logs: _abc.Iterable[Global___LogSummary] | None = ...,
         problems: _abc.Iterable[_builtins.str] | None = ...,
+        consequences: _abc.Iterable[_builtins.str] | None = ...,
         under_replicated_bytes: _builtins.int = ...,
         warnings: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["consequences", b"consequences", "healthy", b"healthy", "logs", b"logs", "metadata_leader", b"metadata_leader", "nodes", b"nodes", "problems", b"problems", "under_replicated_bytes", b"under_replicated_bytes", "under_replicated_segments", b"under_replicated_segments", "warnings", b"warnings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
