@@ -47,8 +47,8 @@ It is not undecidable. A tear leaves each sector old or new, and damage seldom d
 | **Each sector checks itself** | Chosen. The others were only reasoned about |
 
 The checksum is seeded with the sector's position and, on purpose, not with the nonce. So what a recycled file held before is as sound as what replaces it, and
-the rule needs no knowledge of which write was under way: a sector that is neither sound nor zeros is damage. It follows that a file is not recycled if it is in
-the old format or this run has seen damage in it, and that the format is in the file's name, where damage cannot hide it.
+the rule needs no knowledge of which write was under way: a sector that is neither sound nor zeros is damage. It follows that a file is not recycled if
+this run has seen damage in it, and that the format is in the file's name, where damage cannot hide it.
 
 Only the first frame that is missing or flawed is judged. Damage further on, in a recycled file's unused part, has cost nothing. If a new copy happens to end just there,
 it says that it is damaged when it is not, and is made again.

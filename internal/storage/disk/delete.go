@@ -73,7 +73,7 @@ func (c *copyFile) remove(t *loop.Task) error {
 		// Only a busy copy reuses a file. While there is none, one spare is enough: otherwise
 		// a log that retains 4 MiB would leave on the disk all that it had written in SpareFor.
 		wanted := len(s.spares.kept) == 0 || s.loop.Since(s.spares.wanted) < s.opts.SpareFor
-		s.addSpare(c.name(spareSuffix), c.size, wanted && c.format == newestFormat && !c.index.damaged)
+		s.addSpare(c.name(spareSuffix), c.size, wanted && !c.index.damaged)
 	}
 	c.resize(0)
 	s.measure(t)

@@ -32,9 +32,9 @@ const (
 // A directory is the bytes that its CRC covers.
 type directory []byte
 
-// sectionBytes returns the size of a batch's sections, given the least, or zero if the batch gets no directory.
-func (f format) sectionBytes(raw []byte, least int64) int {
-	if _, ok := batch.Header(raw); !ok || int64(len(raw)) <= least || f == plainFormat {
+// sectionBytesOf returns the size of a batch's sections, given the least, or zero if the batch gets no directory.
+func sectionBytesOf(raw []byte, least int64) int {
+	if _, ok := batch.Header(raw); !ok || int64(len(raw)) <= least {
 		return 0
 	}
 	return max(int(least), len(raw)/maxSections+1)

@@ -133,10 +133,10 @@ func (i identity) readOpening(file File, position int64) (*opening, error) {
 	// The header shows that the first sector is this copy's, and the sector's checksum
 	// then covers the header of the first batch, which is in it.
 	h, ok, _ := i.decodeHeader(block, position)
-	if !ok || i.showsDamage(block[:sectorSize], position) {
+	if !ok || showsDamage(block[:sectorSize], position) {
 		return nil, errNoShortcut
 	}
-	o := &opening{header: h, block: i.gather(block)}
+	o := &opening{header: h, block: gather(block)}
 	first, ok := batch.Header(o.block[headerSize+batchOverhead:])
 	if !ok {
 		return nil, errNoShortcut
@@ -186,5 +186,5 @@ func (i identity) readPart(file File, o *opening, from, to int) ([]byte, error) 
 	if err := readPadded(file, buf, o.position+int64(skipped)*blockSize); err != nil {
 		return nil, err
 	}
-	return i.gather(buf)[from-skipped*perBlock : to-skipped*perBlock], nil
+	return gather(buf)[from-skipped*perBlock : to-skipped*perBlock], nil
 }

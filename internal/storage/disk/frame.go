@@ -59,7 +59,7 @@ func (i identity) batchCRC(offset loglet.Offset, batch []byte) uint32 {
 // encodeFrame fills frame, which is h.size bytes long.
 func (i identity) encodeFrame(frame []byte, f plannedFrame) {
 	h, batches := f.header, f.batches
-	le.PutUint32(frame[4:], uint32(i.format))
+	le.PutUint32(frame[4:], format)
 	le.PutUint64(frame[8:], i.nonce)
 	le.PutUint64(frame[16:], i.id)
 	le.PutUint64(frame[24:], uint64(h.position))
@@ -81,7 +81,7 @@ func (i identity) encodeFrame(frame []byte, f plannedFrame) {
 		rest = rest[batchOverhead+copy(rest[batchOverhead:], batch):]
 	}
 	clear(rest)
-	i.spread(frame, h.position)
+	spread(frame, h.position)
 }
 
 // decodeHeader reports whether a frame of this copy starts in block, which was
@@ -91,8 +91,8 @@ func (i identity) decodeHeader(block []byte, position int64) (h header, ok bool,
 		le.Uint32(block) != crc32.Checksum(block[4:headerSize], castagnoli) {
 		return header{}, false, nil
 	}
-	if f := format(le.Uint32(block[4:])); f != i.format {
-		return header{}, false, f.unknown(i.name(copySuffix))
+	if found := le.Uint32(block[4:]); found != format {
+		return header{}, false, unknownFormat(i.name(copySuffix), found)
 	}
 	h.position = int64(le.Uint64(block[24:]))
 	h.synced = int64(le.Uint64(block[32:]))
@@ -171,21 +171,21 @@ func (g *group) startFrame(first loglet.Offset) {
 //
 // A frame without a directory is read whole for any of its entries, so it is kept small.
 func (g *group) add(offset loglet.Offset, raw []byte, groupBytes int64, o *Options) bool {
-	need, n, sectionBytes := batchOverhead+int64(len(raw)), len(g.frames), g.sectionBytes(raw, o.SectionBytes)
+	need, n, sectionBytes := batchOverhead+int64(len(raw)), len(g.frames), sectionBytesOf(raw, o.SectionBytes)
 	if sectionBytes > 0 {
 		need += directorySize(raw, sectionBytes)
 	}
-	if n > 0 && g.end()-g.start+g.frameSize(headerSize+need) > groupBytes {
+	if n > 0 && g.end()-g.start+frameSize(headerSize+need) > groupBytes {
 		return false
 	}
 	if n == 0 || g.frames[n-1].To != offset || sectionBytes+g.frames[n-1].sectionBytes > 0 ||
-		g.frameSize(g.frames[n-1].used+need) > min(o.FrameBytes, maxSharedFrame) {
+		frameSize(g.frames[n-1].used+need) > min(o.FrameBytes, maxSharedFrame) {
 		g.startFrame(offset)
 	}
 	f := &g.frames[len(g.frames)-1]
 	f.To++
 	f.used += need
-	f.size, f.sectionBytes = g.frameSize(f.used), sectionBytes
+	f.size, f.sectionBytes = frameSize(f.used), sectionBytes
 	f.entries.extend(raw, len(f.batches) == 0)
 	f.batches = append(f.batches, raw)
 	return true

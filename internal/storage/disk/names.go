@@ -12,8 +12,7 @@ import (
 //	ID-NONCE-FORMAT.new       its next sidecar, while that is written
 //	ID-NONCE-FORMAT.spare     the file of a deleted copy, to be reused or freed
 //
-// The format is in the name because damage must not be able to hide it. The plain
-// format has just ID-NONCE.
+// The format is in the name because damage must not be able to hide it.
 const (
 	copySuffix    = ".copy"
 	sidecarSuffix = ".index"
@@ -26,20 +25,20 @@ const (
 // before nor anything that a client put in a batch can pass for a frame.
 type identity struct {
 	id, nonce uint64
-	format
 }
 
 func (i identity) name(suffix string) string {
-	if i.format == plainFormat {
-		return fmt.Sprintf("%016x-%016x%s", i.id, i.nonce, suffix)
-	}
-	return fmt.Sprintf("%016x-%016x-%x%s", i.id, i.nonce, i.format, suffix)
+	return fmt.Sprintf("%016x-%016x-%x%s", i.id, i.nonce, format, suffix)
 }
 
-func parseName(name string) (i identity, suffix string, ok bool) {
-	suffix, i.format = path.Ext(name), plainFormat
-	_, _ = fmt.Sscanf(name, "%x-%x-%x", &i.id, &i.nonce, &i.format) // What it missed shows below.
-	return i, suffix, i.name(suffix) == name
+// parseName returns a format of zero for a file that is not a store's.
+func parseName(name string) (i identity, found uint32, suffix string) {
+	suffix = path.Ext(name)
+	_, _ = fmt.Sscanf(name, "%x-%x-%x", &i.id, &i.nonce, &found) // What it missed shows below.
+	if name != fmt.Sprintf("%016x-%016x-%x%s", i.id, i.nonce, found, suffix) {
+		return identity{}, 0, ""
+	}
+	return i, found, suffix
 }
 
 type folder struct {
@@ -61,12 +60,12 @@ func listFolder(fs FS) (folder, error) {
 	}
 	var found folder
 	for _, e := range entries {
-		i, suffix, ok := parseName(e.Name)
-		if !ok {
+		i, written, suffix := parseName(e.Name)
+		if written == 0 {
 			continue
 		}
-		if i.format > newestFormat {
-			return folder{}, i.unknown(e.Name)
+		if written != format {
+			return folder{}, unknownFormat(e.Name, written)
 		}
 		switch suffix {
 		case spareSuffix:

@@ -200,7 +200,7 @@ func readPoints(file File, i identity, points []point) (batches [][]byte, lost [
 				position += blockSize
 				continue
 			}
-			for offset, batch := range i.intactBatches(i.gather(rest[:h.size]), h, p.Range) {
+			for offset, batch := range i.intactBatches(gather(rest[:h.size]), h, p.Range) {
 				batches[offset-first.From] = batch
 			}
 			position = h.end()

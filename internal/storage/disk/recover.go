@@ -119,7 +119,7 @@ func (r *recovery) judgeEnd() error {
 	}
 	end = min(end, r.size)
 	data, err := r.bytesAt(position, roundUp(end)-position)
-	if err != nil || !r.showsDamage(data[:end-position], position) {
+	if err != nil || !showsDamage(data[:end-position], position) {
 		return err
 	}
 	if n := len(r.pending); n > 0 {
@@ -191,7 +191,7 @@ func (r *recovery) frameAt(position int64) (f frame, ok bool, err error) {
 		return f, false, err
 	}
 	r.gathered = append(r.gathered[:0], data...)
-	for offset, batch := range r.intactBatches(r.gather(r.gathered), f.header, f.Range) {
+	for offset, batch := range r.intactBatches(gather(r.gathered), f.header, f.Range) {
 		f.entries.extend(batch, f.intact == nil)
 		f.intact = appendRange(f.intact, Range{offset, offset + 1})
 	}

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -147,30 +145,6 @@ func TestADamagedFileIsNotRecycled(t *testing.T) {
 	r.must(r.delete(1))
 	r.must(r.prepare(2, true))
 	r.next(fs.Crash(nil)).wantHeld(2, intact)
-}
-
-// The files are from the last build that wrote that format. Its sidecar covers four of six batches.
-func TestACopyInThePlainFormatStillServesButIsNotRecycled(t *testing.T) {
-	fs := memfs.New()
-	r := start(t, fs)
-	files, _ := filepath.Glob("testdata/plain/*")
-	for _, file := range files {
-		data, err := os.ReadFile(file)
-		r.must(err)
-		r.overwrite(filepath.Base(file), 0, data)
-	}
-	r = r.next(fs)
-	r.wantHeld(1, intact, 0, 6)
-	r.must(r.write(1, 6, 40))
-	fs = fs.Crash(nil)
-	r = r.next(fs)
-	r.wantHeld(1, intact, 0, 40)
-
-	r.must(r.delete(1))
-	for _, r := range []*rig{r.next(fs.Clone()), r} {
-		r.must(r.prepare(2, true))
-		r.next(r.fs).wantHeld(2, intact)
-	}
 }
 
 func TestTornEndIsNotTakenForDamage(t *testing.T) {

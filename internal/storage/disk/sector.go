@@ -22,34 +22,20 @@ const (
 	sectorData = sectorSize - 4
 )
 
-// A format is the layout of a copy's file, which keeps it for life.
-type format uint32
+// format numbers the layout of a copy's file. A store refuses any other.
+const format = 1
 
-const (
-	// In the plain format a frame's bytes lie end to end, with no checksums of sectors.
-	plainFormat format = 1 + iota
-	sectorFormat
-	// newestFormat is that of every new copy.
-	newestFormat = sectorFormat
-)
-
-func (f format) unknown(file string) error {
-	return fmt.Errorf("%s is in format %d: %w", file, f, ErrVersion)
+func unknownFormat(file string, found uint32) error {
+	return fmt.Errorf("%s is in format %d: %w", file, found, ErrVersion)
 }
 
 // frameSize is how much of the file a frame of n bytes takes.
-func (f format) frameSize(n int64) int64 {
-	if f == plainFormat {
-		return roundUp(n)
-	}
+func frameSize(n int64) int64 {
 	return roundUp((n + sectorData - 1) / sectorData * sectorSize)
 }
 
 // spread deals the bytes at the start of buf out over all its sectors, for writing at position.
-func (f format) spread(buf []byte, position int64) {
-	if f == plainFormat {
-		return
-	}
+func spread(buf []byte, position int64) {
 	for n := len(buf)/sectorSize - 1; n >= 0; n-- {
 		sector := buf[n*sectorSize:][:sectorSize]
 		copy(sector[:sectorData], buf[n*sectorData:])
@@ -58,10 +44,7 @@ func (f format) spread(buf []byte, position int64) {
 }
 
 // gather undoes spread, in place, and returns the frame's bytes.
-func (f format) gather(buf []byte) []byte {
-	if f == plainFormat {
-		return buf
-	}
+func gather(buf []byte) []byte {
 	frame := buf[:0]
 	for ; len(buf) > 0; buf = buf[sectorSize:] {
 		frame = append(frame, buf[:sectorData]...)
@@ -70,10 +53,7 @@ func (f format) gather(buf []byte) []byte {
 }
 
 // showsDamage reports whether buf, which was read at position, has a whole sector that is not sound.
-func (f format) showsDamage(buf []byte, position int64) bool {
-	if f == plainFormat {
-		return false
-	}
+func showsDamage(buf []byte, position int64) bool {
 	var unwritten [sectorSize]byte
 	for ; len(buf) >= sectorSize; buf, position = buf[sectorSize:], position+sectorSize {
 		if le.Uint32(buf[sectorData:]) != sectorCRC(buf, position) && !bytes.HasPrefix(buf, unwritten[:]) {

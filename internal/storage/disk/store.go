@@ -165,7 +165,7 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		s.space.used += f.size
 	}
 	for _, f := range found.spares {
-		s.addSpare(f.name(spareSuffix), f.size, f.format == newestFormat)
+		s.addSpare(f.name(spareSuffix), f.size, true)
 	}
 	l.Soon(s.reap)
 	return s, nil
@@ -234,7 +234,7 @@ func (s *Store) Close() {
 func (s *Store) ensure(id uint64, busy bool) *copyFile {
 	c := s.copies[id]
 	if c == nil {
-		c = &copyFile{store: s, identity: identity{id, s.loop.NewID(), newestFormat}, busy: busy}
+		c = &copyFile{store: s, identity: identity{id, s.loop.NewID()}, busy: busy}
 		s.copies[id] = c
 	}
 	return c
