@@ -73,3 +73,26 @@ The two faults were one at first, with a coin to choose the disk, and 20 s of it
 
 `verify` also found a crash that this work had brought in. A member that hears of its own removal closes its database by itself, and one of the new reads that need no majority then
 dereferenced a nil transaction and ended the node. A linearizable read had nearly always failed before it got that far. The server's stop now waits for its users, whoever begins it.
+
+## Under an overload
+
+At 30,000 appends a second of 1 KiB on machines of eight cores, a log on `etcd` had not drained a minute after its load stopped, and nodes grew to 1.2 GiB. We first blamed a lack of flow control, but the
+appender has one transaction in flight, and the windows before it did hold the writers back. What went wrong is that etcd became slower the more it was given, for three reasons.
+
+- **Every member keeps its last 600 Raft entries in memory**, and in an overload each was a full transaction of 1.25 MiB. That is 750 MiB, in a node whose limit was 864.
+- **A compaction reads and hashes every value**, however little it drops, and the leader asked for one each second. They now come only so often that they read 128 MiB a second, in parts of 128 keys.
+- **A member defragmented under load** as soon as a trim had emptied half of its file. It applies nothing meanwhile, and queues all that arrives. A large member now waits until it is idle.
+
+These runs offered 80,000 appends a second of 1 KiB for 15 s, to five nodes on one overloaded machine, so the rates are rough. There was one run of each, and two at 320 KiB.
+
+| Build | Appends a second | Worst latency | Anonymous memory of the largest node |
+|---|--:|--:|--:|
+| Before | 62,500 | 8.3 s | 1,392 MiB |
+| Fewer compactions | 59,500 | 9.8 s | 1,388 MiB |
+| And transactions of 320 KiB | 39,800; 26,000 | 22.1 s; 15.0 s | 1,810; 548 MiB. The other nodes stayed near 350 |
+| **Transactions of 576 KiB, and no defragmenting under load** | 74,500 | 3.5 s | 617 MiB |
+
+Keeping fewer entries would also have saved the memory. But a member that falls further behind than that needs the whole database, and at a light load 100 entries are a fifth of a second.
+
+Three things are left. Nothing waits for a member that applies more slowly than the majority commits, and its queue is in memory. A batch of 1 MiB is still one transaction, so a log of those keeps 600 MiB.
+And `verify` at 30,000 a second passed on the 32-core machine both before and after, so the original failure, on eight cores, has not been seen to go.

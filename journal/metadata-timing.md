@@ -65,3 +65,18 @@ answers its probes. An operator's own etcd gets this client, but elects on its o
   a timeout of a second, whether the cluster exists. Opening the port after that question gives 0.16 s.
 - A deleted segment of the etcd loglet was never defragmented in an idle cluster, because bbolt counts a page as free only
   after later commits. `TestDeleteFreesDisk` caught it. The leader of a large, idle database now writes a key now and then.
+
+## A starved store
+
+With six clusters on one core, the store was once seen to answer nothing for a minute. The guess was that asking every member, when one is slow, keeps a starved store starved. We tried to reproduce that with
+clusters of five nodes on one core, in which a client at each node wrote a cursor every 50 ms, for 40 to 50 s.
+
+| On the core | Build | Writes of each cluster | Longest gap |
+|---|---|--:|--:|
+| Six clusters | As it is | 293 to 345 | 1.7 s |
+| Three, and 40 busy loops | As it is | 407 to 412 | 1.2 s |
+| Three, and 150 busy loops | As it is, two runs | 13 to 28; 58 to 69 | 15.4 s; 6.2 s |
+| The same | A slow read is never asked of another member | 12 to 19 | 19.6 s |
+| The same | Reads, writes and lookups wait 10 s, and not 1 or 2 | 13 to 36 | 36.1 s |
+
+No run had a gap of a minute, and neither change helped, so nothing was changed. Long gaps came only where each thread waited for the core behind 150 others.

@@ -19,3 +19,9 @@ always starts at once when none is out, so on one machine, where a round takes l
 
 In the simulator, with a round trip of 40 ms and 770 checks a second over three gateways, a check takes 3.07 to 3.09 round trips, counting one for the client's own.
 The client's pacing adds up to 0.1, which the simulator does not see. The Python client makes a call for each check, and waits for none.
+
+## Why there is no one type for all shared rounds
+
+Several places let a caller join only a round that starts after it arrived. The largest, which gathered cursors' calls, has gone with the [admission gate](admission.md), and `status`, `/healthz` and the metrics now share one survey.
+The rest differ in the one thing that such a type would decide, which is when the next round may start. A tail check overlaps up to 32 rounds, and its pacer also runs in the client, off the loop. A read's confirmation starts at once
+unless another is out, and then gathers for 3 ms. `Log.Refresh` and the survey never overlap, since a silent store would pile them up. Each is under 30 lines, and one type with three policies would be no shorter.

@@ -44,3 +44,19 @@ The rules had never been evaluated. `tools/alerts` gives Prometheus's rule engin
 
 - With every node down or unable to start, no node reported a problem, and the only alert was a warning after five minutes. `SwitchyardClusterDown` is new.
 - `SwitchyardAppendsFailing` stayed silent while every append without a token failed, since those fail before they reach the gateway, and were not counted.
+
+## One cause
+
+With three of five nodes down, `status` took 8 s and printed 17 problems, most of them with advice that could not work. After the survivors had restarted, it waited 30 s for a node to check its access token.
+
+| Option | Why not, or why |
+|---|---|
+| Sort the problems, and print the first | A dead disk on one node would be hidden for as long as another node was down |
+| Have each source work out whether a dead node explains it | There are twenty sources, and the next would forget |
+| **Each finding has one of three depths, and one function folds the shallower under the deeper** | Chosen. It is coarse: while any node is down, a log that is stuck for another reason is listed as a consequence |
+
+A node that has never reached the store cannot tell a good token from a bad one, so it gives every caller one fixed line. Filling its keyring from its own member's disk was
+rejected, since an older disk would bring revoked tokens back.
+
+A dead node is a warning once it has been away for `--repair-after`, and has no copy and no membership. Two checks required an unhealthy status for as long as a node was away. They now also accept that warning,
+and the simulator's does so only if its own record has no segment on the node.

@@ -56,7 +56,7 @@ func (e *Engine) diagnose(t *loop.Task, s *Survey, down []*health.Peer, storeAns
 			names = append(names, p.Name)
 		}
 		s.Problems = append(causes, fmt.Sprintf("the metadata store does not answer, because too many nodes are down (%s): "+
-			"start them, or if they are gone for good see \"A lost majority\" in the runbooks", strings.Join(names, ", ")))
+			"start them, or if they are gone for good see \"A lost majority\" in docs/restore.md", strings.Join(names, ", ")))
 		s.Consequences = slices.Concat(outages, faults, symptoms)
 	case !storeAnswers:
 		const silent = "the metadata store does not answer, so no log can be swapped or repaired: check its members and the network between them"

@@ -102,7 +102,7 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 	leader := make(chan string, 1)
 	go func() { leader <- s.MetadataLeader(ctx) }()
 	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
-		survey := s.Engine.Survey(t)
+		survey := s.Survey(t)
 		status := &api.StatusResponse{
 			Healthy: survey.Healthy(), Problems: survey.Problems, Consequences: survey.Consequences, Warnings: survey.Warnings, Logs: s.summaries(),
 			UnderReplicatedSegments: uint64(survey.Repair.Segments), UnderReplicatedBytes: survey.Repair.Bytes,

@@ -53,6 +53,7 @@ type Server struct {
 	parallelReads                    parallelReads
 	writers                          writerPool
 	routing                          atomic.Pointer[routing]
+	surveys                          surveys
 	// misses paces the lookups of logs that this node has not heard of.
 	misses   *rate.Limiter
 	watchers watchers

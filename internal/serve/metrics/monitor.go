@@ -22,11 +22,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-const (
-	// A loop that takes nothing new for this long is hung.
-	hungAfter   = 3 * time.Second
-	surveyEvery = 100 * time.Millisecond
-)
+// A loop that takes nothing new for this long is hung.
+const hungAfter = 3 * time.Second
 
 // ErrHung means that the node's loop does not turn, which only a restart mends.
 var ErrHung = fmt.Errorf("the node's loop has not turned for %v", hungAfter)
@@ -45,9 +42,6 @@ type Monitor struct {
 	metadata       Metadata
 	pauses, fsyncs *prometheus.HistogramVec
 	probes         singleflight.Group
-
-	// surveyed is when the last survey began. Used on the loop.
-	surveyed time.Time
 }
 
 // Start starts to watch the node behind a server.
@@ -107,15 +101,9 @@ func (m *Monitor) Healthy() error {
 	return errors.New(strings.Join(slices.Concat(survey.Problems, survey.Consequences), "\n"))
 }
 
-// survey returns one that may be shared with other callers. Anyone may ask for /healthz, and
-// a survey asks every node, so one is begun no more often than surveyEvery.
 func (m *Monitor) survey() (*engine.Survey, error) {
 	if err := m.Live(); err != nil {
 		return nil, err
 	}
-	return lookFor(m, "survey", surveyEvery+2*hungAfter, func(t *loop.Task) *engine.Survey {
-		t.Sleep(max(0, surveyEvery-t.Since(m.surveyed)))
-		m.surveyed = t.Now()
-		return m.server.Engine.Survey(t)
-	})
+	return lookFor(m, "survey", 2*hungAfter, m.server.Survey)
 }
