@@ -21,7 +21,7 @@ def test_refused_reads_are_retried_within_a_budget_and_all_pass_when_the_overloa
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     # A node that is slow to answer so many at once must not be taken for silent, since those retries are free.
-    monkeypatch.setattr("switchyard._timeouts.MARGIN", 60)
+    monkeypatch.setattr("switchyard._read.SILENCE", 60)
     attempts, over = 0, False
 
     async def serve(_: bytes, context: Any) -> AsyncIterator[bytes]:

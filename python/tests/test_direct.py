@@ -34,38 +34,43 @@ class Shared:
 
 @pytest.mark.parametrize("vector", VECTORS, ids=[vector["name"] for vector in VECTORS])
 def test_vector(vector: dict[str, Any]) -> None:
-    requests, due, answer = (
-        [bytes.fromhex(text) for text in vector[key]] for key in ("requests", "client_sends", "server_sends")
-    )
-    method, metadata = vector["method"], tuple(vector["headers"].items())
-    heard: list[bytes] = []
+    calls = [vector, *([vector["then"]] if "then" in vector else [])]
+    heard: list[str] = []
     responses: list[bytes] = []
 
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer):
-            heard.append(await reader.readexactly(len(due[0])))
-            writer.write(answer[0])
-            heard.extend([await reader.readexactly(len(frame)) for frame in due[1:]])
-            writer.write(b"".join(answer[1:]))
+            turns = [(vector["client_sends"][:1], vector["server_sends"][:1])]
+            turns += [(vector["client_sends"][1:], vector["server_sends"][1:])]
+            for due, answer in turns + [(then["client_sends"], then["server_sends"]) for then in calls[1:]]:
+                heard.extend([(await reader.readexactly(len(frame) // 2)).hex() for frame in due])
+                writer.write(bytes.fromhex("".join(answer)))
 
-    async def stream() -> Any:
-        for request in requests:
-            yield request
+    async def make(channel: _direct.Channel, vector: dict[str, Any]) -> None:
+        method, metadata = vector["method"], tuple(vector["headers"].items())
+        requests = [bytes.fromhex(text) for text in vector["requests"]]
+
+        async def stream() -> Any:
+            for request in requests:
+                yield request
+
+        if method.endswith(("/AppendStream", "/WatchNode")):
+            answers = channel.stream_stream(method)(stream(), metadata=metadata)
+        elif method.endswith("/Read"):
+            answers = channel.unary_stream(method)(requests[0], metadata=metadata)
+        else:
+            responses.append(await channel.unary_unary(method)(requests[0], metadata=metadata))
+            return
+        async for response in answers:
+            responses.append(response)
 
     async def call() -> None:
         async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
             shared: Any = Shared()
             channel = _direct.Channel(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", None, shared)
             try:
-                if method.endswith("/AppendStream"):
-                    answers = channel.stream_stream(method)(stream(), metadata=metadata)
-                elif method.endswith("/Read"):
-                    answers = channel.unary_stream(method)(requests[0], metadata=metadata)
-                else:
-                    responses.append(await channel.unary_unary(method)(requests[0], metadata=metadata))
-                    return
-                async for response in answers:
-                    responses.append(response)
+                for each in calls:
+                    await make(channel, each)
             finally:
                 await channel.close(None)
 
@@ -79,11 +84,11 @@ def test_vector(vector: dict[str, Any]) -> None:
             assert (error.code, error.value) == (log_pb2.Error.Code.Value(want["code"]), want["value"])
         else:
             assert isinstance(error, errors.Unknown)
-    assert heard == due
+    assert heard == [frame for each in calls for frame in each["client_sends"]]
     if vector["outcome"] == "use_grpc":
         assert responses == [b"by gRPC"]
     else:
-        assert [response.hex() for response in responses] == vector["responses"]
+        assert [response.hex() for response in responses] == [text for each in calls for text in each["responses"]]
 
 
 @pytest.mark.parametrize("only_grpc", [False, True])
@@ -95,9 +100,9 @@ def test_more_calls_than_connections_all_succeed(cluster: Cluster, only_grpc: bo
             positions = await asyncio.gather(*[await writer.send(b"entry") for writer in writers])
             assert sorted(positions) == [entry.position async for entry in log.read()]
             assert await log.tail() == len(writers)
-            channels = [connection.channel for connection in client._nodes._open]
-            assert all(isinstance(channel, _direct.Channel) != only_grpc for channel in channels)
-            assert not any(getattr(channel, "refused", False) for channel in channels)
+            channel = (await client._router.acquire()).channel
+            assert isinstance(channel, _direct.Channel) != only_grpc
+            assert not getattr(channel, "refused", False)
 
     asyncio.run(story())
 

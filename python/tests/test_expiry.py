@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from typing import Any
 
 import grpc
 import pytest
@@ -36,10 +35,9 @@ class Node(log_pb2_grpc.LogServicer):
             yield log_pb2.AppendStreamResponse(outcomes=[outcome])
 
 
-async def append(script: list[log_pb2.Outcome], monkeypatch: pytest.MonkeyPatch, node: Any = Node) -> int:
-    monkeypatch.setattr("switchyard._timeouts.MARGIN", 60)  # Only the script makes the writer send again.
+async def append(script: list[log_pb2.Outcome]) -> int:
     server = grpc.aio.server()
-    log_pb2_grpc.add_LogServicer_to_server(node(script), server)
+    log_pb2_grpc.add_LogServicer_to_server(Node(script), server)  # type: ignore[abstract]
     port = server.add_insecure_port("127.0.0.1:0")
     await server.start()
     try:
@@ -49,25 +47,11 @@ async def append(script: list[log_pb2.Outcome], monkeypatch: pytest.MonkeyPatch,
         await server.stop(None)
 
 
-def test_a_forgotten_writer_takes_a_new_identity(monkeypatch: pytest.MonkeyPatch) -> None:
-    assert asyncio.run(append([EXPIRED], monkeypatch)) == 7
+def test_a_forgotten_writer_takes_a_new_identity() -> None:
+    assert asyncio.run(append([EXPIRED])) == 7
 
 
-def test_a_batch_in_doubt_never_takes_a_new_token(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_batch_in_doubt_never_takes_a_new_token() -> None:
     with pytest.raises(errors.Expired) as expired:
-        asyncio.run(append([UNKNOWN, EXPIRED], monkeypatch))
+        asyncio.run(append([UNKNOWN, EXPIRED]))
     assert expired.value.value == 0
-
-
-def test_a_writer_that_is_queued_stays(monkeypatch: pytest.MonkeyPatch) -> None:
-    class Overloaded(Node):
-        async def AppendStream(
-            self, requests: AsyncIterator[log_pb2.AppendStreamRequest], context: object
-        ) -> AsyncIterator[log_pb2.AppendStreamResponse]:
-            await anext(aiter(requests))
-            for _ in range(3):
-                yield log_pb2.AppendStreamResponse(queued=True)
-            yield log_pb2.AppendStreamResponse(outcomes=[self.script.pop(0)])
-
-    monkeypatch.setattr("switchyard._stream.STALL", -1)  # Any other empty response would be a stall.
-    assert asyncio.run(append([log_pb2.Outcome(position=3)], monkeypatch, Overloaded)) == 3

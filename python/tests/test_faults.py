@@ -9,7 +9,7 @@ from conftest import Cluster, dev
 
 import switchyard
 from switchyard import Layout, aio, errors
-from switchyard._nodes import Connection, result
+from switchyard._connection import Connection, result
 from switchyard._read import Reader
 from switchyard.v1 import log_pb2
 

@@ -32,6 +32,16 @@ type vector struct {
 	}
 	ClientSends []hexBytes `json:"client_sends"`
 	ServerSends []hexBytes `json:"server_sends"`
+	// Then is the next call on the same connection.
+	Then *vector
+}
+
+// connection returns the calls of a vector's connection, and all that each end sends on it.
+func (v vector) connection() (calls []vector, client, server []hexBytes) {
+	for next := &v; next != nil; next = next.Then {
+		calls, client, server = append(calls, *next), append(client, next.ClientSends...), append(server, next.ServerSends...)
+	}
+	return calls, client, server
 }
 
 type hexBytes []byte
@@ -80,7 +90,9 @@ func eachVector(t *testing.T, test func(*testing.T, vector)) {
 	}
 }
 
-func (v vector) streaming() bool { return v.Method == api.Log_AppendStream_FullMethodName }
+func (v vector) streaming() bool {
+	return v.Method == api.Log_AppendStream_FullMethodName || v.Method == api.Log_WatchNode_FullMethodName
+}
 
 func (v vector) failure() error {
 	return api.Errorf(api.Error_Code(api.Error_Code_value[v.Error.Code]), "%s", v.Error.Message).With(v.Error.Value)
@@ -103,25 +115,28 @@ func record(theirs []hexBytes) *recording {
 
 func TestTheClientKeepsToTheVectors(t *testing.T) {
 	eachVector(t, func(t *testing.T, v vector) {
-		conn := record(v.ServerSends)
+		calls, clientSends, serverSends := v.connection()
+		conn := record(serverSends)
 		c := &Client{
 			Transport: insecure.NewCredentials(), Codec: verbatim{}, Caller: v.Headers,
 			Dial: func(context.Context, string) (net.Conn, error) { return conn, nil },
 		}
 		defer c.Close()
-		responses, err := v.call(t.Context(), c)
-		require.Equal(t, joined(v.ClientSends), conn.ours.Bytes())
-		require.Equal(t, v.Responses, responses)
-		switch v.Outcome {
-		case "ok":
-			require.NoError(t, err)
-		case "error":
-			require.EqualExportedValues(t, v.failure(), api.AsError(err))
-		case "use_grpc":
-			require.ErrorIs(t, err, ErrNoLine)
-		default:
-			require.Equal(t, api.Error_UNKNOWN, api.AsError(err).GetCode())
+		for _, v := range calls {
+			responses, err := v.call(t.Context(), c)
+			require.Equal(t, v.Responses, responses)
+			switch v.Outcome {
+			case "ok":
+				require.NoError(t, err)
+			case "error":
+				require.EqualExportedValues(t, v.failure(), api.AsError(err))
+			case "use_grpc":
+				require.ErrorIs(t, err, ErrNoLine)
+			default:
+				require.Equal(t, api.Error_UNKNOWN, api.AsError(err).GetCode())
+			}
 		}
+		require.Equal(t, joined(clientSends), conn.ours.Bytes())
 	})
 }
 
@@ -157,29 +172,32 @@ func TestTheServerKeepsToTheVectors(t *testing.T) {
 			return // No node sends that.
 		}
 		s := NewServer(verbatim{}, Guards{})
-		s.methods[v.Method] = func(stream *serverStream) error {
-			for key, value := range v.Headers {
-				assert.Equal(t, []string{value}, metadata.ValueFromIncomingContext(stream.ctx, key))
+		calls, clientSends, serverSends := v.connection()
+		for _, v := range calls {
+			s.methods[v.Method] = func(stream *serverStream) error {
+				for key, value := range v.Headers {
+					assert.Equal(t, []string{value}, metadata.ValueFromIncomingContext(stream.ctx, key))
+				}
+				var request hexBytes
+				for _, want := range v.Requests {
+					assert.NoError(t, stream.RecvMsg(&request))
+					assert.Equal(t, want, request)
+				}
+				if v.streaming() {
+					assert.Equal(t, io.EOF, stream.RecvMsg(&request))
+				}
+				for _, response := range v.Responses {
+					assert.NoError(t, stream.SendMsg(response))
+				}
+				if v.Outcome == "error" {
+					return v.failure()
+				}
+				return nil
 			}
-			var request hexBytes
-			for _, want := range v.Requests {
-				assert.NoError(t, stream.RecvMsg(&request))
-				assert.Equal(t, want, request)
-			}
-			if v.streaming() {
-				assert.Equal(t, io.EOF, stream.RecvMsg(&request))
-			}
-			for _, response := range v.Responses {
-				assert.NoError(t, stream.SendMsg(response))
-			}
-			if v.Outcome == "error" {
-				return v.failure()
-			}
-			return nil
 		}
-		conn := record(v.ClientSends)
+		conn := record(clientSends)
 		s.adopt(&serverLine{raw: conn}, conn, nil)
 		s.serving.Wait()
-		require.Equal(t, joined(v.ServerSends), conn.ours.Bytes())
+		require.Equal(t, joined(serverSends), conn.ours.Bytes())
 	})
 }

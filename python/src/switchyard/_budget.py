@@ -11,7 +11,6 @@ MAX_TOKENS = 100
 TOKENS_PER_SECOND = 10
 TOKENS_PER_CALL = 0.1
 TOKENS_PER_RETRY = 2
-TOKENS_PER_HEDGE = 30  # It costs a node a new connection.
 
 
 class RetryBudget:
@@ -22,11 +21,11 @@ class RetryBudget:
     def earn(self, tokens: float) -> None:
         self._tokens = min(MAX_TOKENS, self._tokens + tokens)
 
-    def spend(self, tokens: float = 1) -> bool:
+    def spend(self) -> bool:
         now = time.monotonic()
         self.earn(TOKENS_PER_SECOND * (now - self._counted))
         self._counted = now
-        if self._tokens < tokens:
+        if self._tokens < 1:
             return False
-        self._tokens -= tokens
+        self._tokens -= 1
         return True

@@ -12,9 +12,11 @@ import grpc
 
 from switchyard import errors
 from switchyard._call import Request, Response, call
+from switchyard._connection import Connection
 from switchyard._credentials import Credentials, StrPath
-from switchyard._nodes import Connection, Nodes
+from switchyard._nodes import Nodes
 from switchyard._read import Entry, Reader
+from switchyard._router import Router
 from switchyard._writer import Writer
 from switchyard.v1 import admin_pb2, log_pb2
 
@@ -22,7 +24,7 @@ BUFFER_BYTES = 64 << 20
 
 
 class Client:
-    """A handle on one cluster. Share it: its logs, writers and readers use one connection.
+    """A handle on one cluster. Share it: its logs, writers and readers use one node.
 
     Args:
         endpoints: The host:port of some nodes, in a list or separated by commas. No others are ever used.
@@ -50,13 +52,13 @@ class Client:
             raise errors.Invalid(f"give the host:port of at least one node, not {endpoints}")
         if not in_order:
             random.SystemRandom().shuffle(endpoints)
-        self._nodes = Nodes(endpoints, Credentials(ca, access_token, access_token_file, only_grpc), timeout)
+        self._router = Router(Nodes(endpoints, Credentials(ca, access_token, access_token_file, only_grpc), timeout))
         self._logs: dict[str, Log] = {}
         self._open_writers: set[Writer] = set()
 
     def log(self, name: str) -> "Log":
         """The handle on a log, the same one each time. It does not check that the log exists."""
-        return self._logs.get(name) or self._logs.setdefault(name, Log(self._nodes, self._open_writers, name))
+        return self._logs.get(name) or self._logs.setdefault(name, Log(self._router, self._open_writers, name))
 
     async def create_log(self, name: str, layout: admin_pb2.Layout | None = None, *, confirmed: bool = False) -> "Log":
         """Creates a log, and returns it once it takes appends. Raises `LogExists` if another call made it.
@@ -66,29 +68,29 @@ class Client:
         request = admin_pb2.CreateLogRequest(
             log=name, layout=layout, request_id=secrets.randbits(64) | 1, confirmed=confirmed
         )
-        await _call(self._nodes, lambda node: node.admin.CreateLog, request, changes=True)
+        await _call(self._router, lambda node: node.admin.CreateLog, request, changes=True)
         return self.log(name)
 
     async def delete_log(self, name: str) -> None:
         """Deletes a log and all its entries, if it exists. Calling it is the confirmation."""
         request = admin_pb2.DeleteLogRequest(log=name, request_id=secrets.randbits(64) | 1, confirmed=True)
         with contextlib.suppress(errors.NoSuchLog):
-            await _call(self._nodes, lambda node: node.admin.DeleteLog, request, changes=True)
+            await _call(self._router, lambda node: node.admin.DeleteLog, request, changes=True)
 
     async def list_logs(self) -> list[admin_pb2.LogSummary]:
         """The cluster's logs."""
-        return list((await _call(self._nodes, lambda node: node.admin.ListLogs, admin_pb2.ListLogsRequest())).logs)
+        return list((await _call(self._router, lambda node: node.admin.ListLogs, admin_pb2.ListLogsRequest())).logs)
 
     async def status(self) -> admin_pb2.StatusResponse:
         """The cluster's health, as one node sees it."""
-        return await _call(self._nodes, lambda node: node.admin.Status, admin_pb2.StatusRequest())
+        return await _call(self._router, lambda node: node.admin.Status, admin_pb2.StatusRequest())
 
     async def close(self) -> None:
         """Closes the client's writers and its connections. Calls that are in progress fail."""
-        self._nodes.closed = True
+        self._router.nodes.closed = True
         for writer in list(self._open_writers):
             await writer.close()
-        await self._nodes.close()
+        await self._router.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -102,8 +104,8 @@ class Client:
 class Log:
     """A handle on one log. Positions are dense from 0, and the tail is the first unwritten position."""
 
-    def __init__(self, nodes: Nodes, open_writers: set[Writer], name: str) -> None:
-        self._nodes, self._open_writers, self.name = nodes, open_writers, name
+    def __init__(self, router: Router, open_writers: set[Writer], name: str) -> None:
+        self._router, self._open_writers, self.name = router, open_writers, name
         self._shared = self.writer(independent=True)
 
     def writer(
@@ -129,7 +131,7 @@ class Log:
         writer goes on to a later log of the same name.
         """
         return Writer(
-            self._nodes,
+            self._router,
             self._open_writers,
             self.name,
             name=name,
@@ -178,7 +180,7 @@ class Log:
         limit: int | None = None,
     ) -> AsyncGenerator[list[Entry]]:
         """`read`, in the chunks that arrive. Their bounds have nothing to do with those of batches."""
-        reader = Reader(self._nodes, self.name, start, stop, follow=follow, since=since, last=last, limit=limit)
+        reader = Reader(self._router, self.name, start, stop, follow=follow, since=since, last=last, limit=limit)
         return reader.chunks()
 
     async def tail(self) -> int:
@@ -187,17 +189,17 @@ class Log:
 
     async def bounds(self) -> log_pb2.TailResponse:
         """The tail, with the trim point, the fence and its generation, and a birth for a named writer."""
-        return await _call(self._nodes, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.name))
+        return await _call(self._router, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.name))
 
     async def trim(self, before: int) -> int:
         """Discards the entries before a position, and returns the trim point, which a cursor may hold lower."""
         request = log_pb2.TrimRequest(log=self.name, log_id=await self._identify(), before=before)
-        return (await _call(self._nodes, lambda node: node.log.Trim, request, changes=True)).trim_point
+        return (await _call(self._router, lambda node: node.log.Trim, request, changes=True)).trim_point
 
     async def cancel_trim(self) -> int:
         """Withdraws what cursors still hold back of all earlier trims, and returns the trim point."""
         request = log_pb2.TrimRequest(log=self.name, log_id=await self._identify(), cancel=True)
-        return (await _call(self._nodes, lambda node: node.log.Trim, request, changes=True)).trim_point
+        return (await _call(self._router, lambda node: node.log.Trim, request, changes=True)).trim_point
 
     async def reset_fence(self, generation: int, fence: int = 0) -> int:
         """Ends a generation of the fence, unless that has ended already, and returns the one that the log is in.
@@ -206,21 +208,23 @@ class Log:
         """
         log_id = await self._identify()
         request = log_pb2.ResetFenceRequest(log=self.name, log_id=log_id, generation=generation, fence=fence)
-        return (await _call(self._nodes, lambda node: node.log.ResetFence, request, changes=True)).generation
+        return (await _call(self._router, lambda node: node.log.ResetFence, request, changes=True)).generation
 
     async def set_cursor(self, name: str, position: int) -> None:
         """Creates or moves a named cursor, which holds trimming back."""
         request = log_pb2.SetCursorRequest(log=self.name, log_id=await self._identify(), name=name, position=position)
-        await _call(self._nodes, lambda node: node.log.SetCursor, request, changes=True)
+        await _call(self._router, lambda node: node.log.SetCursor, request, changes=True)
 
     async def delete_cursor(self, name: str) -> None:
         """Removes a cursor, if it exists."""
         request = log_pb2.DeleteCursorRequest(log=self.name, log_id=await self._identify(), name=name)
-        await _call(self._nodes, lambda node: node.log.DeleteCursor, request, changes=True)
+        await _call(self._router, lambda node: node.log.DeleteCursor, request, changes=True)
 
     async def _identify(self) -> int:
         """What keeps a retry from reaching a later log of the same name."""
-        return (await _call(self._nodes, lambda node: node.log.Identify, log_pb2.IdentifyRequest(log=self.name))).log_id
+        return (
+            await _call(self._router, lambda node: node.log.Identify, log_pb2.IdentifyRequest(log=self.name))
+        ).log_id
 
     async def swap(self, layout: admin_pb2.Layout, *, confirmed: bool = False) -> admin_pb2.Segment:
         """Opens a segment with this layout, and returns it once it takes appends.
@@ -230,19 +234,19 @@ class Log:
         request = admin_pb2.SwapRequest(
             log=self.name, layout=layout, request_id=secrets.randbits(64) | 1, confirmed=confirmed
         )
-        return (await _call(self._nodes, lambda node: node.admin.Swap, request, changes=True)).segment
+        return (await _call(self._router, lambda node: node.admin.Swap, request, changes=True)).segment
 
     async def chain(self) -> admin_pb2.GetChainResponse:
         """The log's chain of segments, as the metadata store has it now."""
-        return await _call(self._nodes, lambda node: node.admin.GetChain, admin_pb2.GetChainRequest(log=self.name))
+        return await _call(self._router, lambda node: node.admin.GetChain, admin_pb2.GetChainRequest(log=self.name))
 
 
 async def _call(
-    nodes: Nodes,
+    router: Router,
     method: "Callable[[Connection], grpc.aio.UnaryUnaryMultiCallable[Request, Response]]",
     request: Request,
     *,
     changes: bool = False,
 ) -> Response:
-    async with nodes.deadline():
-        return await call(nodes, method, request, changes=changes)
+    async with router.nodes.deadline():
+        return await call(router, method, request, changes=changes)

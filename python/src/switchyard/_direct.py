@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import ssl
 import struct
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
 
 import grpc
@@ -18,16 +18,19 @@ from google.rpc.status_pb2 import Status
 PREFACE = b"switchyard line 1\r\n\r\n\r\n\n"
 MAX_MESSAGE = (4 << 20) + (256 << 10)
 MAX_CONNECTIONS = 8  # More calls than this at once do better to share one gRPC connection.
-IDLE_LIMIT = 30.0  # half as long as a node keeps a connection that has no call
+# These are half as long as a node keeps a connection that has no call, and one that has never had any.
+IDLE_LIMIT, FIRST_CALL_LIMIT = 30.0, 5.0
 
 _SMALL_RECORD = 2 << 10  # For each connection a node keeps a few times the largest TLS record that it was sent.
 _CALL, _MESSAGE, _END, _STATUS = 1, 2, 3, 4
 _HEADER = struct.Struct("<BI")
+_APPEND_STREAM = "/switchyard.v1.Log/AppendStream"
 _CARRIED = {
     "/switchyard.v1.Log/Append",
-    "/switchyard.v1.Log/AppendStream",
+    _APPEND_STREAM,
     "/switchyard.v1.Log/Read",
     "/switchyard.v1.Log/Tail",
+    "/switchyard.v1.Log/WatchNode",
     "/grpc.health.v1.Health/Check",
 }
 _CODES = {code.value[0]: code for code in grpc.StatusCode}
@@ -45,40 +48,36 @@ def _failure(code: grpc.StatusCode, message: str, status: bytes = b"") -> grpc.a
 
 
 class _Link:
-    """One connection, which carries one call at a time. It counts as open from before it is dialled."""
+    """One connection, which carries one call at a time."""
 
-    def __init__(self, channel: "Channel") -> None:
-        self._channel = channel
-        self.streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+    def __init__(self, channel: "Channel", reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._channel, self.reader, self.writer = channel, reader, writer
         self.expiry: asyncio.TimerHandle | None = None  # while it is idle
         channel.links.add(self)
 
-    async def connect(self) -> bool:
+    async def greet(self) -> bool:
         """Returns whether the other end speaks this transport."""
-        host, _, port = self._channel.endpoint.rpartition(":")
-        self.streams = reader, writer = await asyncio.open_connection(
-            host.strip("[]"), int(port), ssl=self._channel.tls, limit=1 << 20
-        )
-        if self not in self._channel.links:
-            raise ConnectionAbortedError("the connection was closed")
-        writer.write(PREFACE)
+        self.writer.write(PREFACE)
         for due in PREFACE:  # An HTTP/2 server may send less than a preface, and then wait.
-            if (await reader.readexactly(1))[0] != due:
+            if (await self.reader.readexactly(1))[0] != due:
                 return False
         return True
 
-    def rest(self) -> None:
-        self.expiry = asyncio.get_running_loop().call_later(IDLE_LIMIT, self.hang_up)
+    def rest(self, limit: float) -> None:
+        self.expiry = asyncio.get_running_loop().call_later(limit, self.hang_up)
         self._channel.idle.append(self)
+        self._channel.announce(None)
 
-    def hang_up(self) -> None:
-        self._channel.links.discard(self)
+    def wake(self) -> None:
         if self.expiry is not None:
             self.expiry.cancel()
             self.expiry = None
             self._channel.idle.remove(self)
-        if self.streams is not None:
-            self.streams[1].transport.abort()  # TLS would wait to say goodbye to a frozen node.
+
+    def hang_up(self) -> None:
+        self._channel.links.discard(self)
+        self.wake()
+        self.writer.transport.abort()  # TLS would wait to say goodbye to a frozen node.
 
 
 class Channel:
@@ -89,22 +88,73 @@ class Channel:
         self.links: set[_Link] = set()
         self.idle: list[_Link] = []
         self.refused = False  # the other end did not answer with the preface
+        self.before_call: Callable[[], Awaitable[None]] | None = None
+        # This runs each attempt to connect, which it may delay or bound.
+        self.attempt: Callable[[Callable[[], Awaitable[None]]], Awaitable[None]] = lambda connect: connect()
         self._shared = shared
+        # There is one attempt at a time. It belongs to no call, so one that gives up leaves it running for the next.
+        self._dialing: asyncio.Task[None] | None = None
+        self._may_dial = True
+        # What the calls that need a connection wait for: that one may be idle, or why an attempt has failed.
+        self._news: asyncio.Future[str | None] | None = None
 
-    def take(self) -> _Link | None:
-        """Returns an idle connection, or one that is yet to be dialled, or None if the call must go by gRPC."""
-        if self.idle:
-            link = self.idle.pop()
-            assert link.expiry is not None
-            link.expiry.cancel()
-            link.expiry = None
-            return link
-        return None if self.refused or len(self.links) >= MAX_CONNECTIONS else _Link(self)
+    async def take(self) -> _Link | None:
+        """Waits for an idle connection. Returns None if the call must go by gRPC."""
+        if self.before_call is not None:
+            await self.before_call()
+        while not self.idle:
+            if not self._may_dial:
+                raise ConnectionAbortedError("the connection was closed")
+            if self.refused or (self._dialing is None and len(self.links) >= MAX_CONNECTIONS):
+                return None
+            self._dialing = self._dialing or asyncio.create_task(self._dial())
+            self._news = self._news or asyncio.get_running_loop().create_future()
+            if failure := await asyncio.shield(self._news):
+                raise ConnectionError(failure)
+        link = self.idle[-1]
+        link.wake()
+        return link
+
+    def announce(self, failure: str | None) -> None:
+        if self._news is not None:
+            self._news.set_result(failure)
+            self._news = None
+
+    async def _dial(self) -> None:
+        try:
+            await self.attempt(self._connect)
+        except (OSError, EOFError) as error:
+            self.announce(str(error) or type(error).__name__)
+        else:
+            self.announce(None)  # Calls that were woken before the attempt had ended may need another.
+        finally:
+            self._dialing = None
+
+    async def _connect(self) -> None:
+        host, _, port = self.endpoint.rpartition(":")
+        link = _Link(self, *await asyncio.open_connection(host.strip("[]"), int(port), ssl=self.tls, limit=1 << 20))
+        try:
+            self.refused = not await link.greet()
+        except BaseException:
+            link.hang_up()
+            raise
+        if self.refused:
+            link.hang_up()
+        else:
+            link.rest(FIRST_CALL_LIMIT)
+
+    def stop_dialing(self) -> None:
+        self._may_dial = False
+        if self._dialing is not None:
+            self._dialing.cancel()
+        self.announce(None)
 
     async def close(self, grace: float | None) -> None:
-        self.refused = True  # Later calls then fail as those of a closed gRPC channel do.
+        self.stop_dialing()
         for link in list(self.links):
             link.hang_up()
+        if self._dialing is not None:
+            await asyncio.wait([self._dialing])
         await self._shared.close(grace)
 
     def unary_unary(self, method: str, **options: Any) -> Any:
@@ -155,6 +205,7 @@ class _Call:
         self._opening = _frame(_CALL, "\0".join([method, *(text for pair in metadata for text in pair)]).encode())
         self._encode = options.get("request_serializer") or bytes
         self._decode = options.get("response_deserializer") or bytes
+        self._reusable = method != _APPEND_STREAM
         self._begun = False
         self._link: _Link | None = None
         self._sender: asyncio.Task[None] | None = None
@@ -191,20 +242,15 @@ class _Call:
             self._grpc_call.cancel()
 
     async def _begin(self) -> None:
-        self._link = link = self._channel.take()
-        if link is not None and link.streams is None and not await link.connect():
-            self._channel.refused = True
-            link.hang_up()
-            self._link = link = None
+        self._link = link = await self._channel.take()
         if link is None:
             self._grpc_call = self._by_grpc(self._request, metadata=self._metadata)
             self._grpc_responses = aiter(self._grpc_call)
             return
-        assert link.streams is not None
         if isinstance(self._request, AsyncIterator):
-            self._sender = asyncio.create_task(self._send(link.streams[1]))
+            self._sender = asyncio.create_task(self._send(link.writer))
         else:
-            link.streams[1].write(self._opening + _frame(_MESSAGE, self._encode(self._request)))
+            link.writer.write(self._opening + _frame(_MESSAGE, self._encode(self._request)))
 
     async def _send(self, writer: asyncio.StreamWriter) -> None:
         """The receiver learns why a write failed, since a status may be on its way."""
@@ -222,9 +268,9 @@ class _Call:
 
     async def _receive(self) -> Any:
         link = self._link
-        if link is None or link.streams is None:
+        if link is None:
             raise ConnectionAbortedError("the call is over")
-        reader = link.streams[0]
+        reader = link.reader
         kind, size = _HEADER.unpack(await reader.readexactly(_HEADER.size))
         if kind not in (_MESSAGE, _STATUS) or size > MAX_MESSAGE:
             raise ConnectionError(f"the node sent a frame of kind {kind} and {size} bytes")
@@ -234,7 +280,7 @@ class _Call:
         status = Status.FromString(payload)
         if status.code:
             raise _failure(_CODES.get(status.code, grpc.StatusCode.UNKNOWN), status.message, payload)
-        if self._sender is None and link in self._channel.links:
+        if self._reusable and (self._sender is None or self._sender.done()) and link in self._channel.links:
             self._link = None
-            link.rest()
+            link.rest(IDLE_LIMIT)
         raise StopAsyncIteration

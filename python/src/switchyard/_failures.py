@@ -20,20 +20,16 @@ _BY_STATUS: dict[grpc.StatusCode, type[errors.Error]] = {
 }
 
 
-class Timeout(errors.Unknown):
-    """The client's own verdict: the node is silent, or is alive but makes no progress."""
+class Stalled(errors.Unknown):
+    """The client's own verdict: the node is alive but makes no progress, perhaps because it is overloaded."""
 
 
-class Stalled(Timeout):
-    """The node is alive but makes no progress, perhaps because it is overloaded."""
+class GaveUp(errors.Unknown):
+    """The client's timeout has passed."""
 
 
 class Left(errors.Unknown):
-    """A hedge has found another node that answers."""
-
-
-class NotServing(errors.Unknown):
-    """The node's health check says to go elsewhere."""
+    """The client has moved to another node."""
 
 
 def from_message(error: log_pb2.Error) -> errors.Error:

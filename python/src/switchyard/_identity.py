@@ -5,16 +5,16 @@ import time
 
 from switchyard import errors
 from switchyard._call import call
-from switchyard._nodes import Nodes
 from switchyard._queue import Queue
+from switchyard._router import Router
 from switchyard.v1 import log_pb2
 
 _LAST_SEQUENCE = (1 << 64) - 1
 
 
 class Identity:
-    def __init__(self, nodes: Nodes, queue: Queue, log: str, name: str | None, birth: int | None) -> None:
-        self._nodes, self._queue, self.log = nodes, queue, log
+    def __init__(self, router: Router, queue: Queue, log: str, name: str | None, birth: int | None) -> None:
+        self._router, self._queue, self.log = router, queue, log
         self._name, self._birth = name, birth  # if the caller chose them
         self.named = name is not None
         self.writer: log_pb2.Writer | None = None  # None while it needs a birth
@@ -49,7 +49,7 @@ class Identity:
         if self.writer is not None and queue.in_doubt:
             return
         began = time.monotonic()
-        bounds = await call(self._nodes, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.log))
+        bounds = await call(self._router, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.log))
         if self.log_id not in (0, bounds.log_id) and not queue.independent:
             raise errors.NoSuchLog(f"log {self.log!r} has been deleted, and another has its name")
         if self.writer is not None and self.log_id == bounds.log_id and not self.stale:
@@ -74,7 +74,7 @@ class Identity:
         """Asks the log how many tokens a named writer has used, by sending one that is out of sequence."""
         request = log_pb2.AppendRequest(log=self.log, writer=writer, batch=log_pb2.Batch(sequence=_LAST_SEQUENCE))
         try:
-            await call(self._nodes, lambda node: node.log.Append, request)
+            await call(self._router, lambda node: node.log.Append, request)
         except errors.OutOfSequence as error:
             return error.value
         raise errors.Invalid(f"writer {writer.name!r} has used all its sequence numbers")

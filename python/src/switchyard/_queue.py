@@ -138,8 +138,6 @@ class Queue:
         request.settled, request.pipeline_start = self.sequence, self._pipeline_start
         request.independent = self.independent
         size, now = 0, time.monotonic()
-        if self.due[0].attempts > 0:
-            request.waited_micros = int((now - (self.due[0].first_sent or now)) * 1e6)
         for _ in range(min(len(self.due), _FULL_BATCHES, self._room)):
             if request.batches and size + self.due[0].size > _FULL_BYTES:
                 break

@@ -3,17 +3,16 @@
 import contextlib
 import datetime
 import itertools
-import math
-import time
 from collections.abc import AsyncGenerator
 from typing import NamedTuple
 
 from switchyard import errors
 from switchyard._call import call
-from switchyard._failures import RETRYABLE, Stalled
-from switchyard._hedge import await_response, route
-from switchyard._nodes import Connection, Nodes, Retrier, result, running
-from switchyard._timeouts import SLOWEST_HEARTBEAT, STALL, next_heartbeat
+from switchyard._connection import Connection, result, running
+from switchyard._failures import RETRYABLE, GaveUp, Stalled
+from switchyard._retry import Retrier
+from switchyard._router import Router
+from switchyard._timeouts import SILENCE, now, stretch
 from switchyard.v1 import log_pb2
 
 _NO_END = 2**64 - 1
@@ -51,7 +50,7 @@ def _entries(response: log_pb2.ReadResponse) -> list[Entry]:
 class Reader:
     def __init__(
         self,
-        nodes: Nodes,
+        router: Router,
         log: str,
         start: int | None,
         stop: int | None,
@@ -64,36 +63,34 @@ class Reader:
         if since is not None and since.utcoffset() is None:
             raise errors.Invalid("since needs a time zone, as in datetime.now(UTC)")
         self._since, self._last, self._limit = since, last, limit  # until the read is placed
-        self._nodes, self._log, self._stop, self._follow = nodes, log, stop, follow
+        self._router, self._nodes = router, router.nodes
+        self._log, self._stop, self._follow = log, stop, follow
         self._next = start  # None until an entry has shown where the trim point is
         self._log_id = 0  # until the first response
-        self._retry = Retrier(nodes, f"read {log}")
+        self._retry = Retrier(router, f"read {log}")
         self._tail = 0  # the highest that a check has shown
-        self._progress = time.monotonic()
-        self._move_to: str | None = None  # where a node has advised the read to go on
-        self._failed_move: str | None = None  # the last such endpoint that failed, which is not tried again
+        self._progress = 0.0  # when the client's timeout last began to run
 
     async def chunks(self) -> AsyncGenerator[list[Entry]]:
-        nodes = self._nodes
-        while nodes.timeout is None or time.monotonic() - self._progress < nodes.timeout:
-            endpoint, self._move_to = self._move_to, None
-            with nodes.use(endpoint) as connection:
-                try:
-                    async with contextlib.aclosing(self._stream(connection)) as stream:
-                        async for chunk in stream:
-                            self._made_progress()  # The caller may take no more.
-                            yield chunk
-                            self._progress = time.monotonic()
-                    if self._move_to is None:
-                        return
-                except RETRYABLE as error:
-                    if endpoint is not None:
-                        self._failed_move = endpoint
-                    await self._retry.failed(connection, error, self._progress + (nodes.timeout or math.inf))
-        raise nodes.gave_up(self._progress)
+        nodes, self._progress = self._nodes, now()
+        while True:
+            async with nodes.deadline(self._progress):
+                connection = await self._router.acquire()
+            try:
+                async with contextlib.aclosing(self._stream(connection)) as stream:
+                    async for chunk in stream:
+                        self._made_progress()  # The caller may take no more.
+                        yield chunk
+                        self._progress = now()
+                return
+            except GaveUp:  # The caller's timeout is no evidence against the node.
+                raise
+            except RETRYABLE as error:
+                async with nodes.deadline(self._progress):
+                    await self._retry.failed(connection, error)
 
     async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
-        """Reads from one node, and ends only when the read is over or is to move."""
+        """Reads from one node, and ends only when the read is over."""
         nodes = self._nodes
         request = log_pb2.ReadRequest(
             log=self._log, to=self._stop, follow=self._follow, log_id=self._log_id, last=self._last, limit=self._limit
@@ -104,22 +101,21 @@ class Reader:
             setattr(request, "from", self._next)  # a keyword in Python
         stream = connection.log.Read(request, metadata=nodes.credentials.metadata())
         responses = aiter(stream)
-        position, end, idle_since = self._next or 0, self._stop, time.monotonic()
-        owed_after, empty = SLOWEST_HEARTBEAT, 0  # A read may wait that long to be let in.
+        position, end, idle_since = self._next or 0, self._stop, now()
+        owed_after, at_least = stretch(SILENCE, self._retry.timeouts), 0.0
         try:
             while True:
                 with running(anext(responses, None)) as reading:
-                    await await_response(nodes, connection, reading, owed_after, self._retry.timeouts)
+                    async with nodes.deadline(self._progress, at_least):
+                        await connection.await_response(reading, owed_after)
                 if (response := result(reading)) is None:
                     if self._follow and not self._reached(position) and self._limit != 0:
                         raise errors.Unknown("the node ended the stream")
                     return
                 if self._next not in (None, response.position):
                     raise errors.Unknown(f"the node sent position {response.position} instead of {self._next}")
-                if response.HasField("routing"):
-                    route(nodes, connection, response.routing)
-                empty = 0 if response.entries else empty + 1
-                owed_after = next_heartbeat(empty)
+                connection.hear(response.routing if response.HasField("routing") else None)
+                owed_after = at_least = SILENCE  # An idle follower outlasts a timeout that is shorter than a keepalive.
                 self._log_id = self._log_id or response.log_id
                 if response.HasField("end"):
                     end = response.end
@@ -136,14 +132,10 @@ class Reader:
                     yield entries
                     if self._reached(position):
                         return
-                    usable = (e for e in response.move_to if e in nodes.endpoints and e != self._failed_move)
-                    self._move_to = next(usable, None)
-                    if self._move_to is not None:
-                        return
-                    idle_since = time.monotonic()
-                elif time.monotonic() - idle_since > nodes.stretch(STALL, self._retry.timeouts):
+                    idle_since = now()
+                elif now() - idle_since > stretch(SILENCE, self._retry.timeouts):
                     await self._check_idle(position)
-                    idle_since = time.monotonic()
+                    idle_since = now()
         finally:
             stream.cancel()
 
@@ -153,7 +145,7 @@ class Reader:
             raise Stalled("the node is alive but makes no progress")
         request = log_pb2.TailRequest(log=self._log)
         async with self._nodes.deadline():
-            self._tail = (await call(self._nodes, lambda node: node.log.Tail, request)).tail
+            self._tail = (await call(self._router, lambda node: node.log.Tail, request)).tail
         self._made_progress()
 
     def _reached(self, position: int) -> bool:
@@ -161,4 +153,4 @@ class Reader:
 
     def _made_progress(self) -> None:
         self._retry.succeeded()
-        self._progress = time.monotonic()
+        self._progress = now()

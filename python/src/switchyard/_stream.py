@@ -1,17 +1,16 @@
 """One attempt to get a writer's queue answered, by one node."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 from switchyard import errors
-from switchyard._failures import FAILED_CONDITION, RETRYABLE, Stalled, from_message
-from switchyard._hedge import await_response, route
+from switchyard._connection import Connection, result, running
+from switchyard._failures import FAILED_CONDITION, RETRYABLE, from_message
 from switchyard._identity import Identity
-from switchyard._nodes import Connection, Nodes, Retrier, result, running
+from switchyard._nodes import Nodes
 from switchyard._queue import Queue
-from switchyard._timeouts import STALL, next_heartbeat
+from switchyard._retry import Retrier
 from switchyard.v1 import log_pb2
 
 
@@ -56,28 +55,19 @@ class Stream:
         call = connection.log.AppendStream(self._requests(), metadata=nodes.credentials.metadata())
         responses = aiter(call)
         try:
-            progress, empty = time.monotonic(), 0
             while True:
                 with running(anext(responses, None)) as reading:
                     while not queue and not reading.done() and not connection.left.done():
                         either: list[asyncio.Future[Any]] = [reading, self._changes.next(), connection.left]
                         await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-                        progress = time.monotonic()
-                    await await_response(nodes, connection, reading, next_heartbeat(empty), retry.timeouts)
+                    await connection.await_response(reading)
                 if (response := result(reading)) is None:
                     raise Restart if self._stale else errors.Unknown("the node ended the stream")
-                self._heard, empty = True, 0 if response.outcomes else empty + 1
-                if response.HasField("routing"):
-                    route(nodes, connection, response.routing)
+                self._heard = True
+                connection.hear(response.routing if response.HasField("routing") else None)
                 if response.outcomes:
                     self._match(response.outcomes)
                     retry.succeeded()
-                    progress = time.monotonic()
-                elif response.queued:
-                    progress = time.monotonic()
-                elif queue.sent and time.monotonic() - progress > STALL:
-                    retry.reset()  # The node was heard, so silence needs no more patience.
-                    raise Stalled("the node is alive but makes no progress")
         except errors.Refused as error:
             if error.value == 1:
                 queue.refused()

@@ -1,44 +1,63 @@
 """All the client's timeouts, which are those of the Go client.
 
-A node owes a sign of life by a known time, and the client hedges when that is late by more than a margin.
+None is on the path of a failover, which the cluster announces. They are for the faults that only this client can see.
 """
 
-import math
-import time
+import asyncio
+import random
 
-FIRST_HEARTBEAT = 0.02  # from a request, or a response that has something in it, to the next response
-SLOWEST_HEARTBEAT = 0.25  # each empty response in a row doubles that, up to this
-UNHURRIED = 0.08  # when a sign of life is owed on a new connection
-MARGIN = 0.04  # the least that the margin can be
-SILENCE = 1.0  # ends a call that has had no sign of life, though no other node has answered either
-STALL = 2.0  # ends a call that has had only signs of life
+SILENCE = 1.5  # how long a node may owe a call a response before the client asks its spare; keepalives come each second
+GRACE = 0.5  # how long the silent node still has once the spare has answered
+SPARE_TIMEOUT = 1.0  # how long the spare has to answer, before the client tries other nodes
+STALL = 4.0  # when a call gives up on a node that is alive, and does nothing for it
+LINGER = 0.1  # the least time after a move before the old connection is closed, or a new spare is made
+FORGIVE_AFTER = 2.0  # how long a node that has failed is not connected to by choice
 
-TICKS_PER_MARGIN = 4
-
-_FACTOR = 3
-_CEILING = 1.28
-_HALF_LIFE = 20.0
-
-
-def next_heartbeat(empty: int) -> float:
-    """The longest time to the next response, after so many empty ones in a row."""
-    return min(FIRST_HEARTBEAT * (1 << min(empty, 8)), SLOWEST_HEARTBEAT)
+# A connection attempt has this long at first. A node that has answered before is probably only busy, and has longer.
+CONNECT_TIMEOUT, RECONNECT_TIMEOUT = 0.5, 3.0
+MAX_CONNECT_TIMEOUT = 10.0
+MAX_CONNECT_PAUSE = 1.0  # between attempts, but for the spread that the cluster asks for
+MAX_SPARE_PAUSE = 60.0  # between attempts to get a spare
 
 
-class Estimator:
-    """The margin is three times the longest that a sign of life has lately been late, as between nodes."""
+def now() -> float:
+    return asyncio.get_running_loop().time()
+
+
+def stretch(timeout: float, timed_out: int) -> float:
+    """Doubles a timeout for each attempt in a row that has timed out, since it may be too short for this call."""
+    return timeout * (1 << min(timed_out, 3))
+
+
+def jitter(seconds: float) -> float:
+    return seconds * random.uniform(0.5, 1)
+
+
+class Outage:
+    """Paces connection attempts while no node answers.
+
+    Each attempt, and the pause before it, is in proportion to how long the outage has lasted, so both grow
+    exponentially.
+    """
 
     def __init__(self) -> None:
-        self._longest, self._since = 0.0, -math.inf
+        self._began: float | None = None
+        self._last_attempt: float | None = None
 
-    @property
-    def margin(self) -> float:
-        return max(MARGIN, min(_FACTOR * self._longest, _CEILING))
+    def begin(self, since: float) -> None:
+        """Notes that the client has needed an answer since a time, unless it knows of this outage already."""
+        if self._began is None or (self._last_attempt is not None and now() - self._last_attempt > MAX_CONNECT_TIMEOUT):
+            self._began, self._last_attempt = since, None
 
-    def observe(self, late: float) -> None:
-        """Counts a lateness for no more than the present margin, since it may have been an outage."""
-        now = time.monotonic()
-        if now - self._since > _HALF_LIFE:
-            self._longest, self._since = self._longest / 2, now
-        if late > self._longest:
-            self._longest, self._since = min(late, self.margin), now
+    def end(self) -> None:
+        self._began = self._last_attempt = None
+
+    def attempt(self, least_timeout: float, spread: float) -> tuple[float, float]:
+        """Returns the pause before the next attempt, and that attempt's timeout."""
+        self.begin(now())
+        assert self._began is not None
+        lasted, pause = now() - self._began, 0.0
+        if self._last_attempt is not None:
+            pause = max(self._last_attempt + jitter(min(0.001 + lasted / 2, MAX_CONNECT_PAUSE + spread)) - now(), 0)
+        self._last_attempt = now() + pause
+        return pause, min(max(lasted, least_timeout), MAX_CONNECT_TIMEOUT)

@@ -8,8 +8,9 @@ from typing import Self
 from switchyard import errors
 from switchyard._failures import RETRYABLE, in_doubt, stopped_by
 from switchyard._identity import Identity
-from switchyard._nodes import Nodes, Retrier, backoff
 from switchyard._queue import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Conditions, Pipeline, Queue
+from switchyard._retry import Retrier, backoff
+from switchyard._router import Router
 from switchyard._stream import Changes, Restart, Spent, Stream
 
 
@@ -26,7 +27,7 @@ class Writer:
 
     def __init__(
         self,
-        nodes: Nodes,
+        router: Router,
         open_writers: set["Writer"],
         log: str,
         *,
@@ -40,10 +41,10 @@ class Writer:
             raise errors.Invalid("a first sequence number or a birth needs a name, and a name cannot be empty")
         _check_number("sequence", sequence)
         _check_number("birth", 0 if birth is None else birth)
-        self._nodes, self._open_writers = nodes, open_writers
+        self._router, self._nodes, self._open_writers = router, router.nodes, open_writers
         self._limit = max(buffer_bytes, 1)
         self._queue = Queue(join=name is None, independent=independent, sequence=sequence)
-        self._identity = Identity(nodes, self._queue, log, name, birth)
+        self._identity = Identity(router, self._queue, log, name, birth)
         self._changes = Changes()
         self._task: asyncio.Task[None] | None = None
         self._closed = False
@@ -151,7 +152,7 @@ class Writer:
 
     async def _run(self) -> None:
         """Runs one stream after another."""
-        retry, births = Retrier(self._nodes, f"append {self._identity.log}"), 0
+        retry, births = Retrier(self._router, f"append {self._identity.log}"), 0
         while True:
             while not self._queue:
                 births = 0
@@ -163,7 +164,7 @@ class Writer:
                 pass
             except Spent:
                 self._identity.writer = None
-                await backoff(births)
+                await asyncio.sleep(backoff(births))
                 births += 1
             except errors.Error as error:
                 self._fail_all(error)
@@ -172,20 +173,19 @@ class Writer:
                     self._identity.log_id = 0
 
     async def _stream(self, retry: Retrier) -> None:
-        queue = self._queue
-        with self._nodes.use() as connection:
-            try:
-                await Stream(self._nodes, queue, self._changes, self._identity).run(connection, retry)
-            except RETRYABLE as error:
-                await retry.failed(connection, error)
-            except errors.NoSuchLog as error:
-                if not queue.independent or self._identity.named:
-                    raise
-                # What may have landed in the deleted log, and been read there, must not land again in the next.
-                while queue.in_doubt:
-                    queue.pop().finish(in_doubt(error))
-                self._changes.announce()
-                raise Spent from None
+        queue, connection = self._queue, await self._router.acquire()
+        try:
+            await Stream(self._nodes, queue, self._changes, self._identity).run(connection, retry)
+        except RETRYABLE as error:
+            await retry.failed(connection, error)
+        except errors.NoSuchLog as error:
+            if not queue.independent or self._identity.named:
+                raise
+            # What may have landed in the deleted log, and been read there, must not land again in the next.
+            while queue.in_doubt:
+                queue.pop().finish(in_doubt(error))
+            self._changes.announce()
+            raise Spent from None
 
     def _fail_all(self, error: errors.Error) -> None:
         self._queue.fail_all(error)

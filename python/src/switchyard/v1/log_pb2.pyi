@@ -195,20 +195,13 @@ class AppendStreamRequest(_message.Message):
     WRITER_FIELD_NUMBER: _builtins.int
     BATCHES_FIELD_NUMBER: _builtins.int
     SETTLED_FIELD_NUMBER: _builtins.int
-    PATIENT_FIELD_NUMBER: _builtins.int
     PIPELINE_START_FIELD_NUMBER: _builtins.int
     INDEPENDENT_FIELD_NUMBER: _builtins.int
-    WAITED_MICROS_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     """The log and the writer are read from the first request only."""
     settled: _builtins.int
     """The writer has the answers to all batches below this sequence number. The log
     keeps the others, and refuses a principal whose writers leave too many unsettled.
-    """
-    patient: _builtins.bool
-    """Until the next request, the first sign of life may take 60 ms instead of 20.
-    Set it while appends are rare: thousands of clients that each want one so
-    soon can turn a short pause into an overload.
     """
     pipeline_start: _builtins.int
     """The sequence number at which the pipeline of these batches started. Once a
@@ -218,10 +211,6 @@ class AppendStreamRequest(_message.Message):
     """
     independent: _builtins.bool
     """These batches are no pipeline: each lands or fails by itself."""
-    waited_micros: _builtins.int
-    """If these batches are being sent again, how long ago the first of them was
-    first sent. It counts towards the pause that the chain shows for a handover.
-    """
     @_builtins.property
     def writer(self) -> Global___Writer: ...
     @_builtins.property
@@ -237,14 +226,12 @@ class AppendStreamRequest(_message.Message):
         writer: Global___Writer | None = ...,
         batches: _abc.Iterable[Global___Batch] | None = ...,
         settled: _builtins.int = ...,
-        patient: _builtins.bool = ...,
         pipeline_start: _builtins.int = ...,
         independent: _builtins.bool = ...,
-        waited_micros: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["writer", b"writer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "independent", b"independent", "log", b"log", "patient", b"patient", "pipeline_start", b"pipeline_start", "settled", b"settled", "waited_micros", b"waited_micros", "writer", b"writer"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "independent", b"independent", "log", b"log", "pipeline_start", b"pipeline_start", "settled", b"settled", "writer", b"writer"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -257,7 +244,6 @@ class AppendStreamResponse(_message.Message):
     OUTCOMES_FIELD_NUMBER: _builtins.int
     SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
     STANDBY_ENDPOINT_FIELD_NUMBER: _builtins.int
-    QUEUED_FIELD_NUMBER: _builtins.int
     ROUTING_FIELD_NUMBER: _builtins.int
     sequencer_endpoint: _builtins.str
     """Where the log's sequencer is, sent when that changes. A heavy writer saves a
@@ -265,20 +251,12 @@ class AppendStreamResponse(_message.Message):
     """
     standby_endpoint: _builtins.str
     """Where it is likely to be next if that node is lost; sent with it, and when
-    this alone changes. A writer that loses the sequencer's node does best there.
-    """
-    queued: _builtins.bool
-    """Set in an empty response if the log is overloaded, and the stream's batches wait
-    behind others that are being served. That is no stall: to leave and send
-    everything again would only add to the load. The node gives REFUSED if the queue
-    stops moving for a second, or after half a minute.
+    this alone changes. A heavy writer calls WatchNode there.
     """
     @_builtins.property
     def outcomes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Outcome]:
         """The answers to the oldest unanswered batches. While any is unanswered, a
-        response comes within 20 ms (but see patient), empty if need be. Each empty
-        one in a row doubles that, up to 250 ms. Silence means that the node is
-        frozen or cut off.
+        response comes at least once a second, empty if need be.
         """
 
     @_builtins.property
@@ -291,12 +269,11 @@ class AppendStreamResponse(_message.Message):
         outcomes: _abc.Iterable[Global___Outcome] | None = ...,
         sequencer_endpoint: _builtins.str = ...,
         standby_endpoint: _builtins.str = ...,
-        queued: _builtins.bool = ...,
         routing: Global___Routing | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["routing", b"routing"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "queued", b"queued", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["outcomes", b"outcomes", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -313,7 +290,7 @@ class Routing(_message.Message):
     leave: _builtins.bool
     """This node cannot reach the log, and the endpoints are those that might. It still
     holds what it was sent, since it may be they that are dead. So leave only for a
-    node whose gRPC health check of the service switchyard.v1.Log says SERVING.
+    node that is serving, as WatchNode or a health check of switchyard.v1.Log says.
     It is repeated in each empty response for as long as it holds.
     """
     @_builtins.property
@@ -335,47 +312,68 @@ class Routing(_message.Message):
 Global___Routing: _TypeAlias = Routing  # noqa: Y015
 
 @_typing.final
-class AwaitTakeoverRequest(_message.Message):
+class WatchNodeRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
-    LOG_FIELD_NUMBER: _builtins.int
-    SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
-    log: _builtins.str
-    sequencer_endpoint: _builtins.str
-    """As an AppendStreamResponse gave it."""
+    NODE_FIELD_NUMBER: _builtins.int
+    node: _builtins.str
+    """The name of the node that the client uses, as that node gave it. It may be empty."""
     def __init__(
         self,
         *,
-        log: _builtins.str = ...,
-        sequencer_endpoint: _builtins.str = ...,
+        node: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["log", b"log", "sequencer_endpoint", b"sequencer_endpoint"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["node", b"node"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
-Global___AwaitTakeoverRequest: _TypeAlias = AwaitTakeoverRequest  # noqa: Y015
+Global___WatchNodeRequest: _TypeAlias = WatchNodeRequest  # noqa: Y015
 
 @_typing.final
-class AwaitTakeoverResponse(_message.Message):
+class WatchNodeResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
-    SEQUENCER_ENDPOINT_FIELD_NUMBER: _builtins.int
-    sequencer_endpoint: _builtins.str
-    """Where to send whatever is unanswered."""
+    NODE_FIELD_NUMBER: _builtins.int
+    SERVING_FIELD_NUMBER: _builtins.int
+    LEAVE_FIELD_NUMBER: _builtins.int
+    ENDPOINTS_FIELD_NUMBER: _builtins.int
+    SAME_ZONE_FIELD_NUMBER: _builtins.int
+    SPREAD_MS_FIELD_NUMBER: _builtins.int
+    node: _builtins.str
+    """The name of this node."""
+    serving: _builtins.bool
+    """Whether this node is worth moving to: it is ready, and in touch with the others."""
+    leave: _builtins.bool
+    """The watched node is lost or stopping. Send whatever is unanswered here instead."""
+    spread_ms: _builtins.int
+    """Before a connection that is not urgent, or a retry after repeated refusals, wait
+    for a random part of this many milliseconds. It grows with the number of clients.
+    """
+    @_builtins.property
+    def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The nodes that are up, and those of them that share this node's zone."""
+
+    @_builtins.property
+    def same_zone(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
         self,
         *,
-        sequencer_endpoint: _builtins.str = ...,
+        node: _builtins.str = ...,
+        serving: _builtins.bool = ...,
+        leave: _builtins.bool = ...,
+        endpoints: _abc.Iterable[_builtins.str] | None = ...,
+        same_zone: _abc.Iterable[_builtins.str] | None = ...,
+        spread_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["sequencer_endpoint", b"sequencer_endpoint"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "leave", b"leave", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
-Global___AwaitTakeoverResponse: _TypeAlias = AwaitTakeoverResponse  # noqa: Y015
+Global___WatchNodeResponse: _TypeAlias = WatchNodeResponse  # noqa: Y015
 
 @_typing.final
 class Outcome(_message.Message):
@@ -504,8 +502,7 @@ class ReadResponse(_message.Message):
     @_builtins.property
     def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
         """Empty in the first response, which comes at once and says where reading
-        starts. Empty also in those that come while there is nothing else to send:
-        within 20 ms, which each empty response in a row doubles, up to 250 ms.
+        starts. Empty also in those that come once a second while there is nothing else to send.
         """
 
     @_builtins.property

@@ -48,10 +48,10 @@ class LogStub:
                 request_serializer=switchyard_dot_v1_dot_log__pb2.AppendStreamRequest.SerializeToString,
                 response_deserializer=switchyard_dot_v1_dot_log__pb2.AppendStreamResponse.FromString,
                 _registered_method=True)
-        self.AwaitTakeover = channel.unary_unary(
-                '/switchyard.v1.Log/AwaitTakeover',
-                request_serializer=switchyard_dot_v1_dot_log__pb2.AwaitTakeoverRequest.SerializeToString,
-                response_deserializer=switchyard_dot_v1_dot_log__pb2.AwaitTakeoverResponse.FromString,
+        self.WatchNode = channel.stream_stream(
+                '/switchyard.v1.Log/WatchNode',
+                request_serializer=switchyard_dot_v1_dot_log__pb2.WatchNodeRequest.SerializeToString,
+                response_deserializer=switchyard_dot_v1_dot_log__pb2.WatchNodeResponse.FromString,
                 _registered_method=True)
         self.Read = channel.unary_stream(
                 '/switchyard.v1.Log/Read',
@@ -114,10 +114,10 @@ class LogServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
-    def AwaitTakeover(self, request, context):
-        """AwaitTakeover returns when the log has been taken over from the sequencer at an
-        endpoint. A heavy writer that sends to that node keeps this call open at the
-        standby's, which tells it in milliseconds what a timeout would in a hundred.
+    def WatchNode(self, request_iterator, context):
+        """WatchNode is for an idle connection to a second node, which tells a client when to
+        leave its first. Each request gets a response at once, and one more comes when the
+        watched node is lost. The call ends when the client closes its side.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -189,10 +189,10 @@ def add_LogServicer_to_server(servicer, server):
                     request_deserializer=switchyard_dot_v1_dot_log__pb2.AppendStreamRequest.FromString,
                     response_serializer=switchyard_dot_v1_dot_log__pb2.AppendStreamResponse.SerializeToString,
             ),
-            'AwaitTakeover': grpc.unary_unary_rpc_method_handler(
-                    servicer.AwaitTakeover,
-                    request_deserializer=switchyard_dot_v1_dot_log__pb2.AwaitTakeoverRequest.FromString,
-                    response_serializer=switchyard_dot_v1_dot_log__pb2.AwaitTakeoverResponse.SerializeToString,
+            'WatchNode': grpc.stream_stream_rpc_method_handler(
+                    servicer.WatchNode,
+                    request_deserializer=switchyard_dot_v1_dot_log__pb2.WatchNodeRequest.FromString,
+                    response_serializer=switchyard_dot_v1_dot_log__pb2.WatchNodeResponse.SerializeToString,
             ),
             'Read': grpc.unary_stream_rpc_method_handler(
                     servicer.Read,
@@ -299,7 +299,7 @@ class Log:
             _registered_method=True)
 
     @staticmethod
-    def AwaitTakeover(request,
+    def WatchNode(request_iterator,
             target,
             options=(),
             channel_credentials=None,
@@ -309,12 +309,12 @@ class Log:
             wait_for_ready=None,
             timeout=None,
             metadata=None):
-        return grpc.experimental.unary_unary(
-            request,
+        return grpc.experimental.stream_stream(
+            request_iterator,
             target,
-            '/switchyard.v1.Log/AwaitTakeover',
-            switchyard_dot_v1_dot_log__pb2.AwaitTakeoverRequest.SerializeToString,
-            switchyard_dot_v1_dot_log__pb2.AwaitTakeoverResponse.FromString,
+            '/switchyard.v1.Log/WatchNode',
+            switchyard_dot_v1_dot_log__pb2.WatchNodeRequest.SerializeToString,
+            switchyard_dot_v1_dot_log__pb2.WatchNodeResponse.FromString,
             options,
             channel_credentials,
             insecure,

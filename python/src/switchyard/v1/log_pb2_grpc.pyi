@@ -46,10 +46,10 @@ class LogStub:
     answered, in the order sent. When the stream fails, whatever is unanswered
     is unknown: send it again, in order and with the same tokens, to any node.
     """
-    AwaitTakeover: _grpc.UnaryUnaryMultiCallable[_log_pb2.AwaitTakeoverRequest, _log_pb2.AwaitTakeoverResponse]
-    """AwaitTakeover returns when the log has been taken over from the sequencer at an
-    endpoint. A heavy writer that sends to that node keeps this call open at the
-    standby's, which tells it in milliseconds what a timeout would in a hundred.
+    WatchNode: _grpc.StreamStreamMultiCallable[_log_pb2.WatchNodeRequest, _log_pb2.WatchNodeResponse]
+    """WatchNode is for an idle connection to a second node, which tells a client when to
+    leave its first. Each request gets a response at once, and one more comes when the
+    watched node is lost. The call ends when the client closes its side.
     """
     Read: _grpc.UnaryStreamMultiCallable[_log_pb2.ReadRequest, _log_pb2.ReadResponse]
     """Read streams entries in order, without gaps."""
@@ -91,10 +91,10 @@ class LogAsyncStub(LogStub):
     answered, in the order sent. When the stream fails, whatever is unanswered
     is unknown: send it again, in order and with the same tokens, to any node.
     """
-    AwaitTakeover: _aio.UnaryUnaryMultiCallable[_log_pb2.AwaitTakeoverRequest, _log_pb2.AwaitTakeoverResponse]  # type: ignore[assignment]
-    """AwaitTakeover returns when the log has been taken over from the sequencer at an
-    endpoint. A heavy writer that sends to that node keeps this call open at the
-    standby's, which tells it in milliseconds what a timeout would in a hundred.
+    WatchNode: _aio.StreamStreamMultiCallable[_log_pb2.WatchNodeRequest, _log_pb2.WatchNodeResponse]  # type: ignore[assignment]
+    """WatchNode is for an idle connection to a second node, which tells a client when to
+    leave its first. Each request gets a response at once, and one more comes when the
+    watched node is lost. The call ends when the client closes its side.
     """
     Read: _aio.UnaryStreamMultiCallable[_log_pb2.ReadRequest, _log_pb2.ReadResponse]  # type: ignore[assignment]
     """Read streams entries in order, without gaps."""
@@ -147,14 +147,14 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
         """
 
     @_abc_1.abstractmethod
-    def AwaitTakeover(
+    def WatchNode(
         self,
-        request: _log_pb2.AwaitTakeoverRequest,
+        request_iterator: _MaybeAsyncIterator[_log_pb2.WatchNodeRequest],
         context: _ServicerContext,
-    ) -> _typing.Union[_log_pb2.AwaitTakeoverResponse, _abc.Awaitable[_log_pb2.AwaitTakeoverResponse]]:
-        """AwaitTakeover returns when the log has been taken over from the sequencer at an
-        endpoint. A heavy writer that sends to that node keeps this call open at the
-        standby's, which tells it in milliseconds what a timeout would in a hundred.
+    ) -> _typing.Union[_abc.Iterator[_log_pb2.WatchNodeResponse], _abc.AsyncIterator[_log_pb2.WatchNodeResponse]]:
+        """WatchNode is for an idle connection to a second node, which tells a client when to
+        leave its first. Each request gets a response at once, and one more comes when the
+        watched node is lost. The call ends when the client closes its side.
         """
 
     @_abc_1.abstractmethod
