@@ -6,8 +6,8 @@
 //	s3://bucket/prefix
 //	s3://bucket/prefix?endpoint=http://minio:9000&region=us-east-1
 //
-// Credentials, and whatever the query leaves out, come from where the AWS SDK
-// looks for them. They are never part of the URL, which may be stored and shown.
+// For S3 a program must import package blob/s3. Credentials, and whatever the query leaves out,
+// come from where the AWS SDK looks for them. They are never part of the URL, which may be stored and shown.
 package blob
 
 import (
@@ -49,6 +49,11 @@ type Store interface {
 	Delete(ctx context.Context, name string) error
 }
 
+var openBucket func(context.Context, *url.URL) (Store, error)
+
+// RegisterS3 says how to open an s3:// URL. Package blob/s3 calls it as the program starts.
+func RegisterS3(open func(context.Context, *url.URL) (Store, error)) { openBucket = open }
+
 // Open returns the store at a URL, without touching it. A folder is made by the
 // first Put; a bucket must exist.
 func Open(ctx context.Context, location string) (Store, error) {
@@ -58,6 +63,8 @@ func Open(ctx context.Context, location string) (Store, error) {
 		return nil, err
 	case u.Scheme == "file":
 		return Folder(u.Path), nil
+	case openBucket == nil:
+		return nil, fmt.Errorf("%s: this program has no S3; import github.com/switchyard-log/switchyard/blob/s3", location)
 	}
 	return openBucket(ctx, u)
 }
@@ -101,7 +108,8 @@ func parse(location string) (*url.URL, error) {
 	return u, nil
 }
 
-func checkName(name string) error {
+// CheckName is for a [Store] to refuse a name that is not valid.
+func CheckName(name string) error {
 	for part := range strings.SplitSeq(name, "/") {
 		if part == "" || part[0] == '.' {
 			return fmt.Errorf("%q is not a valid name for an object", name)
@@ -110,14 +118,16 @@ func checkName(name string) error {
 	return nil
 }
 
-func checkRange(name string, offset, length int64) error {
+// CheckRange is [CheckName] for the arguments of GetRange.
+func CheckRange(name string, offset, length int64) error {
 	if offset < 0 || length <= 0 {
 		return fmt.Errorf("%s: %d bytes at %d is not a valid range", name, length, offset)
 	}
-	return checkName(name)
+	return CheckName(name)
 }
 
-func readRange(r io.Reader, name string, offset, length int64) ([]byte, error) {
+// ReadRange gives the result of GetRange from a reader that is at the offset.
+func ReadRange(r io.Reader, name string, offset, length int64) ([]byte, error) {
 	data := make([]byte, length)
 	if _, err := io.ReadFull(r, data); err != nil {
 		return nil, fmt.Errorf("read %d bytes at %d of %s: %w", length, offset, name, err)

@@ -31,7 +31,7 @@ func (f Folder) path(name string) string { return filepath.Join(string(f), filep
 
 // Put implements [Store].
 func (f Folder) Put(ctx context.Context, name string, r io.Reader) error {
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return err
 	}
 	target := f.path(name)
@@ -85,7 +85,7 @@ func (f Folder) sweep(now time.Time) {
 
 // Get implements [Store].
 func (f Folder) Get(_ context.Context, name string) (io.ReadCloser, error) {
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(f.path(name))
@@ -97,7 +97,7 @@ func (f Folder) Get(_ context.Context, name string) (io.ReadCloser, error) {
 
 // GetRange implements [Store].
 func (f Folder) GetRange(_ context.Context, name string, offset, length int64) ([]byte, error) {
-	if err := checkRange(name, offset, length); err != nil {
+	if err := CheckRange(name, offset, length); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(f.path(name))
@@ -105,14 +105,14 @@ func (f Folder) GetRange(_ context.Context, name string, offset, length int64) (
 		return nil, err
 	}
 	defer file.Close()
-	return readRange(io.NewSectionReader(file, offset, length), name, offset, length)
+	return ReadRange(io.NewSectionReader(file, offset, length), name, offset, length)
 }
 
 // List implements [Store].
 func (f Folder) List(_ context.Context, prefix string) ([]Object, error) {
 	var objects []Object
 	err := fs.WalkDir(os.DirFS(string(f)), path.Dir(prefix), func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && strings.HasPrefix(name, prefix) && checkName(name) == nil {
+		if err == nil && !entry.IsDir() && strings.HasPrefix(name, prefix) && CheckName(name) == nil {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
 				objects = append(objects, Object{Name: name, Size: info.Size()})
@@ -129,7 +129,7 @@ func (f Folder) List(_ context.Context, prefix string) ([]Object, error) {
 
 // Delete implements [Store].
 func (f Folder) Delete(_ context.Context, name string) error {
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return err
 	}
 	if err := os.Remove(f.path(name)); err != nil {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/blob"
+	_ "github.com/switchyard-log/switchyard/blob/s3" // for s3:// URLs
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/process/heap"

@@ -8,6 +8,8 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	_ "github.com/switchyard-log/switchyard/blob/s3" // for s3:// URLs
 )
 
 // Folder returns the URL of a folder that lasts as long as the test.

@@ -20,6 +20,7 @@ import (
 	"strings"
 
 	"github.com/switchyard-log/switchyard/blob"
+	_ "github.com/switchyard-log/switchyard/blob/s3" // for s3:// URLs
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/replica"
 )

@@ -1,4 +1,8 @@
-package blob
+// Package s3 lets [blob.Open] open s3:// URLs. It is a package of its own so that only
+// programs that want S3 compile the AWS SDK:
+//
+//	import _ "github.com/switchyard-log/switchyard/blob/s3"
+package s3
 
 import (
 	"cmp"
@@ -14,7 +18,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/switchyard-log/switchyard/blob"
 )
+
+func init() { blob.RegisterS3(openBucket) }
 
 type bucket struct {
 	client   *s3.Client
@@ -23,7 +31,7 @@ type bucket struct {
 	prefix   string // empty, or ends in a slash
 }
 
-func openBucket(ctx context.Context, u *url.URL) (Store, error) {
+func openBucket(ctx context.Context, u *url.URL) (blob.Store, error) {
 	query := u.Query()
 	cfg, err := config.LoadDefaultConfig(ctx)
 	if err != nil {
@@ -54,7 +62,7 @@ func openBucket(ctx context.Context, u *url.URL) (Store, error) {
 func (b *bucket) key(name string) *string { return aws.String(b.prefix + name) }
 
 func (b *bucket) Put(ctx context.Context, name string, r io.Reader) error {
-	if err := checkName(name); err != nil {
+	if err := blob.CheckName(name); err != nil {
 		return err
 	}
 	_, err := b.uploader.UploadObject(ctx, &transfermanager.UploadObjectInput{Bucket: &b.name, Key: b.key(name), Body: r})
@@ -62,14 +70,14 @@ func (b *bucket) Put(ctx context.Context, name string, r io.Reader) error {
 }
 
 func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	if err := checkName(name); err != nil {
+	if err := blob.CheckName(name); err != nil {
 		return nil, err
 	}
 	return b.get(ctx, name, nil)
 }
 
 func (b *bucket) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if err := checkRange(name, offset, length); err != nil {
+	if err := blob.CheckRange(name, offset, length); err != nil {
 		return nil, err
 	}
 	body, err := b.get(ctx, name, aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)))
@@ -77,13 +85,13 @@ func (b *bucket) GetRange(ctx context.Context, name string, offset, length int64
 		return nil, err
 	}
 	defer body.Close()
-	return readRange(body, name, offset, length)
+	return blob.ReadRange(body, name, offset, length)
 }
 
 func (b *bucket) get(ctx context.Context, name string, byteRange *string) (io.ReadCloser, error) {
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name), Range: byteRange})
 	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
-		return nil, fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, ErrNotFound)
+		return nil, fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, blob.ErrNotFound)
 	}
 	if err != nil {
 		return nil, err
@@ -91,8 +99,8 @@ func (b *bucket) get(ctx context.Context, name string, byteRange *string) (io.Re
 	return out.Body, nil
 }
 
-func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
-	var objects []Object
+func (b *bucket) List(ctx context.Context, prefix string) ([]blob.Object, error) {
+	var objects []blob.Object
 	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.key(prefix)})
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
@@ -100,14 +108,14 @@ func (b *bucket) List(ctx context.Context, prefix string) ([]Object, error) {
 			return nil, err
 		}
 		for _, item := range page.Contents {
-			objects = append(objects, Object{Name: strings.TrimPrefix(aws.ToString(item.Key), b.prefix), Size: aws.ToInt64(item.Size)})
+			objects = append(objects, blob.Object{Name: strings.TrimPrefix(aws.ToString(item.Key), b.prefix), Size: aws.ToInt64(item.Size)})
 		}
 	}
 	return objects, nil
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	if err := checkName(name); err != nil {
+	if err := blob.CheckName(name); err != nil {
 		return err
 	}
 	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.key(name)})
