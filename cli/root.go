@@ -36,7 +36,6 @@ func commands(settings settings) []*cobra.Command {
 		newDemoCommand(),
 		newMetadataCommand(),
 		newBenchCommand(),
-		newSizingCommand(),
 		newVerifyCommand(),
 		newDBCommand(),
 		newInspectCommand(),

@@ -254,7 +254,7 @@ see [slow machines](slow-machines.md#short-chokes).
 
 A third reader checked that commit. Four runs of `verify` passed, with 23 million appends and 355 faults, and so did one sweep of 15,000 seeds. **The other sweep failed:**
 
-    go test ./test/sim -run TestSeeds -seed 2933039121
+    go -C test test ./sim -run TestSeeds -seed 2933039121
 
 All nodes lost power before a new segment had a sidecar. Bits then flipped on one replica before it had opened its copy again. It took the damage for a tear, was vouched for, and reported
 a tail of 0 while the only other holder was cut off. The guarantees listed that as an exception, and three of the seeds above are the same.

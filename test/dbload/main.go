@@ -1,10 +1,10 @@
-// Command kestrel puts the config database under load.
+// Command dbload puts the config database under load.
 //
-//	kestrel story       a company's worst day, checked and plotted (make kestrel)
-//	kestrel compare     the database beside a three-member etcd (make compare-etcd)
-//	kestrel kubernetes  an API server on each of the two, through faults (make kubernetes)
-//	kestrel capacity    one replica with 16 GB (make db-capacity)
-//	kestrel load        the story's clients alone, for replicas on other machines
+//	dbload story       a company's worst day, checked and plotted (make kestrel)
+//	dbload compare     the database beside a three-member etcd (make compare-etcd)
+//	dbload kubernetes  an API server on each of the two, through faults (make kubernetes)
+//	dbload capacity    one replica with 16 GB (make db-capacity)
+//	dbload load        the story's clients alone, for replicas on other machines
 //
 // The load comes from copies of this program, since one process cannot hold enough
 // connections. They speak only etcd's API.
@@ -42,7 +42,7 @@ func main() {
 	defer stop()
 
 	var s settings
-	root := &cobra.Command{Use: "kestrel", SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{Use: "dbload", SilenceUsage: true, SilenceErrors: true}
 	root.PersistentFlags().StringVar(&s.binary, "binary", "bin/switchyard", "the switchyard binary")
 	root.PersistentFlags().StringVar(&s.out, "out", "out/kestrel", "the folder for the report, the logs and, during the run, the data")
 	root.PersistentFlags().Float64Var(&s.scale, "scale", min(1, float64(runtime.NumCPU())/32), "the share of the full size")
@@ -64,7 +64,7 @@ func main() {
 	}
 	root.AddCommand(story, compare, kubernetes, newCapacityCommand(ctx, &s), load, worker)
 	if err := root.Execute(); err != nil {
-		fmt.Fprintln(os.Stderr, "kestrel:", err)
+		fmt.Fprintln(os.Stderr, "dbload:", err)
 		os.Exit(1)
 	}
 }

@@ -238,7 +238,7 @@ var (
 // TestBenchmarkFloods measures the p99 of 20,000 appends a second to one log, while the admin of
 // another, and then a stranger, floods every node. This process is the attacker, so give it other cores:
 //
-//	taskset -c 24-31 go test ./test/e2e -run BenchmarkFloods -v -victim-cores 0-23
+//	taskset -c 24-31 go -C test test ./e2e -run BenchmarkFloods -v -victim-cores 0-23
 func TestBenchmarkFloods(t *testing.T) {
 	if *victimCores == "" {
 		t.Skip("it is a benchmark: give -victim-cores")

@@ -32,7 +32,7 @@ func TestCombinationsOfDeathsAndRestarts(t *testing.T) {
 					return
 				}
 				if violations := Run(seed, io.Discard, Silent).Violations; len(violations) > 0 {
-					t.Errorf("seed %d: %s\nreplay it with: go test ./test/sim -run TestSeeds -seed %[1]d", seed, violations[0])
+					t.Errorf("seed %d: %s\nreplay it with: go -C test test ./sim -run TestSeeds -seed %[1]d", seed, violations[0])
 				}
 			}
 		})

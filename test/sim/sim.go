@@ -9,7 +9,7 @@
 //
 // To replay a seed and read what happened:
 //
-//	go test ./test/sim -run TestSeeds -seed 7 -trace-level 2
+//	go -C test test ./sim -run TestSeeds -seed 7 -trace-level 2
 package sim
 
 import (

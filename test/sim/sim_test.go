@@ -55,7 +55,7 @@ func TestSeeds(t *testing.T) {
 				mu.Lock()
 				if len(result.Violations) > 0 {
 					failed.Add(1)
-					t.Errorf("seed %d: %s\nreplay it with: go test ./test/sim -run TestSeeds -seed %[1]d -restores %[3]d", seed, result.Violations[0], *lossesFlag)
+					t.Errorf("seed %d: %s\nreplay it with: go -C test test ./sim -run TestSeeds -seed %[1]d -restores %[3]d", seed, result.Violations[0], *lossesFlag)
 				}
 				for m, n := range result.Reached {
 					times[m] += n

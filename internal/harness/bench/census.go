@@ -120,23 +120,3 @@ func (c *Census) measure(due, arrived time.Duration) {
 func (c *Census) Count() Count {
 	return Count{Found: c.found, Corrupt: c.corrupt, Lag: c.lag.quantiles(), WorstLag: c.worst}
 }
-
-// A Latencies collects times from any goroutine, for a measurement that is not of a log.
-type Latencies struct{ series *series }
-
-// NewLatencies returns an empty collection.
-func NewLatencies() Latencies { return Latencies{newSeries()} }
-
-// Record adds a time.
-func (l Latencies) Record(d time.Duration) {
-	l.series.Lock()
-	defer l.series.Unlock()
-	l.series.whole.record(d)
-}
-
-// Quantiles describes the times so far.
-func (l Latencies) Quantiles() Quantiles {
-	l.series.Lock()
-	defer l.series.Unlock()
-	return l.series.whole.quantiles()
-}

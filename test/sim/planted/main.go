@@ -1,7 +1,7 @@
 // Planted shows that the checks can fail. It plants one bug at a time in a build
 // overlay, never in the tree, and prints a table of which net caught each.
 //
-// It fails if a bug gets through them all, or no longer fits the code. Run it
+// It fails if a bug gets through them all, or no longer fits the code. `make planted` runs it
 // from the repository's root, with the names of some bugs or with none for all.
 package main
 
@@ -47,7 +47,7 @@ func main() {
 	flag.Parse()
 	fmt.Println("| Bug | Model | Seeds | Stories | `verify` | Databases |\n|---|---|---|---|---|---|")
 	var errs []error
-	if out, err := run("go", "test", "./test/sim", "-run", "^Test", "-seeds", fmt.Sprint(*seeds)); err != nil {
+	if out, err := run("go", "-C", "test", "test", "./sim", "-run", "^Test", "-seeds", fmt.Sprint(*seeds)); err != nil {
 		log.Fatalf("the simulator fails with no bug planted:\n%s", out)
 	}
 	for _, b := range bugs {
@@ -76,7 +76,7 @@ func (b bug) try() error {
 		return b.tryOnDatabase(overlay)
 	}
 	simulator := filepath.Join(dir, "sim")
-	if out, err := run("go", "test", "-overlay", overlay, "-vet=off", "-c", "-o", simulator, "./test/sim"); err != nil {
+	if out, err := run("go", "-C", "test", "test", "-overlay", overlay, "-vet=off", "-c", "-o", simulator, "./sim"); err != nil {
 		return fmt.Errorf("it does not build: %s", out)
 	}
 
@@ -109,6 +109,10 @@ func caught(verdicts ...string) bool {
 func (b bug) plant(dir string) (string, error) {
 	replace := map[string]string{}
 	for i, e := range b.edits {
+		var err error
+		if e.file, err = filepath.Abs(e.file); err != nil { // The simulator is built in another folder.
+			return "", err
+		}
 		source, planted := e.file, filepath.Join(dir, fmt.Sprint(i, ".go"))
 		if earlier, ok := replace[e.file]; ok {
 			source = earlier

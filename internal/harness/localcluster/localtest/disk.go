@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,10 +29,10 @@ func BuildDiskRig(t testing.TB) (string, error) {
 	if runtime.GOOS != "linux" {
 		return "", localcluster.ErrNoFUSE
 	}
-	module, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := treeRoot()
 	require.NoError(t, err)
 	dir := t.TempDir()
-	rig, source := filepath.Join(dir, "diskrig"), filepath.Join(filepath.Dir(strings.TrimSpace(string(module))), "tools", "diskrig")
+	rig, source := filepath.Join(dir, "diskrig"), filepath.Join(root, "tools", "diskrig")
 	build := exec.Command("go", "-C", source, "build", "-buildvcs=false", "-o", rig, ".")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := build.CombinedOutput()

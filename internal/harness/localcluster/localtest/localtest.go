@@ -122,11 +122,10 @@ var (
 // up to date for all but the first of a suite's packages.
 func build(race bool) (string, error) {
 	os.Setenv("GOGC", "100") // A suite has too many nodes for each to keep a large heap warm.
-	module, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := treeRoot()
 	if err != nil {
-		return "", fmt.Errorf("finding the module: %w", err)
+		return "", err
 	}
-	root := filepath.Dir(strings.TrimSpace(string(module)))
 	if err := dependOnSources(root); err != nil {
 		return "", err
 	}
@@ -150,6 +149,15 @@ func build(race bool) (string, error) {
 		return "", fmt.Errorf("building the binary: %w\n%s", err, output)
 	}
 	return path, nil
+}
+
+// treeRoot returns the folder of Switchyard's module, which a test in another module finds too.
+func treeRoot() (string, error) {
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/switchyard-log/switchyard").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	return strings.TrimSpace(string(dir)), nil
 }
 
 // dependOnSources lists the tree's folders. The go command caches a test's result

@@ -1,4 +1,4 @@
-package sizing
+package main
 
 import (
 	"context"
@@ -34,7 +34,7 @@ type Node struct {
 
 // Serve runs a node until everything has been read back, and restarts or kills it as planned.
 func (r *Run) Serve(ctx context.Context, node Node) (*Report, error) {
-	return r.conduct(ctx, kindLog, func(ctx context.Context) error {
+	return r.conduct(ctx, func(ctx context.Context) error {
 		dir, err := os.MkdirTemp(node.Dir, "sizing-")
 		if err != nil {
 			return err

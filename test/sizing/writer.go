@@ -1,4 +1,4 @@
-package sizing
+package main
 
 import (
 	"context"
@@ -17,8 +17,8 @@ import (
 
 // Write sends this machine's share of the load. The first writer also makes the log, and
 // swaps and trims it. If the plan has no readers, each writer then reads a share of the log back.
-func (r *Run) Write(ctx context.Context, progress func(bench.Figures)) (*Report, error) {
-	return r.conduct(ctx, kindLog, func(ctx context.Context) error {
+func (r *Run) Write(ctx context.Context) (*Report, error) {
+	return r.conduct(ctx, func(ctx context.Context) error {
 		c, err := client.Dial(r.Plan.endpoints())
 		if err != nil {
 			return err
@@ -35,11 +35,14 @@ func (r *Run) Write(ctx context.Context, progress func(bench.Figures)) (*Report,
 		}
 		writers := len(r.Plan.Writers)
 		clients := (r.Plan.Clients + writers - 1 - r.Me.Index) / writers
-		load, err := bench.Start(ctx, bench.Config{
+		config := bench.Config{
 			Endpoints: r.Plan.endpoints(), Timeout: r.Timeout, Log: logName, Size: r.Plan.Size,
 			Clients: clients, Rate: r.Plan.Rate * float64(clients) / float64(r.Plan.Clients),
-			Warmup: r.Plan.Warmup, Duration: r.Plan.Duration, Begin: r.begin, Apart: true, Progress: progress,
-		})
+			Warmup: r.Plan.Warmup, Duration: r.Plan.Duration, Begin: r.begin, Apart: true, Skew: r.Plan.Skew,
+			Progress: func(f bench.Figures) { r.Logger.Info("a second", "rate", f.AppendsPerSecond, "latency", f.Wait) },
+		}
+		bench.TuneRuntime(ctx, config)
+		load, err := bench.Start(ctx, config)
 		if err != nil {
 			return err
 		}

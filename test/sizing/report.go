@@ -1,4 +1,4 @@
-package sizing
+package main
 
 import (
 	"context"
@@ -7,16 +7,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/bench"
 )
 
-// What a run measures.
-const (
-	kindLog   = "a log"
-	kindRelay = "the bare relay"
-	kindProbe = "the links"
-)
-
 // A Report is what one machine saw of a run.
 type Report struct {
-	Kind    string  `json:"kind"`
 	Plan    *Plan   `json:"plan"`
 	Machine Machine `json:"machine"`
 	// Run tells the reports of one run from those of another with the same plan.
@@ -29,7 +21,6 @@ type Report struct {
 	Load     *bench.Result `json:"load,omitempty"`
 	Counts   []bench.Count `json:"counts,omitempty"`
 	Segments []Segment     `json:"segments,omitempty"`
-	Link     *Link         `json:"link,omitempty"`
 }
 
 // An Event is something that the plan did to the cluster.
@@ -63,8 +54,8 @@ func (r *Run) note(kind, node string) {
 }
 
 // conduct does this machine's part, and returns a report even if that fails.
-func (r *Run) conduct(ctx context.Context, kind string, part func(context.Context) error) (*Report, error) {
-	adjourn, err := r.open(kind)
+func (r *Run) conduct(ctx context.Context, part func(context.Context) error) (*Report, error) {
+	adjourn, err := r.open()
 	if err == nil {
 		defer adjourn()
 		err = part(ctx)

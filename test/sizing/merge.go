@@ -1,4 +1,4 @@
-package sizing
+package main
 
 import (
 	"cmp"
@@ -11,8 +11,7 @@ import (
 
 // A Result is a whole run. Its quantiles are those of the worst writer or reader, and so bound those of all together.
 type Result struct {
-	Kind string `json:"kind"`
-	Plan *Plan  `json:"plan"`
+	Plan *Plan `json:"plan"`
 
 	AppendsPerSecond float64         `json:"appends_per_second"`
 	Refused          uint64          `json:"refused"`
@@ -52,7 +51,6 @@ type MachineSummary struct {
 	Crossings float64 `json:"crossings"`
 	// LagP99 is that of the machine's worst reader.
 	LagP99 float64 `json:"lag_p99_ms,omitempty"`
-	Link   *Link   `json:"link,omitempty"`
 }
 
 // An EventSummary has the worst latency of the appends that were answered within a second of each event of a kind.
@@ -69,12 +67,12 @@ func Merge(reports []*Report) (*Result, error) {
 		return nil, errors.New("there is no report to merge")
 	}
 	first := reports[0]
-	result := &Result{Kind: first.Kind, Plan: first.Plan, Problems: []string{}}
+	result := &Result{Plan: first.Plan, Problems: []string{}}
 	of := map[Machine]*Report{}
 	for _, r := range reports {
 		if r.Failure != "" {
 			result.problem("%s failed: %s", r.Machine, r.Failure)
-		} else if r.Run != first.Run && first.Failure == "" || r.Kind != first.Kind {
+		} else if r.Run != first.Run && first.Failure == "" {
 			return nil, fmt.Errorf("the reports of %s and %s are of different runs", first.Machine, r.Machine)
 		}
 		if of[r.Machine] != nil {
@@ -92,10 +90,8 @@ func Merge(reports []*Report) (*Result, error) {
 	}
 	result.addLoads(reports)
 	result.addMachines(reports)
-	if result.Kind == kindLog {
-		result.addEvents(reports)
-		result.check(reports)
-	}
+	result.addEvents(reports)
+	result.check(reports)
 	return result, nil
 }
 
@@ -144,7 +140,7 @@ func (r *Result) addMachines(reports []*Report) {
 	appended := r.AppendsPerSecond * float64(r.Plan.Size) / 1e6
 	busiest := make([]float64, int(r.Plan.Duration.Seconds()))
 	for _, report := range reports {
-		m := MachineSummary{Machine: report.Machine, Link: report.Link}
+		m := MachineSummary{Machine: report.Machine}
 		seconds := float64(len(report.Usage))
 		for i, u := range report.Usage {
 			m.In += float64(u.In) / 1e6 / seconds

@@ -1,9 +1,10 @@
-package sizing_test
+package main
 
 import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -12,12 +13,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
-	"github.com/switchyard-log/switchyard/internal/harness/sizing"
 )
 
+// asCommand is set in the environment when the test's binary is to be the command instead.
+const asCommand = "SIZING_AS_COMMAND"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asCommand) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
 // run starts a process for each machine, all on this one, and returns their reports.
-// Each runs the given command, or without one that of its role.
-func run(t *testing.T, command string, servers, writers, readers int, flags ...string) []*sizing.Report {
+func run(t *testing.T, servers, writers, readers int, flags ...string) []*Report {
 	t.Helper()
 	port := localtest.Ports(t)
 	flags = append(flags, "--rate=2000", "--warmup=200ms", "--duration=2s", "--timeout=2m")
@@ -26,13 +36,7 @@ func run(t *testing.T, command string, servers, writers, readers int, flags ...s
 		for range count {
 			address := fmt.Sprint("127.0.0.1:", port+10*len(machines))
 			flags = append(flags, "--"+role+"s", address)
-			args := []string{"sizing", command, "--me", address}
-			if command == "" {
-				if args[1] = role; role == "server" {
-					args = append(args, "--dir", t.TempDir())
-				}
-			}
-			machines = append(machines, args)
+			machines = append(machines, []string{role, "--me", address, "--dir", t.TempDir(), "--binary", localtest.Binary(t)})
 		}
 	}
 	var (
@@ -40,12 +44,13 @@ func run(t *testing.T, command string, servers, writers, readers int, flags ...s
 		outputs, stderrs = make([]bytes.Buffer, len(machines)), make([]bytes.Buffer, len(machines))
 	)
 	for i, args := range machines {
-		cmd := exec.CommandContext(t.Context(), localtest.Binary(t), slices.Concat(args, flags)...)
+		cmd := exec.CommandContext(t.Context(), os.Args[0], slices.Concat(args, flags)...)
+		cmd.Env = append(os.Environ(), asCommand+"=1")
 		cmd.Stdout, cmd.Stderr = &outputs[i], &stderrs[i]
 		require.NoError(t, cmd.Start())
 		processes = append(processes, cmd)
 	}
-	reports := make([]*sizing.Report, len(machines))
+	reports := make([]*Report, len(machines))
 	for i, cmd := range processes {
 		require.NoError(t, cmd.Wait(), "%v: %s", machines[i], &stderrs[i])
 		require.NoError(t, json.Unmarshal(outputs[i].Bytes(), &reports[i]))
@@ -53,20 +58,20 @@ func run(t *testing.T, command string, servers, writers, readers int, flags ...s
 	return reports
 }
 
-func merge(t *testing.T, reports []*sizing.Report) *sizing.Result {
+func merge(t *testing.T, reports []*Report) *Result {
 	t.Helper()
-	result, err := sizing.Merge(reports)
+	result, err := Merge(reports)
 	require.NoError(t, err)
 	return result
 }
 
-func first(reports []*sizing.Report, role sizing.Role) int {
-	return slices.IndexFunc(reports, func(r *sizing.Report) bool { return r.Machine.Role == role })
+func first(reports []*Report, role Role) int {
+	return slices.IndexFunc(reports, func(r *Report) bool { return r.Machine.Role == role })
 }
 
 func TestReadersOnOtherMachinesFindWhatWasAcknowledged(t *testing.T) {
 	t.Parallel()
-	reports := run(t, "", 3, 2, 1, "--readers-each=2", "--swap-every=2s")
+	reports := run(t, 3, 2, 1, "--readers-each=2", "--swap-every=2s")
 	result := merge(t, reports)
 	require.Empty(t, result.Problems)
 	require.InDelta(t, 4400, result.Checked, 2)
@@ -74,14 +79,14 @@ func TestReadersOnOtherMachinesFindWhatWasAcknowledged(t *testing.T) {
 	require.Equal(t, "swap", result.Events[0].Kind)
 
 	problems := func() string { return strings.Join(merge(t, reports).Problems, "; ") }
-	reader := first(reports, sizing.Reader)
+	reader := first(reports, Reader)
 	found := &reports[reader].Counts[1].Found
 	found.Digest++
 	require.Contains(t, problems(), "at their acknowledged positions")
 	found.Entries--
 	require.Contains(t, problems(), "were acknowledged")
 	reports[reader].Run++
-	_, err := sizing.Merge(reports)
+	_, err := Merge(reports)
 	require.ErrorContains(t, err, "different runs")
 	reports = slices.Delete(reports, reader, reader+1)
 	require.Contains(t, problems(), "no report of reader")
@@ -89,27 +94,8 @@ func TestReadersOnOtherMachinesFindWhatWasAcknowledged(t *testing.T) {
 
 func TestWritersReadTheLogBackAfterAServerIsKilled(t *testing.T) {
 	t.Parallel()
-	result := merge(t, run(t, "", 4, 2, 0, "--kill=n4", "--kill-at=1s", "--freeze", "--nodes=n4,n1,n2"))
+	result := merge(t, run(t, 4, 2, 0, "--kill=n4", "--kill-at=1s", "--freeze", "--nodes=n4,n1,n2"))
 	require.Empty(t, result.Problems)
 	require.InDelta(t, 4400, result.Checked, 2)
 	require.Equal(t, "kill", result.Events[0].Kind)
-}
-
-func TestTheBareRelayAnswersEveryFrame(t *testing.T) {
-	t.Parallel()
-	for _, shape := range []string{"star", "chain", "dealt"} {
-		t.Run(shape, func(t *testing.T) {
-			t.Parallel()
-			result := merge(t, run(t, "relay", 7, 2, 1, "--shape", shape, "--readers-each=3"))
-			require.Zero(t, result.Unacknowledged)
-			require.Positive(t, result.Latency.Max)
-		})
-	}
-}
-
-func TestTheProbeMeasuresEveryMachine(t *testing.T) {
-	t.Parallel()
-	for _, m := range merge(t, run(t, "probe", 3, 2, 0, "--connections=2")).Machines {
-		require.Positive(t, min(m.Link.One, m.Link.Several, m.Link.BothWays), m.Machine)
-	}
 }

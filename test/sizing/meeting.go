@@ -1,4 +1,4 @@
-package sizing
+package main
 
 import (
 	"bytes"
@@ -44,7 +44,6 @@ const lead = 300 * time.Millisecond
 
 type arrival struct {
 	Plan json.RawMessage
-	Kind string
 	Who  Machine
 	Step string
 }
@@ -93,8 +92,8 @@ func (m *meeting) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	case a.Step == "":
 		fmt.Fprint(w, int64(time.Since(m.epoch)))
-	case a.Kind != m.own.Kind || !bytes.Equal(a.Plan, m.own.Plan):
-		http.Error(w, fmt.Sprintf("every machine needs the same flags, and the first writer runs %s with %s", m.own.Kind, m.own.Plan), http.StatusConflict)
+	case !bytes.Equal(a.Plan, m.own.Plan):
+		http.Error(w, fmt.Sprintf("every machine needs the same flags, and the first writer has %s", m.own.Plan), http.StatusConflict)
 	default:
 		b := m.arrive(a)
 		for reminder := time.Tick(10 * time.Second); ; {
@@ -118,16 +117,16 @@ func (r *Run) hosts() bool { return r.Me.Role == Writer && r.Me.Index == 0 }
 
 func (r *Run) arrival(step string) arrival {
 	plan, _ := json.Marshal(r.Plan) // It has no field that cannot be encoded.
-	return arrival{plan, r.report.Kind, r.Me, step}
+	return arrival{plan, r.Me, step}
 }
 
-// open begins a run of some kind. The first writer holds the meeting until the result is called.
-func (r *Run) open(kind string) (adjourn func(), err error) {
-	r.report = Report{Kind: kind, Plan: r.Plan, Machine: r.Me}
+// open begins a run. The first writer holds the meeting until the result is called.
+func (r *Run) open() (adjourn func(), err error) {
+	r.report = Report{Plan: r.Plan, Machine: r.Me}
 	if !r.hosts() {
 		return func() {}, nil
 	}
-	listener, err := r.listen(meetingPort)
+	listener, err := net.Listen("tcp", r.Me.at(meetingPort))
 	if err != nil {
 		return nil, err
 	}
@@ -145,8 +144,6 @@ func (r *Run) open(kind string) (adjourn func(), err error) {
 		}
 	}, nil
 }
-
-func (r *Run) listen(offset int) (net.Listener, error) { return net.Listen("tcp", r.Me.at(offset)) }
 
 var (
 	direct     = &http.Client{Transport: &http.Transport{}}

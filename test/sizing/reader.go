@@ -1,4 +1,4 @@
-package sizing
+package main
 
 import (
 	"context"
@@ -19,7 +19,7 @@ func (r *Run) Read(ctx context.Context, endpoints []string) (*Report, error) {
 	if len(endpoints) == 0 {
 		endpoints = r.Plan.endpoints()
 	}
-	return r.conduct(ctx, kindLog, func(ctx context.Context) error {
+	return r.conduct(ctx, func(ctx context.Context) error {
 		if _, err := r.meet(ctx, stepCreated); err != nil {
 			return err
 		}

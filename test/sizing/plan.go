@@ -1,11 +1,4 @@
-// Package sizing measures one log on separate machines: servers, writers and readers.
-//
-// Whoever owns the machines starts one command on each, all with the same [Plan]. The
-// commands meet at the first writer, which gives them its clock and a moment to start, and
-// nothing else: no machine starts anything on another. Each writes a [Report], and [Merge]
-// makes one result of them. [Relay] and [Probe] measure the same machines without Switchyard,
-// so that a result can be quoted as a share of what the links can do.
-package sizing
+package main
 
 import (
 	"errors"
@@ -28,6 +21,7 @@ type Plan struct {
 	Size int
 	// Clients is the number of writing connections in all, and ReadersEach that of the readers on each of their machines.
 	Clients, ReadersEach int
+	Skew                 float64
 	Warmup, Duration     time.Duration
 	Layout               *api.Layout
 
@@ -40,17 +34,12 @@ type Plan struct {
 	Kill              string
 	KillAt, KillEvery time.Duration
 	Freeze            bool
-
-	// Shape and Connections are those of the bare relay.
-	Shape       Shape
-	Connections int
 }
 
-// A machine uses the seven ports of a node, and the two after them.
+// A machine uses the seven ports of a node, and the one after them.
 const (
 	defaultPort = 7400
 	meetingPort = 7
-	barePort    = 8
 )
 
 // logName is the log that a run makes.
@@ -136,12 +125,10 @@ func (p *Plan) Check() error {
 		return errors.New("the duration must be at least a second")
 	case p.Rate < 0 || min(p.Warmup, p.SwapEvery, p.DeployAt, p.KillAt, p.KillEvery) < 0:
 		return errors.New("rates and durations cannot be negative")
-	case p.Clients < len(p.Writers) || p.ReadersEach < 1 || p.Connections < 1:
-		return errors.New("every machine needs at least one client, reader or connection")
+	case p.Clients < len(p.Writers) || p.ReadersEach < 1:
+		return errors.New("every machine needs at least one client or reader")
 	case p.Kill != "" && !slices.ContainsFunc(p.machines(Server), func(m Machine) bool { return m.node() == p.Kill }):
 		return fmt.Errorf("there is no node %s to kill: the servers' nodes are n1 to n%d", p.Kill, len(p.Servers))
-	case !slices.Contains(shapes, p.Shape):
-		return fmt.Errorf("the shape is one of %v, not %q", shapes, p.Shape)
 	}
 	return nil
 }
