@@ -89,7 +89,7 @@ func (r *run) askAt(t *loop.Task, address string) {
 			r.book.leads = append(r.book.leads, lead)
 		}
 	}
-	r.members.Hear(card.Seats)
+	r.members.Hear(card.Memberships)
 }
 
 // addressProblems tells the operator what to do for a node that has moved, and cannot say so in the store.

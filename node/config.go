@@ -64,7 +64,7 @@ type Config struct {
 	MetadataCerts string
 
 	// RepairAfter is how long a node may be away before its segments are copied
-	// again and its seats in the embedded etcd clusters go to another,
+	// again and its memberships in the embedded etcd clusters go to another,
 	// RepairRate how many bytes a second this node copies at most, and
 	// ScrubEvery how often it reads all that it holds. Zero means the default.
 	RepairAfter, ScrubEvery time.Duration

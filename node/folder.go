@@ -185,7 +185,7 @@ func (f *folder) update(edit func(*memory)) error {
 }
 
 // renew gives the folder a new identity, for good. What it holds stays, and may be
-// read, but it answers for no segment and no seat of an etcd cluster.
+// read, but it answers for no segment and no membership of an etcd cluster.
 func (f *folder) renew() error {
 	err := f.update(func(m *memory) {
 		m.Disk = newID()

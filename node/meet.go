@@ -39,8 +39,8 @@ type card struct {
 	Address string `json:"address"`
 	// The rest is empty until the node has a cluster.
 	charter
-	Size  int         `json:"size,omitempty"`
-	Seats []etcd.Seat `json:"seats,omitempty"`
+	Size        int               `json:"size,omitempty"`
+	Memberships []etcd.Membership `json:"memberships,omitempty"`
 	// Moved has the nodes that have been found at other addresses than the charter's.
 	Moved map[string]string `json:"moved,omitempty"`
 }
@@ -48,7 +48,7 @@ type card struct {
 func (r *run) serveCard(w http.ResponseWriter, _ *http.Request) {
 	self := r.folder.get()
 	w.Header().Set("Content-Type", "application/json")
-	c := card{self.Node, self.Ticket, r.folder.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Seats, nil}
+	c := card{self.Node, self.Ticket, r.folder.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Memberships, nil}
 	if moved := r.book.shared.Load(); moved != nil {
 		c.Moved = *moved
 	}
@@ -188,7 +188,7 @@ func found(founders map[string]string, tickets map[string]uint64, backup string)
 	sum := sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(founders)) {
 		fmt.Fprintln(sum, name, founders[name], tickets[name])
-		c.Seats = append(c.Seats, etcd.Seat{Name: name, Peer: peerOf(founders[name])})
+		c.Memberships = append(c.Memberships, etcd.Membership{Name: name, Peer: peerOf(founders[name])})
 	}
 	c.Cluster = fmt.Sprintf("%x", sum.Sum(nil)[:8])
 	return c
@@ -199,7 +199,7 @@ func found(founders map[string]string, tickets map[string]uint64, backup string)
 func (r *run) adopt(c card) error {
 	return r.folder.update(func(m *memory) {
 		m.charter = c.charter
-		m.Members = members.State{Size: c.Size, Seats: c.Seats, Founding: c.Tickets[m.Node] == m.Ticket}
+		m.Members = members.State{Size: c.Size, Memberships: c.Memberships, Founding: c.Tickets[m.Node] == m.Ticket}
 	})
 }
 

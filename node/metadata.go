@@ -21,7 +21,7 @@ func endpointOf(peer string) string { return shift(peer, metadataClientPort-meta
 // dialMetadata does not wait for an answer.
 func (r *run) dialMetadata() (err error) {
 	self := r.folder.get()
-	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Seats, endpointOf))
+	endpoints := slices.Concat(self.Metadata, members.Endpoints(self.Members.Memberships, endpointOf))
 	r.kv.shut = self.Backup != ""
 	if r.kv.KV, err = etcd.NewKV(nil, endpoints, "switchyard/", r.metadata); err == nil {
 		r.onClose(r.kv.Close)

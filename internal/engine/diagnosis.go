@@ -74,9 +74,9 @@ func (e *Engine) diagnose(t *loop.Task, s *Survey, down []*health.Peer, storeAns
 func (e *Engine) lacksMajority(down []*health.Peer) bool {
 	members, absent := len(e.Peers.All()), len(down)
 	if e.Store.Loaded() {
-		seated := slices.DeleteFunc(e.Store.Nodes(), func(n metastore.Node) bool { return !n.Metadata })
-		members = len(seated)
-		absent = len(slices.DeleteFunc(seated, func(n metastore.Node) bool { return !slices.Contains(down, e.Peers.Get(n.Name)) }))
+		memberNodes := slices.DeleteFunc(e.Store.Nodes(), func(n metastore.Node) bool { return !n.Metadata })
+		members = len(memberNodes)
+		absent = len(slices.DeleteFunc(memberNodes, func(n metastore.Node) bool { return !slices.Contains(down, e.Peers.Get(n.Name)) }))
 	}
 	return absent > 0 && 2*absent >= members
 }

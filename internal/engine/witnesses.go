@@ -14,25 +14,25 @@ const manyNodes = 5
 // Witnesses is for [vouch.Config]. It names every other node that has not been given up.
 //
 // A replica acknowledges nothing without two of them, which must not stop a log while the metadata
-// store has a majority. So a member of the store is a witness for as long as it has its seat, and
+// store has a majority. So a member of the store is a witness for as long as it has its membership, and
 // there are no witnesses while the store is so small that two are a majority.
 func (e *Engine) Witnesses() vouch.Witnesses {
 	if !e.Store.Loaded() {
 		return nil
 	}
 	// After a restore, the store names nodes that have not joined it. No disk would ever answer for such a witness.
-	nodes, seated := slices.DeleteFunc(e.Store.Nodes(), func(n metastore.Node) bool { return n.Disk == 0 }), 0
+	nodes, memberCount := slices.DeleteFunc(e.Store.Nodes(), func(n metastore.Node) bool { return n.Disk == 0 }), 0
 	for _, n := range nodes {
 		if n.Metadata {
-			seated++
+			memberCount++
 		}
 	}
 	serving := slices.DeleteFunc(slices.Clone(nodes), func(n metastore.Node) bool { return n.State != metastore.Serving })
 	chosen := slices.DeleteFunc(nodes, func(n metastore.Node) bool { return !n.Metadata && e.Keeper.Leaving(n.Name) })
-	if seated == 0 && len(chosen) < manyNodes {
+	if memberCount == 0 && len(chosen) < manyNodes {
 		chosen = serving // The store is an operator's own, and says nothing of which nodes must serve.
 	}
-	if seated == 0 && (len(chosen) < manyNodes || lopsided(serving)) || seated > 0 && seated < manyNodes-1 {
+	if memberCount == 0 && (len(chosen) < manyNodes || lopsided(serving)) || memberCount > 0 && memberCount < manyNodes-1 {
 		return nil
 	}
 	witnesses := vouch.Witnesses{}

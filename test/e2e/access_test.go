@@ -273,7 +273,7 @@ func TestAccessOutlastsTheMetadataStoreAndRestarts(t *testing.T) {
 	check("n1", 2)
 }
 
-func TestASecureNodeJoinsAndTakesASeatInTheMetadataStore(t *testing.T) {
+func TestASecureNodeJoinsAndTakesAMembershipInTheMetadataStore(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after=1s"}})
 	log, run := c.createLog(t, "a", nil, "before"), c.command(t)
@@ -281,7 +281,7 @@ func TestASecureNodeJoinsAndTakesASeatInTheMetadataStore(t *testing.T) {
 	run.ok("certs", "--dir", authority, "n4=127.0.0.1")
 	run.start("node", "--name", "n4", "--dir", t.TempDir(), "--listen", port(c.Node("n3"), 10), "--join", c.Node("n1").Endpoint,
 		"--certs", filepath.Join(authority, "n4"), "--repair-after=1s")
-	seated := func(member bool) func() bool {
+	isMember := func(member bool) func() bool {
 		return func() bool {
 			for _, node := range must(c.client.Status(bounded(t)))(t).Nodes {
 				if node.Name == "n4" && node.State == "up" && node.MetadataMember == member {
@@ -291,9 +291,9 @@ func TestASecureNodeJoinsAndTakesASeatInTheMetadataStore(t *testing.T) {
 			return false
 		}
 	}
-	await(t, "n4 has joined", seated(false))
+	await(t, "n4 has joined", isMember(false))
 	c.Node("n1").Kill()
-	await(t, "n4 has n1's seat", seated(true))
+	await(t, "n4 has n1's membership", isMember(true))
 	swap(t, log, "quorum")
 	requireAppend(t, log, "after", 1)
 	for _, node := range c.Nodes() {

@@ -64,7 +64,7 @@ func TestAClusterComesBackAtOtherAddresses(t *testing.T) {
 	}
 	requireService("at each other's addresses")
 
-	// A new member is told of the others by etcd itself, so the seats must have the right addresses by now.
+	// A new member is told of the others by etcd itself, so the memberships must have the right addresses by now.
 	nodes[0].Kill()
 	require.NoError(t, nodes[0].Wipe())
 	findThrough(nodes[0], nodes[1].Endpoint)

@@ -153,7 +153,7 @@ func TestAMetadataMemberDoesNotVoteFromALesserDisk(t *testing.T) {
 			require.NoError(t, cl.WaitReady(bounded(t)))
 			cl.requireAgreement(t, "orders", []string{"acknowledged"})
 
-			// It gets a new seat, and its vote counts again.
+			// It gets a new membership, and its vote counts again.
 			cl.awaitMembers(t, "n1", "n2", "n3")
 			b.Kill()
 			require.NoError(t, at(t, a, c).CreateLog(bounded(t), "more", nil))
@@ -283,7 +283,7 @@ func TestAPartOfAFolderThatIsPutBackAloneDecidesNothing(t *testing.T) {
 	}
 }
 
-func TestAFolderThatLostOnlyItsMetadataGetsANewSeat(t *testing.T) {
+func TestAFolderThatLostOnlyItsMetadataGetsANewMembership(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
 	log := c.createLog(t, "orders", nil, "first")

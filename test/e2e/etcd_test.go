@@ -109,7 +109,7 @@ func TestAMemberOfTheEtcdProtocolDoesNotVoteFromALesserDisk(t *testing.T) {
 			requireAppend(t, log, "another order", 100)
 			c.requireAgreement(t, "orders", want)
 
-			// It gets a new seat, and its vote counts again.
+			// It gets a new membership, and its vote counts again.
 			c.awaitAllHealthy(t)
 			slow.Kill()
 			requireAppend(t, log, "the last order", 101)

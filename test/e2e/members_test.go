@@ -18,7 +18,7 @@ var hasty = localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "
 func (c *cluster) awaitMembers(t *testing.T, want ...string) {
 	t.Helper()
 	client := at(t, c.Node(want[0]))
-	seated := func() bool {
+	isMember := func() bool {
 		status, err := client.Status(bounded(t))
 		require.NoError(t, err)
 		var members []string
@@ -33,8 +33,8 @@ func (c *cluster) awaitMembers(t *testing.T, want ...string) {
 	}
 	// A status gathers its problems before it lists the nodes, so the second has no older ones than the first's list.
 	await(t, "the metadata members are "+strings.Join(want, ", "), func() bool {
-		listed := seated()
-		return listed && seated()
+		listed := isMember()
+		return listed && isMember()
 	})
 }
 
@@ -106,7 +106,7 @@ func TestASecondProcessCannotTakeALiveName(t *testing.T) {
 
 func TestARollingRestartUnderLoad(t *testing.T) {
 	t.Parallel()
-	// However slow the machine, no node is away for long enough to lose its seat.
+	// However slow the machine, no node is away for long enough to lose its membership.
 	c := start(t, localcluster.Config{Nodes: 4, NodeArgs: []string{"--repair-after", "1h"}})
 	log := c.createLog(t, "orders", nil)
 	load := startLoad(t, c.Endpoints(), "orders")

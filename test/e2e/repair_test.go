@@ -72,8 +72,8 @@ func TestTheSegmentsOfANodeThatStaysAwayAreCopiedAgain(t *testing.T) {
 		if name != "n3" {
 			await(t, name+" is replaced", func() bool {
 				status := c.status(t)
-				seated := slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == name && n.MetadataMember })
-				return !names(t, log, name) && status.UnderReplicatedSegments == 0 && !seated
+				isMember := slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == name && n.MetadataMember })
+				return !names(t, log, name) && status.UnderReplicatedSegments == 0 && !isMember
 			})
 		}
 	}

@@ -120,7 +120,7 @@ func TestACleanStopFirstDoesWithoutAMachineThatIsDead(t *testing.T) {
 }
 
 // On a busy machine n2 is silent for a moment just as n1 is told to stop. If n1 took that for the loss of
-// the majority, it would leave n3 in its seat, and could not be vouched for after its restart.
+// the majority, it would leave n3 in its membership, and could not be vouched for after its restart.
 func TestACleanStopOutlastsAPauseOfTheOtherVoter(t *testing.T) {
 	t.Parallel()
 	c := start(t, patient(3))

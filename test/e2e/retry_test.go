@@ -13,7 +13,7 @@ import (
 )
 
 // etcd gives up at its first failed write. With two of three members gone like that, no
-// majority is left to give them new seats, so they have to start again on the data that they have.
+// majority is left to give them new memberships, so they have to start again on the data that they have.
 func TestMembersTryAgainAfterAPassingIOError(t *testing.T) {
 	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 3, DiskRig: localtest.DiskRig(t), NodeArgs: []string{"--repair-after", "1h"}})

@@ -15,30 +15,30 @@ import (
 type etcdMembers struct {
 	w      *world
 	record metastore.EtcdCluster
-	// seats has the ID of each member's seat. Those of the founders are zero.
-	seats     [3]int
-	committed int
+	// memberships has the ID of each member's membership. Those of the founders are zero.
+	memberships [3]int
+	committed   int
 }
 
 // An etcdFolder is what a machine's disk holds for its member.
 type etcdFolder struct {
 	// adopted is set once the node has read the record of the founding.
 	adopted bool
-	// disk is the identity under which it took its seat, or zero.
-	disk          uint64
-	seat, applied int
+	// disk is the identity under which it took its membership, or zero.
+	disk                uint64
+	membership, applied int
 }
 
 // step is called for each request to the cluster, and commits it if a majority votes.
 func (e *etcdMembers) step() {
-	machines := e.w.machines[:min(len(e.seats), len(e.w.machines))]
-	if len(machines) < len(e.seats) {
+	machines := e.w.machines[:min(len(e.memberships), len(e.w.machines))]
+	if len(machines) < len(e.memberships) {
 		return
 	}
 	group := vouch.Group{Majority: 2}
 	for _, m := range machines {
 		group.Members = append(group.Members, m.name)
-		if len(e.record.Founders) < len(e.seats) {
+		if len(e.record.Founders) < len(e.memberships) {
 			e.record.Founders = append(e.record.Founders, metastore.Founder{Name: m.name, Disk: m.disk})
 		}
 	}
@@ -65,22 +65,22 @@ func (e *etcdMembers) step() {
 	}
 	e.committed++
 	for i, m := range machines {
-		if m.ready() && !e.seated(i) {
-			e.w.reach(EtcdReseated)
-			e.seats[i]++
-			m.etcd = etcdFolder{adopted: true, disk: m.disk, seat: e.seats[i], applied: e.committed}
+		if m.ready() && !e.isMember(i) {
+			e.w.reach(EtcdRejoined)
+			e.memberships[i]++
+			m.etcd = etcdFolder{adopted: true, disk: m.disk, membership: e.memberships[i], applied: e.committed}
 		} else if e.votes(i, group) {
 			m.etcd.applied = e.committed
 		}
 	}
 }
 
-func (e *etcdMembers) seated(i int) bool {
+func (e *etcdMembers) isMember(i int) bool {
 	m := e.w.machines[i]
-	return m.etcd.disk == m.disk && m.etcd.seat == e.seats[i]
+	return m.etcd.disk == m.disk && m.etcd.membership == e.memberships[i]
 }
 
 func (e *etcdMembers) votes(i int, group vouch.Group) bool {
 	n := e.w.machines[i].node
-	return e.seated(i) && n != nil && n.paused.shut == 0 && n.witness != nil && n.witness.Verdict(group).Vouched
+	return e.isMember(i) && n != nil && n.paused.shut == 0 && n.witness != nil && n.witness.Verdict(group).Vouched
 }

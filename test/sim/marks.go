@@ -57,7 +57,7 @@ var (
 	Refuted     = mark("an older disk was refuted")
 	OlderPart   = mark("a part of a folder was put back alone")
 
-	EtcdReseated = mark("a member of the etcd protocol got a new seat for a lesser disk")
+	EtcdRejoined = mark("a member of the etcd protocol got a new membership for a lesser disk")
 
 	RetryAnswered = mark("a retry got the answer of an earlier attempt")
 	Forgotten     = mark("a retry came after its answer was forgotten")

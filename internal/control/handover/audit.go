@@ -41,7 +41,7 @@ func (d *Driver) auditSeal(t *loop.Task, log *virtuallog.Log, s *chain.Segment) 
 	if _, err := d.logs.Store.Refresh(t, log.Name()); err != nil || log.Deleted {
 		return
 	}
-	if now := log.Chain.Segment(s.Number); now != nil && now.Edition == s.Edition && now.Placement.ID == s.Placement.ID {
+	if now := log.Chain.Segment(s.Number); now != nil && now.Version == s.Version && now.Placement.ID == s.Placement.ID {
 		problem := fmt.Sprintf("a seal of segment %d of log %q %s, so a failover on protocol %s can lose entries: swap to another protocol, and report this to its authors",
 			s.Number, log.Name(), mismatch, s.Placement.Protocol)
 		d.logger.Error(problem)

@@ -8,7 +8,7 @@ import (
 )
 
 // An archive is read so rarely that an object which a lifecycle rule has removed, or a file server
-// has spoiled, could go unnoticed until the day on which it is needed. So each archived segment's
+// has corrupted, could go unnoticed until the day on which it is needed. So each archived segment's
 // caretaker scrubs it. Damage is recorded in the chain, as it is for a copy on a disk: the segment
 // is no longer whole, status says so, and the fill step writes it again from its mirror.
 
@@ -18,14 +18,14 @@ func (k *Keeper) scrubArchives(t *loop.Task) {
 		for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool {
 			return s.Whole && k.isArchive(s.Placement.Protocol) && due(s.Placement.ID) && k.caretaker(s) == k.Name
 		}) {
-			if w := k.wards[k.logs.Get(c.Name)]; w != nil && w.Chain.ID == c.ID && w.has(s) {
+			if w := k.logStates[k.logs.Get(c.Name)]; w != nil && w.Chain.ID == c.ID && w.has(s) {
 				k.scrubArchived(t, w, s)
 			}
 		}
 	})
 }
 
-func (k *Keeper) scrubArchived(t *loop.Task, w *ward, s *chain.Segment) {
+func (k *Keeper) scrubArchived(t *loop.Task, w *logState, s *chain.Segment) {
 	t.Sleep(k.spend(s.End.Bytes * uint64(len(chain.Sites(s.Placement)))))
 	store := k.logs.Protocols[s.Placement.Protocol]
 	// A segment that was trimmed or moved meanwhile is expected to be gone.

@@ -90,14 +90,14 @@ func TestDamageToAnArchiveIsRepairedFromItsMirror(t *testing.T) {
 			story(t, scrubbing, nodes(3), func(r *rig) {
 				dirs := [2]string{t.TempDir(), t.TempDir()}
 				r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dirs[0], Mirror: "file://" + dirs[1]})
-				intact, edition := objectsIn(t, dirs[0]), r.sealed()[0].Edition
+				intact, version := objectsIn(t, dirs[0]), r.sealed()[0].Version
 				require.Len(t, intact, 2)
 				for i, h := range harms {
 					h.do(t, dirs[i])
 				}
 				r.requireReadable()
 
-				r.await("the damage is found and repaired", func() bool { return r.sealed()[0].Edition > edition && r.sealed()[0].Whole })
+				r.await("the damage is found and repaired", func() bool { return r.sealed()[0].Version > version && r.sealed()[0].Whole })
 				for _, dir := range dirs {
 					require.True(t, maps.Equal(intact, objectsIn(t, dir)), "the objects are not as they were")
 				}

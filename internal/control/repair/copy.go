@@ -43,7 +43,7 @@ var errUnreadable = errors.New("no copy that answers has")
 
 // fill makes p hold all of a sealed segment. It takes each node's part by itself,
 // so as to know which is to blame for a failure, but they share what is read.
-func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placement) error {
+func (k *Keeper) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
 	store, err := k.logs.Protocols.Store(p.Protocol)
 	if err != nil {
 		return err
@@ -82,8 +82,8 @@ func (k *Keeper) fill(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placemen
 }
 
 // source reads a sealed segment, checked and at the keeper's pace, for as long as
-// that edition is in the chain.
-func (k *Keeper) source(w *ward, s *chain.Segment) loglet.Source {
+// that version is in the chain.
+func (k *Keeper) source(w *logState, s *chain.Segment) loglet.Source {
 	last, resumed, chunk := s.Beginning(), k.Now(), chunkBytes
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 		if !w.has(s) {
@@ -135,7 +135,7 @@ func (k *Keeper) spend(bytes uint64) time.Duration {
 // verify reads all of a segment from a placement in another protocol, before every
 // old copy is given up for it. Another node must be able to read it too: a folder
 // that only this machine has is no archive.
-func (k *Keeper) verify(t *loop.Task, w *ward, s *chain.Segment, p loglet.Placement) error {
+func (k *Keeper) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
 	moved := *s
 	moved.Placement, moved.Moving = p, nil
 	for at, source := loglet.Offset(0), k.source(w, &moved); at < s.End.Offset; {

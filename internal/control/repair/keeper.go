@@ -60,8 +60,8 @@ type Keeper struct {
 	options    Options
 	logger     *slog.Logger
 
-	wards map[*virtuallog.Log]*ward
-	view  view
+	logStates map[*virtuallog.Log]*logState
+	view      view
 	// Filling a fresh segment's holes takes a moment, and must not queue behind moves.
 	fills, moves lane
 	// paidUntil is when the bytes copied so far will have been within the rate.
@@ -78,15 +78,15 @@ type Keeper struct {
 	survey, audit, retirement *background.Job
 }
 
-// A ward is the keeper's state for one log.
-type ward struct {
+// A logState is the keeper's state for one log.
+type logState struct {
 	*virtuallog.Log
 	changed  time.Time // when this node last heard of a change to its chain
 	trimming *background.Job
 	dating   *background.Job
 	followed time.Time // when the trim point was last brought up to the cursors
-	// setbacks are the segments on which this node's last step did not finish the work, by number.
-	setbacks map[uint64]*setback
+	// retryStates are the segments on which this node's last step did not finish the work, by number.
+	retryStates map[uint64]*retryState
 	// alarms are set for the segments that time alone will give a job, by number.
 	alarms map[uint64]*background.Timer
 	// head is that of the chain before the last change.
@@ -112,7 +112,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 
 			ScrubArchiveEvery: cmp.Or(o.ScrubArchiveEvery, o.ScrubEvery, Defaults.ScrubEvery),
 		},
-		wards: map[*virtuallog.Log]*ward{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
+		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
 	}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
 	k.survey = k.newJob("surveying the nodes", background.After(0), k.surveyNodes)
@@ -139,23 +139,23 @@ func (k *Keeper) newJob(what string, delay func() time.Duration, do func(*loop.T
 
 func (k *Keeper) chainChanged(log *virtuallog.Log) {
 	if log.Deleted {
-		if w := k.wards[log]; w != nil {
+		if w := k.logStates[log]; w != nil {
 			w.forget(log.Chain.Open().Number)
 			k.review(w) // so that the lanes let go of it
 		}
-		delete(k.wards, log)
+		delete(k.logStates, log)
 	} else {
-		w := k.wards[log]
+		w := k.logStates[log]
 		if w == nil {
-			w = &ward{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}}
+			w = &logState{Log: log, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}}
 			w.trimming = k.newJob("trimming a log", background.After(0), func(t *loop.Task) error { return k.trim(t, w) })
 			w.dating = k.newJob("dating segments", background.After(0), func(t *loop.Task) error { return k.date(t, w) })
-			k.wards[log] = w
+			k.logStates[log] = w
 		}
 		w.changed = k.Now()
 		was, now := w.head, log.Chain.Head
 		if now.Goal.Destination != was.Goal.Destination || now.Policy.Archive != was.Policy.Archive {
-			w.setbacks = nil
+			w.retryStates = nil
 		}
 		if now.Goal != was.Goal || now.Policy != was.Policy || now.Layout.Replicas != was.Layout.Replicas || now.Hold == nil && was.Hold != nil {
 			k.reviewAll(w)
@@ -170,37 +170,37 @@ func (k *Keeper) chainChanged(log *virtuallog.Log) {
 }
 
 // forget lets go of the segments below a number.
-func (w *ward) forget(below uint64) {
+func (w *logState) forget(below uint64) {
 	for number := w.head.First; number < below; number++ {
 		w.alarms[number].Stop()
 		delete(w.alarms, number)
-		delete(w.setbacks, number)
+		delete(w.retryStates, number)
 	}
 }
 
 // review has a log looked at again soon, but only those of its segments that have changed.
-func (k *Keeper) review(w *ward) {
+func (k *Keeper) review(w *logState) {
 	k.fills.add(w)
 	k.moves.add(w)
 	k.reviewTrim(w)
 }
 
-func (k *Keeper) reviewSegment(w *ward, number uint64) {
+func (k *Keeper) reviewSegment(w *logState, number uint64) {
 	for _, ticket := range []*ticket{k.fills.add(w), k.moves.add(w)} {
 		ticket.doubted = append(ticket.doubted, number)
 	}
 }
 
-func (k *Keeper) reviewAll(w *ward) {
+func (k *Keeper) reviewAll(w *logState) {
 	k.fills.add(w).seen, k.moves.add(w).seen = chain.Segments{}, chain.Segments{}
 	k.reviewTrim(w)
 }
 
-// allWards returns the logs in order of name.
-func (k *Keeper) allWards() []*ward {
-	var all []*ward
+// allLogStates returns the logs in order of name.
+func (k *Keeper) allLogStates() []*logState {
+	var all []*logState
 	for _, c := range k.logs.Store.Chains() {
-		all = append(all, k.wards[k.logs.Get(c.Name)])
+		all = append(all, k.logStates[k.logs.Get(c.Name)])
 	}
 	return all
 }

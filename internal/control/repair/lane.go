@@ -26,13 +26,13 @@ type lane struct {
 	keeper  *Keeper
 	fills   bool // it takes the fill steps, or else the others
 	queue   []*ticket
-	tickets map[*ward]*ticket
+	tickets map[*logState]*ticket
 	workers int
 }
 
 // A ticket is a log's place in a lane.
 type ticket struct {
-	*ward
+	*logState
 	due    time.Time // or zero, if nothing has happened since its last round began
 	active bool      // it is queued, or in a round
 
@@ -44,12 +44,12 @@ type ticket struct {
 }
 
 func newLane(k *Keeper, fills bool) lane {
-	return lane{keeper: k, fills: fills, tickets: map[*ward]*ticket{}}
+	return lane{keeper: k, fills: fills, tickets: map[*logState]*ticket{}}
 }
 
-func (l *lane) add(w *ward) *ticket {
+func (l *lane) add(w *logState) *ticket {
 	if l.tickets[w] == nil {
-		l.tickets[w] = &ticket{ward: w}
+		l.tickets[w] = &ticket{logState: w}
 	}
 	l.enqueue(l.tickets[w])
 	return l.tickets[w]
@@ -77,22 +77,22 @@ func (l *lane) work(t *loop.Task) {
 		t.Sleep(max(0, -t.Since(next.due)))
 		next.due = time.Time{}
 		if jobs := l.pick(t, next); len(jobs) > 0 {
-			l.keeper.round(t, next.ward, jobs)
+			l.keeper.round(t, next.logState, jobs)
 			next.due = t.Now().Add(quietFor)
 			for _, j := range jobs {
-				l.keeper.reviewSegment(next.ward, j.Number) // A failure may have made work for the other lane.
+				l.keeper.reviewSegment(next.logState, j.Number) // A failure may have made work for the other lane.
 			}
 		}
 		switch next.active = false; {
 		case next.Deleted:
-			delete(l.tickets, next.ward)
+			delete(l.tickets, next.logState)
 		case !next.due.IsZero():
 			l.enqueue(next)
 		}
 	}
 }
 
-// A job is a step, and the edition of the segment that needs it.
+// A job is a step, and the version of the segment that needs it.
 type job struct {
 	*chain.Segment
 	step step
@@ -105,7 +105,7 @@ func (l *lane) pick(t *loop.Task, log *ticket) (jobs []job) {
 	look := func(number uint64) job {
 		looks++
 		t.Breathe(looks)
-		return l.jobAt(log.ward, number)
+		return l.jobAt(log.logState, number)
 	}
 	changed, doubted := log.Chain.Segments.ChangedSince(log.seen), log.doubted
 	log.seen, log.doubted = log.Chain.Segments, nil
@@ -160,7 +160,7 @@ func (log *ticket) mostUrgent() step {
 
 // jobAt returns what this lane has to do for a segment now. If time alone will make
 // that more, it sets an alarm.
-func (l *lane) jobAt(w *ward, number uint64) job {
+func (l *lane) jobAt(w *logState, number uint64) job {
 	k, s := l.keeper, w.Chain.Segment(number)
 	if s == nil || s.End == nil || w.Deleted || k.caretaker(s) != k.Name {
 		return job{}
@@ -171,7 +171,7 @@ func (l *lane) jobAt(w *ward, number uint64) job {
 		// It looks again within the hour, since the clocks may have been corrected by then.
 		wait = min(max(w.Chain.Policy.ArchiveAfter-s.Age(k.peers.Reached()), time.Second), time.Hour)
 	case step != rest && (step == fill) == l.fills:
-		if wait = w.setback(s).left(k.Now()); wait <= 0 {
+		if wait = w.retryState(s).left(k.Now()); wait <= 0 {
 			return job{s, step}
 		}
 	}

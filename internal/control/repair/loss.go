@@ -86,7 +86,7 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 			return nil, nil
 		case now != nil && now.End == nil && now.Forfeit != nil && *now.Forfeit == end && (ended || c.Successor == nil || c.Successor.Forfeit != nil):
 			return nil, nil
-		case c.Rebuild != rebuild || now.Edition != s.Edition || (now.End == nil) != (s.End == nil),
+		case c.Rebuild != rebuild || now.Version != s.Version || (now.End == nil) != (s.End == nil),
 			now.End == nil && (now.Forfeit != nil && now.Forfeit.Offset < end.Offset || c.SuccessorID() != successor.Identity()):
 			return nil, api.Errorf(api.Error_UNKNOWN, "segment %d has changed meanwhile", s.Number)
 		case s.End == nil:

@@ -23,42 +23,42 @@ var errOvertaken = errors.New("the segment has changed")
 
 // round takes some segments of a log one step further, with at most two changes
 // to its chain. It may stop at any line: the chain says what is left to do.
-func (k *Keeper) round(t *loop.Task, w *ward, jobs []job) {
+func (k *Keeper) round(t *loop.Task, w *logState, jobs []job) {
 	// 1. Record the new placements, before a byte is written to them.
-	var editions []*chain.Segment
+	var versions []*chain.Segment
 	for i, j := range jobs {
-		b := w.setback(j.Segment)
-		if j.step == fill || k.onCourse(w.Chain, j.Segment, j.step) && !b.spoiledTarget(j.Segment) || !w.has(j.Segment) {
+		b := w.retryState(j.Segment)
+		if j.step == fill || k.onCourse(w.Chain, j.Segment, j.step) && !b.corruptTarget(j.Segment) || !w.has(j.Segment) {
 			continue
 		}
 		target, err := k.target(w.Chain, j.Segment)
 		if target != nil || j.Moving != nil {
 			jobs[i].Segment = j.Revised(func(s *chain.Segment) { s.Moving = target })
-			editions = append(editions, jobs[i].Segment)
-			if b.spoiledTarget(j.Segment) {
-				b.edition, b.spoilsBorne = jobs[i].Edition, 2*b.spoils
+			versions = append(versions, jobs[i].Segment)
+			if b.corruptTarget(j.Segment) {
+				b.version, b.maxCorruptions = jobs[i].Version, 2*b.corruptions
 			}
 		} else if err != nil {
-			k.setBack(w, j.Segment, err)
+			k.noteFailure(w, j.Segment, err)
 		}
 		t.Sleep(0) // Ranking a hundred nodes takes a millisecond.
 	}
-	k.revise(t, w, editions)
+	k.revise(t, w, versions)
 
 	// 2. Fill them. If another node's choice won, that is as good as ours.
-	editions = nil
+	versions = nil
 	for _, j := range jobs {
 		s := w.Chain.Segment(j.Number)
-		if s == nil || w.Deleted || s.Edition != j.Edition || j.step != fill && s.Moving == nil {
+		if s == nil || w.Deleted || s.Version != j.Version || j.step != fill && s.Moving == nil {
 			continue
 		}
 		changes := k.view.changes
 		next, err := k.carry(t, w, s, j.step)
 		if next != nil {
-			editions = append(editions, next)
-			delete(w.setbacks, s.Number)
+			versions = append(versions, next)
+			delete(w.retryStates, s.Number)
 		} else if w.has(s) && changes == k.view.changes {
-			k.setBack(w, s, err)
+			k.noteFailure(w, s, err)
 		}
 		if err != nil {
 			k.logger.Debug("cannot copy a segment yet", "log", w.Name(), "segment", s.Number, "error", err)
@@ -67,18 +67,18 @@ func (k *Keeper) round(t *loop.Task, w *ward, jobs []job) {
 	}
 
 	// 3. Switch to them, which condemns what they replace.
-	k.revise(t, w, editions)
+	k.revise(t, w, versions)
 }
 
-// has reports whether s is still the chain's edition of its segment.
-func (w *ward) has(s *chain.Segment) bool {
+// has reports whether s is still the chain's version of its segment.
+func (w *logState) has(s *chain.Segment) bool {
 	current := w.Chain.Segment(s.Number)
-	return !w.Deleted && current != nil && current.Edition == s.Edition
+	return !w.Deleted && current != nil && current.Version == s.Version
 }
 
-// carry does the copying of a step, and returns the edition that records it. That
+// carry does the copying of a step, and returns the version that records it. That
 // is nil, with no error, if the step cannot be finished until some node is back.
-func (k *Keeper) carry(t *loop.Task, w *ward, s *chain.Segment, step step) (*chain.Segment, error) {
+func (k *Keeper) carry(t *loop.Task, w *logState, s *chain.Segment, step step) (*chain.Segment, error) {
 	target := s.Placement
 	if step != fill {
 		target = *s.Moving
@@ -115,7 +115,7 @@ func (k *Keeper) carry(t *loop.Task, w *ward, s *chain.Segment, step step) (*cha
 
 // condemnLateWrites is called after writing to p. If p died meanwhile, it may have
 // been deleted before the last of those writes landed.
-func (k *Keeper) condemnLateWrites(t *loop.Task, w *ward, number uint64, p loglet.Placement) {
+func (k *Keeper) condemnLateWrites(t *loop.Task, w *logState, number uint64, p loglet.Placement) {
 	current := w.Chain.Segment(number)
 	if w.Deleted {
 		current = nil
@@ -125,14 +125,14 @@ func (k *Keeper) condemnLateWrites(t *loop.Task, w *ward, number uint64, p logle
 	}
 }
 
-func (k *Keeper) revise(t *loop.Task, w *ward, editions []*chain.Segment) {
+func (k *Keeper) revise(t *loop.Task, w *logState, versions []*chain.Segment) {
 	// It fails only if the log is gone, or a node has retired; either brings a new look.
-	_ = k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Revise(editions) })
+	_ = k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Revise(versions) })
 }
 
 // update changes a chain until edit finds nothing to do, keeping out of the way of
 // handovers: appends wait for their compare-and-swap, and for a second if it loses.
-func (k *Keeper) update(t *loop.Task, w *ward, edit func(*chain.Chain) *chain.Change) error {
+func (k *Keeper) update(t *loop.Task, w *logState, edit func(*chain.Chain) *chain.Change) error {
 	for began := t.Now(); edit(w.Chain) != nil; {
 		for t.Since(began) < maxDeference && (t.Since(w.changed) < quietFor || k.handoverDue(w)) {
 			t.Sleep(quietFor/4 + time.Duration(t.Rand.Int64N(int64(quietFor/2))))
@@ -151,7 +151,7 @@ func (k *Keeper) update(t *loop.Task, w *ward, edit func(*chain.Chain) *chain.Ch
 	return nil
 }
 
-func (k *Keeper) handoverDue(w *ward) bool {
+func (k *Keeper) handoverDue(w *logState) bool {
 	if own := k.sequencers.Sequencer(w.Log); own != nil && (own.Err != nil || own.Full()) {
 		return true
 	}

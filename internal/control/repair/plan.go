@@ -23,13 +23,13 @@ const (
 	replace
 )
 
-func (k *Keeper) nextStep(w *ward, s *chain.Segment) step {
+func (k *Keeper) nextStep(w *logState, s *chain.Segment) step {
 	switch {
 	case s.End == nil || s.Empty() || s.Unplaced() || w.Chain.Hold != nil || k.outOfReach(s.Placement):
 		return rest
 	case replacing(s) || anyGroup(s.Placement, k.improvable):
 		return replace
-	case !s.Whole && anyMember(s.Placement, k.fillable) && !w.setback(s).filledForNow():
+	case !s.Whole && anyMember(s.Placement, k.fillable) && !w.retryState(s).filledForNow():
 		return fill
 	case s.Moving != nil || k.destination(w.Chain, s) != chain.Destination{}:
 		return relocate

@@ -296,7 +296,7 @@ func TestAMoveWhoseTargetIsDamagedIsWrittenAgainOrPlacedAnew(t *testing.T) {
 					return found
 				}
 				r.await("the copy is written", func() bool { return len(objects("index")) > 0 })
-				spoiled := r.sealed()[0].Moving.ID
+				corrupt := r.sealed()[0].Moving.ID
 				path := objects(object)[0]
 				require.NoError(t, os.WriteFile(path, []byte("rot"), 0o600))
 				if forGood { // No file can take the place of a folder.
@@ -304,7 +304,7 @@ func TestAMoveWhoseTargetIsDamagedIsWrittenAgainOrPlacedAnew(t *testing.T) {
 					require.NoError(t, os.Mkdir(path, 0o700))
 				}
 				r.await("it has moved", func() bool { return r.sealed()[0].Placement.Protocol == "archive" })
-				require.Equal(t, forGood, r.sealed()[0].Placement.ID != spoiled)
+				require.Equal(t, forGood, r.sealed()[0].Placement.ID != corrupt)
 				r.requireReadable()
 			})
 		})
@@ -376,7 +376,7 @@ func TestARetirementWaitsForTheMetadataMember(t *testing.T) {
 		r.create(chain.Layout{}, "n4", "n3", "n2")
 		r.swap("n4", "n3", "n2")
 		r.grow(2, 2, "n4", "n3", "n2")
-		seat := func(member bool) {
+		membership := func(member bool) {
 			require.NoError(t, r.home().Store.UpdateNode(r.Task, "n4", func(n *metastore.Node) error { n.Metadata = member; return nil }))
 		}
 		progress := func() repair.Progress {
@@ -384,11 +384,11 @@ func TestARetirementWaitsForTheMetadataMember(t *testing.T) {
 			require.NoError(t, err)
 			return p
 		}
-		seat(true)
+		membership(true)
 		require.NoError(t, r.home().Keeper.Retire(r.Task, "n4"))
 		r.Sleep(time.Minute)
 		require.Equal(t, repair.Progress{Stuck: []string{"n4 is still a member of the metadata store, until another node has taken its place"}}, progress())
-		seat(false)
+		membership(false)
 		r.await("it has retired", func() bool { return progress().Done })
 		r.requireReadable()
 	})

@@ -25,7 +25,7 @@ const (
 
 // A holding is one of this node's copies.
 type holding struct {
-	*ward
+	*logState
 	segment *chain.Segment
 	copy    uint64
 }
@@ -35,7 +35,7 @@ type holding struct {
 func (k *Keeper) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
 	var found []holding
 	seen := 0
-	for _, w := range k.allWards() {
+	for _, w := range k.allLogStates() {
 		for s := range w.Chain.All() {
 			seen++
 			t.Breathe(seen)
@@ -181,7 +181,7 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 		if !contents.Damaged {
 			return nil
 		}
-		return k.roll(t, h.ward, s, "the copy on "+k.Name+" was damaged")
+		return k.roll(t, h.logState, s, "the copy on "+k.Name+" was damaged")
 	}
 	store, err := k.logs.Protocols.Store(own.Protocol)
 	if err != nil || s.Empty() {
@@ -194,9 +194,9 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 	}
 	if s.Whole {
 		k.logger.Warn("a copy is damaged, and will be repaired", "log", h.Name(), "segment", s.Number, "error", err)
-		k.revise(t, h.ward, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
+		k.revise(t, h.logState, []*chain.Segment{s.Revised(func(s *chain.Segment) { s.Whole = false })})
 	} else if caretaker := k.caretaker(s); caretaker != "" {
-		lacksMethod.Go(k.Endpoint, caretaker, &address{h.Name(), s.Number}, askPatience, func(*rpc.Nothing, error) {})
+		lacksMethod.Go(k.Endpoint, caretaker, &address{h.Name(), s.Number}, askTimeout, func(*rpc.Nothing, error) {})
 	}
 	// Look again until it is mended: whoever fills it may have asked before the damage was found.
 	k.suspects[h.copy] = true
@@ -205,13 +205,13 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 }
 
 // lacksMethod tells a segment's caretaker, which may be waiting for an absent node,
-// that there is more to fill meanwhile. A new edition would say so too, but would
+// that there is more to fill meanwhile. A new version would say so too, but would
 // also overtake any move that is under way.
 var lacksMethod = rpc.Method[address, rpc.Nothing]{Name: "keeper.lacks"}
 
 func (k *Keeper) takeLack(_ string, l *address, reply func(*rpc.Nothing, error)) {
-	if w := k.wards[k.logs.Get(l.Log)]; w != nil && w.setbacks[l.Segment].filledForNow() {
-		w.setbacks[l.Segment].filled = false
+	if w := k.logStates[k.logs.Get(l.Log)]; w != nil && w.retryStates[l.Segment].filledForNow() {
+		w.retryStates[l.Segment].filled = false
 		k.reviewSegment(w, l.Segment)
 	}
 	reply(&rpc.Nothing{}, nil)

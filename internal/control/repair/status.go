@@ -20,7 +20,7 @@ const (
 	freshFor = 3 * time.Second
 	// maxProblems bounds a list of things that are wrong.
 	maxProblems = 8
-	askPatience = 500 * time.Millisecond
+	askTimeout  = 500 * time.Millisecond
 )
 
 // Progress is what is left of some work on segments.
@@ -72,7 +72,7 @@ func (k *Keeper) UnderReplicated(s *chain.Segment) bool {
 		case s.End == nil:
 			return m.Run == 0 || k.peers.Get(m.Node).Run != m.Run
 		}
-		fresh := s.Edition == 0 && m.Run == k.peers.Get(m.Node).Run && k.Since(s.Sealed).Abs() < freshFor
+		fresh := s.Version == 0 && m.Run == k.peers.Get(m.Node).Run && k.Since(s.Sealed).Abs() < freshFor
 		return !s.Whole && !fresh
 	})
 }
@@ -170,7 +170,7 @@ var problemsMethod = rpc.Method[topic, []string]{Name: "keeper.problems"}
 func (k *Keeper) gather(t *loop.Task, about topic) []string {
 	all := make([][]string, len(k.view.up))
 	_ = loop.Each(t, k.view.up, func(t *loop.Task, i int, name string) error {
-		reply, err := problemsMethod.Call(t, k.Endpoint, name, &about, askPatience)
+		reply, err := problemsMethod.Call(t, k.Endpoint, name, &about, askTimeout)
 		if err == nil {
 			all[i] = *reply
 		}
@@ -185,10 +185,10 @@ func (k *Keeper) Problems() []string { return k.problems(topic{}) }
 
 func (k *Keeper) problems(about topic) []string {
 	var problems []string
-	for _, w := range k.allWards() {
-		for _, number := range slices.Sorted(maps.Keys(w.setbacks)) {
-			s, b := w.Chain.Segment(number), w.setbacks[number]
-			if s == nil || s.Edition != b.edition || b.err == nil || b.failures < maxStrikes ||
+	for _, w := range k.allLogStates() {
+		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {
+			s, b := w.Chain.Segment(number), w.retryStates[number]
+			if s == nil || s.Version != b.version || b.err == nil || b.failures < maxStrikes ||
 				!about.covers(w.Chain, s) || k.nextStep(w, s) == rest {
 				continue
 			}

@@ -20,7 +20,7 @@ const (
 )
 
 // reviewTrim is cheap, because every node calls it at every change of every chain.
-func (k *Keeper) reviewTrim(w *ward) {
+func (k *Keeper) reviewTrim(w *logState) {
 	c := w.Chain
 	if k.trims(w) && (k.watchful(w) || c.Drop(c.Open().Number) != nil) {
 		w.trimming.Trigger()
@@ -32,7 +32,7 @@ func (k *Keeper) reviewTrim(w *ward) {
 
 // trims reports whether it falls to this node to trim a log. That is its sequencer,
 // but a log that has none must still be able to free the disks that keep it so.
-func (k *Keeper) trims(w *ward) bool {
+func (k *Keeper) trims(w *logState) bool {
 	if w.Chain.Hold != nil {
 		return false
 	}
@@ -42,11 +42,11 @@ func (k *Keeper) trims(w *ward) bool {
 }
 
 // watchful reports whether appends, cursors or time alone can call for a trim or a roll.
-func (k *Keeper) watchful(w *ward) bool {
+func (k *Keeper) watchful(w *logState) bool {
 	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start || w.Chain.TrimWish > w.Chain.Trim
 }
 
-func (k *Keeper) trim(t *loop.Task, w *ward) error {
+func (k *Keeper) trim(t *loop.Task, w *logState) error {
 	err := k.update(t, w, func(c *chain.Chain) *chain.Change {
 		if change := k.drop(w, c); change != nil {
 			return change
@@ -76,7 +76,7 @@ func (k *Keeper) trim(t *loop.Task, w *ward) error {
 
 // followCursors trims a log as far as its cursors have moved. It asks this node's mirror
 // first, so that a trim which a cursor holds back for days costs the store nothing.
-func (k *Keeper) followCursors(t *loop.Task, w *ward) error {
+func (k *Keeper) followCursors(t *loop.Task, w *logState) error {
 	c := w.Chain
 	if c.TrimWish <= c.Trim || c.TrimPaused || k.logs.Store.Cursors.Reach(c) <= c.Trim {
 		return nil
@@ -92,7 +92,7 @@ var errNoDate = errors.New("no majority of the nodes' clocks agrees")
 
 // date records when a log's segments were sealed. The handover cannot do so itself, because it would
 // have to wait for the other nodes' clocks. A log with no policy is dated too, since it may get one.
-func (k *Keeper) date(t *loop.Task, w *ward) error {
+func (k *Keeper) date(t *loop.Task, w *logState) error {
 	open, seen := w.Chain.Open().Number, t.Now()
 	t.Sleep(retainEvery) // Meanwhile every node is pinged.
 	if w.Deleted || !k.trims(w) {
@@ -107,7 +107,7 @@ func (k *Keeper) date(t *loop.Task, w *ward) error {
 
 // drop removes the segments that trimming has passed, but for the newest committed
 // checkpoint. Only a sequencer knows whether that is its own.
-func (k *Keeper) drop(w *ward, c *chain.Chain) *chain.Change {
+func (k *Keeper) drop(w *logState, c *chain.Chain) *chain.Change {
 	if own := k.sequencers.Sequencer(w.Log); own != nil && own.Mark().Checkpointed() {
 		return c.Drop(own.Segment.Number)
 	}
@@ -117,7 +117,7 @@ func (k *Keeper) drop(w *ward, c *chain.Chain) *chain.Change {
 
 // overdue says why the open segment should be sealed before it is full, if it
 // should. Only sealed segments are deleted or archived, and an idle one never fills.
-func (k *Keeper) overdue(w *ward, own *sequencer.Sequencer) string {
+func (k *Keeper) overdue(w *logState, own *sequencer.Sequencer) string {
 	c, start, mark, age := w.Chain, own.Segment.Start, own.Mark(), k.Since(w.Opened)
 	if mark.Position == start || age < retainEvery {
 		return ""
@@ -144,7 +144,7 @@ func (k *Keeper) overdue(w *ward, own *sequencer.Sequencer) string {
 }
 
 // roll asks for a segment to be sealed, if it is still open.
-func (k *Keeper) roll(t *loop.Task, w *ward, open *chain.Segment, reason string) error {
+func (k *Keeper) roll(t *loop.Task, w *logState, open *chain.Segment, reason string) error {
 	wish := chain.Wish{ID: t.NewID(), By: k.Name, Reason: reason}
 	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Roll(open.ID, wish) })
 }

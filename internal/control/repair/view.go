@@ -18,7 +18,7 @@ const maxStrikes = 3
 // A view is what this node makes of the others, in a form that is cheap to
 // consult for every segment. Whenever it changes, every log is looked at again.
 type view struct {
-	nodes map[string]standing
+	nodes map[string]nodeView
 	// up and targets name the nodes that answer, and those of them that take new copies.
 	up, targets []string
 	retiring    bool // some node is
@@ -26,8 +26,8 @@ type view struct {
 	changes     int
 }
 
-// A standing is the view of one node. That of an unknown node is zero.
-type standing struct {
+// A nodeView is the view of one node. That of an unknown node is zero.
+type nodeView struct {
 	up   bool
 	disk uint64 // if it is up
 	zone string
@@ -40,14 +40,14 @@ type standing struct {
 
 // surveyNodes brings the view up to date.
 func (k *Keeper) surveyNodes(*loop.Task) error {
-	v := view{nodes: map[string]standing{}, changes: k.view.changes}
+	v := view{nodes: map[string]nodeView{}, changes: k.view.changes}
 	for _, name := range k.logs.Store.Retired() {
-		v.nodes[name] = standing{leaving: true}
+		v.nodes[name] = nodeView{leaving: true}
 	}
 	for _, n := range k.logs.Store.Nodes() {
 		p, hash := k.peers.Get(n.Name), fnv.New64a()
 		hash.Write([]byte(n.Name))
-		s := standing{up: p.Up, zone: n.Zone, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
+		s := nodeView{up: p.Up, zone: n.Zone, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
 		if p.Up {
 			s.disk, s.sick, s.failed = p.Disk, p.Sick != "", p.DiskState == health.DiskFailed
 			s.target = !s.leaving && !s.sick && !p.Draining && !n.Joining
@@ -68,8 +68,8 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 	if changed {
 		k.view.changes++
 		clear(k.strikes)
-		for _, w := range k.allWards() {
-			w.setbacks = nil
+		for _, w := range k.allLogStates() {
+			w.retryStates = nil
 			k.reviewAll(w)
 		}
 	}

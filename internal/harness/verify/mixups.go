@@ -77,7 +77,7 @@ func (n *nemesis) startOnVolumes(nodes, owners []*localcluster.Process, limit ti
 func (n *nemesis) copyMember(rng *rand.Rand) (string, func()) {
 	return n.spoil(rng, func(p *localcluster.Process) (func() error, error) {
 		donor := oneOf(rng, slices.DeleteFunc(n.cluster.Nodes(), func(other *localcluster.Process) bool { return other == p }))
-		// The donor is not frozen for the copy. That could cost it its seat, and the victim would then be a second fault.
+		// The donor is not frozen for the copy. That could cost it its membership, and the victim would then be a second fault.
 		return func() (err error) {
 			for _, part := range []string{"metadata", "etcd"} {
 				from, to := filepath.Join(donor.Dir, part), filepath.Join(p.Dir, part)

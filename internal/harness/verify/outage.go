@@ -94,17 +94,17 @@ func (w *workload) requireService(when string) bool {
 	})
 }
 
-// awaitRemoval waits until, by the word of every other node, a machine has no seat.
+// awaitRemoval waits until, by the word of every other node, a machine has no membership.
 func (n *nemesis) awaitRemoval(lost *localcluster.Process) bool {
 	defer time.Sleep(segmentsMoveAfter)
 	return n.workload.patiently(checker.NoOutage, "the cluster did not do without "+lost.Name, func(ctx context.Context) error {
 		return retry(ctx, func() error {
 			all := n.workload.status(5 * time.Second)
 			for _, p := range n.cluster.Nodes() {
-				seated := func(node *api.NodeStatus) bool {
+				isMember := func(node *api.NodeStatus) bool {
 					return node.Name == lost.Name && (node.MetadataMember || node.EtcdMember)
 				}
-				if p != lost && (len(all[p.Name].GetNodes()) == 0 || slices.ContainsFunc(all[p.Name].GetNodes(), seated)) {
+				if p != lost && (len(all[p.Name].GetNodes()) == 0 || slices.ContainsFunc(all[p.Name].GetNodes(), isMember)) {
 					return fmt.Errorf("%s reports %q", p.Name, all[p.Name].GetProblems())
 				}
 			}

@@ -150,11 +150,11 @@ func (p *Part) await(t *loop.Task) {
 		return
 	}
 	if host.Lost() {
-		var seats []etcd.Seat
-		for _, n := range p.seated() {
-			seats = append(seats, etcd.Seat{Peer: host.Peer(cmp.Or(host.Address(n.Name), n.Address))})
+		var memberships []etcd.Membership
+		for _, n := range p.memberNodes() {
+			memberships = append(memberships, etcd.Membership{Peer: host.Peer(cmp.Or(host.Address(n.Name), n.Address))})
 		}
-		host.Hear(seats)
+		host.Hear(memberships)
 	}
 	p.changed.WaitFor(t, t.UntilBeat(time.Second))
 }
@@ -171,7 +171,7 @@ func (p *Part) adopt(t *loop.Task, record metastore.EtcdCluster) error {
 		state.Members.Size = len(record.Founders)
 		state.Members.Founding = record.MayFound(p.config.Members.Member.Name, p.config.Disk)
 		for _, f := range record.Founders {
-			state.Members.Seats = append(state.Members.Seats, etcd.Seat{Name: f.Name, Peer: p.config.Members.Peer(f.Address)})
+			state.Members.Memberships = append(state.Members.Memberships, etcd.Membership{Name: f.Name, Peer: p.config.Members.Peer(f.Address)})
 		}
 	}
 	err := t.Block(diskTimeout, func(context.Context) error {
@@ -210,7 +210,7 @@ func (p *Part) run(state State) error {
 			})
 		}
 		var err error
-		config.Client, err = etcd.NewClientOf(config.Member, members.Endpoints(state.Members.Seats, config.Endpoint), p.config.Dial)
+		config.Client, err = etcd.NewClientOf(config.Member, members.Endpoints(state.Members.Memberships, config.Endpoint), p.config.Dial)
 		if err != nil {
 			return err
 		}
@@ -239,8 +239,8 @@ func (p *Part) Client(generation uint64) (*etcd.Client, error) {
 	return nil, errors.Join(fmt.Errorf("this node does not know generation %d of its cluster", generation), p.failure)
 }
 
-// seated lists the nodes whose records say that they have a member.
-func (p *Part) seated() []metastore.Node {
+// memberNodes lists the nodes whose records say that they have a member.
+func (p *Part) memberNodes() []metastore.Node {
 	return slices.DeleteFunc(p.store.Nodes(), func(n metastore.Node) bool { return !n.EtcdMember })
 }
 
@@ -251,15 +251,15 @@ func (p *Part) Holders(generation uint64) loglet.Holders {
 		return loglet.Holders{}
 	}
 	holders, voters := loglet.Holders{Majority: !host.Lost()}, 0
-	for _, n := range p.seated() {
+	for _, n := range p.memberNodes() {
 		holders.Nodes = append(holders.Nodes, n.Name)
 	}
-	for _, s := range host.State.Seats {
+	for _, s := range host.State.Memberships {
 		if !s.Learner && p.config.Members.Peers.Get(s.Name).Up {
 			voters++
 		}
 	}
-	holders.Whole = holders.Majority && voters >= max(founders, len(host.State.Seats))
+	holders.Whole = holders.Majority && voters >= max(founders, len(host.State.Memberships))
 	return holders
 }
 

@@ -46,8 +46,8 @@ func (p *Part) govern(t *loop.Task) {
 		case record.Exists():
 			p.wanted, p.obstacle = false, nil
 			err = p.retireIfIdle(t, record)
-		case len(p.seated()) > 0:
-			err = p.unseat(t, p.seated()[0].Name)
+		case len(p.memberNodes()) > 0:
+			err = p.clearMemberFlag(t, p.memberNodes()[0].Name)
 		case p.wanted:
 			p.wanted = false
 			p.obstacle = p.found(t, record)
@@ -165,8 +165,8 @@ func (p *Part) user(t *loop.Task) string {
 	return ""
 }
 
-// unseat clears the mark of a member of a cluster that no longer exists, so that the node can retire.
-func (p *Part) unseat(t *loop.Task, name string) error {
+// clearMemberFlag clears the mark of a member of a cluster that no longer exists, so that the node can retire.
+func (p *Part) clearMemberFlag(t *loop.Task, name string) error {
 	return p.store.UpdateNode(t, name, func(n *metastore.Node) error {
 		n.EtcdMember = n.EtcdMember && p.store.EtcdCluster().Exists()
 		return nil

@@ -128,8 +128,8 @@ type Segment struct {
 	Whole bool `json:"whole,omitempty"`
 	// Moving is a placement that is being filled, to take over. Nobody reads it.
 	Moving *loglet.Placement `json:"moving,omitempty"`
-	// Edition counts the revisions of the sealed segment. See [Chain.Revise].
-	Edition int `json:"edition,omitempty"`
+	// Version counts the revisions of the sealed segment. See [Chain.Revise].
+	Version int `json:"version,omitempty"`
 
 	// Forfeit is where an operator lets the open segment end, if no seal can say.
 	Forfeit *batch.Edge `json:"forfeit,omitempty"`

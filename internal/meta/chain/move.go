@@ -9,25 +9,25 @@ import (
 // MaxRevised is how many segments one change may revise.
 const MaxRevised = 16
 
-// Revised returns the next edition of a sealed segment, for [Chain.Revise].
+// Revised returns the next version of a sealed segment, for [Chain.Revise].
 func (s *Segment) Revised(edit func(*Segment)) *Segment {
 	revised := *s
-	revised.Edition++
+	revised.Version++
 	edit(&revised)
 	return &revised
 }
 
 // Revise changes where sealed segments live, and condemns whatever that leaves
 // unnamed. It skips a segment that has been dropped, or revised by someone else:
-// what was decided about one edition says nothing of the next.
+// what was decided about one version says nothing of the next.
 //
 // It also skips one that is open or shorter here. The reviser then saw it sealed by a handover that the store
 // never recorded, and that an operator has since given up.
-func (c *Chain) Revise(editions []*Segment) *Change {
+func (c *Chain) Revise(versions []*Segment) *Change {
 	change := &Change{Head: c.Head}
-	for _, next := range editions {
+	for _, next := range versions {
 		old := c.Segment(next.Number)
-		if old == nil || old.Edition+1 != next.Edition || old.ID != next.ID || old.End == nil || old.End.Offset < next.End.Offset {
+		if old == nil || old.Version+1 != next.Version || old.ID != next.ID || old.End == nil || old.End.Offset < next.End.Offset {
 			continue
 		}
 		revised := *next

@@ -39,8 +39,8 @@ type Client struct {
 const (
 	// shunFor is how long a client prefers others after the local member let it down.
 	shunFor = 2 * time.Second
-	// maxPatience bounds how far a client adapts to a slow cluster.
-	maxPatience = 250 * time.Millisecond
+	// maxHedgeDelay bounds how far a client adapts to a slow cluster.
+	maxHedgeDelay = 250 * time.Millisecond
 )
 
 // NewClient returns a client that uses local, if it is not nil, and the client
@@ -53,7 +53,7 @@ func newClient(profile Profile, cluster uint64, local *Member, endpoints []strin
 	if local == nil && len(endpoints) == 0 {
 		return nil, errors.New("no etcd endpoints were given")
 	}
-	c := &Client{secure: secure, cluster: cluster, pace: pace{floor: tunings[profile].patience, ceiling: maxPatience}}
+	c := &Client{secure: secure, cluster: cluster, pace: pace{floor: tunings[profile].hedgeDelay, ceiling: maxHedgeDelay}}
 	c.closed, c.close = context.WithCancel(context.Background())
 	c.SetLocal(local)
 	if err := c.SetEndpoints(endpoints); err != nil {

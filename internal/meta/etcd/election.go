@@ -21,7 +21,7 @@ import (
 // too long checks on the leader, and if that fails forgets it and stands.
 //
 // That is safe at any moment, since nothing here reads under a leader's lease.
-// Nor does it unseat a good leader: the campaign begins with a pre-vote, which
+// Nor does it depose a good leader: the campaign begins with a pre-vote, which
 // only members that have also forgotten the leader grant. Clients see to it that
 // they all check, by asking one member after another.
 
@@ -65,11 +65,11 @@ func (m *Member) leaderIsLost(transport http.RoundTripper) bool {
 	if self := m.server.Cluster().Member(m.server.MemberID()); self == nil || self.IsLearner || self.ID == id {
 		return false
 	}
-	leader, patience := m.server.Cluster().Member(id), m.pace.limit()
+	leader, timeout := m.server.Cluster().Member(id), m.pace.limit()
 	if leader != nil {
-		patience *= stallFactor
+		timeout *= stallFactor
 	}
-	ctx, cancel := context.WithTimeout(m.stopping, patience)
+	ctx, cancel := context.WithTimeout(m.stopping, timeout)
 	defer cancel()
 	answered := make(chan struct{})
 	m.users.Go(func() {

@@ -14,7 +14,7 @@ import (
 )
 
 // etcd has no call that starts an election, so a member hands Raft one of its own messages. A version of
-// etcd that dropped those would give no error. Here nothing else can unseat the leader, which is well.
+// etcd that dropped those would give no error. Here nothing else can depose the leader, which is well.
 func TestAMajorityDeposesALeaderThatAnswers(t *testing.T) {
 	cluster := etcdtest.New(t, etcd.Data)
 	members := make([]*etcd.Member, 3)

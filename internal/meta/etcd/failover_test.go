@@ -184,7 +184,7 @@ func TestNodeGoesAroundItsOwnMember(t *testing.T) {
 	}
 }
 
-func TestOneMembersSuspicionUnseatsNobody(t *testing.T) {
+func TestOneMembersSuspicionDeposesNobody(t *testing.T) {
 	s := startSite(t, etcd.Data) // slow to suspect, so that a busy machine causes no election
 	s.lead(t, s.Members[1])
 	s.AwaitAll()

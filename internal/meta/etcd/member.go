@@ -65,9 +65,9 @@ type Member struct {
 	wedged context.Context
 	wedge  context.CancelCauseFunc
 
-	// seats are the last that were listed, and listing is set while the next are.
-	seats   atomic.Pointer[[]Seat]
-	listing atomic.Bool
+	// memberships are the last that were listed, and listing is set while the next are.
+	memberships atomic.Pointer[[]Membership]
+	listing     atomic.Bool
 
 	// redirects has the last argument of Redirect.
 	redirects atomic.Pointer[map[uint64]string]
@@ -100,7 +100,7 @@ func StartMember(config MemberConfig) (*Member, error) {
 		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, err)
 	}
 	m.server = m.etcd.Server
-	m.listSeats()
+	m.listMemberships()
 	m.users.Add(1) // This is one, until it has started the others.
 	if err = errors.Join(m.checkScheme(), m.delayStop()); err == nil {
 		err = m.listen()
@@ -252,7 +252,7 @@ func (m *Member) use(ctx context.Context, f func(context.Context) error) error {
 
 // Leader names the member that this one takes for the leader, or is empty.
 func (m *Member) Leader() string {
-	for _, s := range m.Seats() {
+	for _, s := range m.Memberships() {
 		if s.ID == m.server.Lead() {
 			return s.Name
 		}

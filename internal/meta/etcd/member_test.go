@@ -138,7 +138,7 @@ func TestAClientTakesNoAnswerFromAnEarlierCluster(t *testing.T) {
 		}
 		defer client.Close()
 		for cluster.Leader(); ; {
-			_, err := client.Seats(t.Context())
+			_, err := client.Memberships(t.Context())
 			if err == nil || strings.Contains(err.Error(), "another etcd cluster") {
 				if heard != (err == nil) {
 					t.Errorf("with the token %q: %v", token, err)

@@ -29,8 +29,8 @@ type tuning struct {
 	compactionKeys int
 	// history is the least time for which a revision stays readable.
 	history time.Duration
-	// patience is the least that a client waits before it asks another member.
-	patience time.Duration
+	// hedgeDelay is the least that a client waits before it asks another member.
+	hedgeDelay time.Duration
 }
 
 var tunings = [...]tuning{
@@ -41,7 +41,7 @@ var tunings = [...]tuning{
 		quota:          2 << 30,
 		compactionKeys: 1000,
 		history:        time.Minute,
-		patience:       15 * time.Millisecond,
+		hedgeDelay:     15 * time.Millisecond,
 	},
 	Data: {
 		suspicion:      300 * time.Millisecond,
@@ -50,7 +50,7 @@ var tunings = [...]tuning{
 		quota:          32 << 30,
 		compactionKeys: 128,
 		history:        time.Second,
-		patience:       100 * time.Millisecond,
+		hedgeDelay:     100 * time.Millisecond,
 	},
 }
 

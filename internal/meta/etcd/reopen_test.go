@@ -34,13 +34,13 @@ func TestAWedgedServerFallsSilentAndAnotherTakesOverItsData(t *testing.T) {
 }
 
 // A node's loop asks, and must not stop with the disk.
-func TestAMemberListsItsSeatsWhileAChangeWaitsForTheDisk(t *testing.T) {
+func TestAMemberListsItsMembershipsWhileAChangeWaitsForTheDisk(t *testing.T) {
 	t.Parallel()
 	member := startLocal(t, alone(t, etcd.Metadata))
 	defer member.HoldMembers()()
 	for range 2 {
-		if seats := member.Seats(); len(seats) != 1 {
-			t.Errorf("the seats are %v", seats)
+		if memberships := member.Memberships(); len(memberships) != 1 {
+			t.Errorf("the memberships are %v", memberships)
 		}
 		member.Leader()
 	}

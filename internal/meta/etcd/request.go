@@ -42,14 +42,14 @@ type outcome[T any] struct {
 	err    error
 }
 
-// race asks the first route and, each time that patience runs out, one more.
-// The first answer wins. The request must be harmless to repeat. Patience and
+// race asks the first route and, each time that the hedge delay passes, one more.
+// The first answer wins. The request must be harmless to repeat. That delay and
 // the time to give up both stretch by work, for a request known to be long.
 func race[T any](ctx context.Context, c *Client, routes []*route, work time.Duration, ask request[T]) outcome[T] {
 	if len(routes) == 0 {
 		return outcome[T]{err: errClosed}
 	}
-	patience := c.pace.limit() + work
+	hedgeDelay := c.pace.limit() + work
 	ctx, cancel := context.WithTimeout(ctx, silence+10*work)
 	defer cancel()
 
@@ -72,13 +72,13 @@ func race[T any](ctx context.Context, c *Client, routes []*route, work time.Dura
 	}
 
 	cause := context.DeadlineExceeded
-	next := time.NewTimer(patience)
+	next := time.NewTimer(hedgeDelay)
 	defer next.Stop()
 	for started, more := 0, true; ; {
 		if more && started < len(routes) {
 			go persist(routes[started])
 			started++
-			next.Reset(patience)
+			next.Reset(hedgeDelay)
 		}
 		select {
 		case <-next.C:

@@ -15,8 +15,8 @@ func (m *Member) transport() rafthttp.Transporter {
 	return *(*rafthttp.Transporter)(field.Addr().UnsafePointer())
 }
 
-// Redirect has the member call some others, by ID, at other peer ports than their seats say, and the rest where
-// their seats do. etcd undoes that whenever it applies a change to a seat, so the caller repeats it. It blocks.
+// Redirect has the member call some others, by ID, at other peer ports than their memberships say, and the rest where
+// their memberships do. etcd undoes that whenever it applies a change to a membership, so the caller repeats it. It blocks.
 func (m *Member) Redirect(peers map[uint64]string) {
 	_ = m.use(context.Background(), func(context.Context) error {
 		m.redirects.Store(&peers)
@@ -27,7 +27,7 @@ func (m *Member) Redirect(peers map[uint64]string) {
 	})
 }
 
-// Redirected reports whether any member is being called elsewhere than at its seat's address.
+// Redirected reports whether any member is being called elsewhere than at its membership's address.
 func (m *Member) Redirected() bool {
 	peers := m.redirects.Load()
 	return peers != nil && len(*peers) > 0

@@ -12,37 +12,37 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A seat's address is in the Raft log, so changing it takes a majority, and a majority takes
+// A membership's address is in the Raft log, so changing it takes a majority, and a majority takes
 // addresses that work. When every machine returns with a new one, neither can come first. So a member
 // belongs to its node's name, and is called wherever that node is now. The leader then brings the
 // log up to date. No vote is added, removed or forced, so nothing that was committed can be lost.
 
-// where returns the peer port at which a seat's member is to be found.
-func (h *Host) where(s etcd.Seat) string {
+// where returns the peer port at which a membership's member is to be found.
+func (h *Host) where(s etcd.Membership) string {
 	if address := h.Address(s.Name); address != "" {
 		return h.Peer(address)
 	}
 	return s.Peer
 }
 
-// holds reports whether a seat is at a node, whose record may be behind its move.
-func (h *Host) holds(n metastore.Node, s etcd.Seat) bool {
+// holds reports whether a membership is at a node, whose record may be behind its move.
+func (h *Host) holds(n metastore.Node, s etcd.Membership) bool {
 	return h.where(s) == h.Peer(cmp.Or(h.Address(n.Name), n.Address))
 }
 
 // endpoints is [Endpoints] for where the members are now.
-func (h *Host) endpoints(seats []etcd.Seat) []string {
-	seats = slices.Clone(seats)
-	for i, s := range seats {
-		seats[i].Peer = h.where(s)
+func (h *Host) endpoints(memberships []etcd.Membership) []string {
+	memberships = slices.Clone(memberships)
+	for i, s := range memberships {
+		memberships[i].Peer = h.where(s)
 	}
-	return Endpoints(seats, h.Endpoint)
+	return Endpoints(memberships, h.Endpoint)
 }
 
-// moved has, by ID, the peer port of each seat whose member is not where the seat says.
-func (h *Host) moved(seats []etcd.Seat) map[uint64]string {
+// moved has, by ID, the peer port of each membership whose member is not where the membership says.
+func (h *Host) moved(memberships []etcd.Membership) map[uint64]string {
 	moved := map[uint64]string{}
-	for _, s := range seats {
+	for _, s := range memberships {
 		if peer := h.where(s); peer != s.Peer {
 			moved[s.ID] = peer
 		}
@@ -53,7 +53,7 @@ func (h *Host) moved(seats []etcd.Seat) map[uint64]string {
 // followMoves keeps the client and the member calling the right addresses.
 func (h *Host) followMoves(t *loop.Task) {
 	for routed := map[uint64]string(nil); ; t.Sleep(t.UntilBeat(reviewEvery)) {
-		before, now := routed, h.moved(h.State.Seats)
+		before, now := routed, h.moved(h.State.Memberships)
 		if routed = now; !maps.Equal(before, now) {
 			h.route()
 		}
@@ -61,10 +61,10 @@ func (h *Host) followMoves(t *loop.Task) {
 		if member == nil {
 			continue
 		}
-		seats := member.Seats()
-		if moved := h.moved(seats); len(moved) > 0 || member.Redirected() {
+		memberships := member.Memberships()
+		if moved := h.moved(memberships); len(moved) > 0 || member.Redirected() {
 			_ = t.Block(changeTimeout, func(context.Context) error { member.Redirect(moved); return nil })
-			if id, peer := nextMove(seats, moved); id != 0 && member.Leads() {
+			if id, peer := nextMove(memberships, moved); id != 0 && member.Leads() {
 				if t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.Move(ctx, id, peer) }) == nil {
 					h.Logger.Info("recorded the new address of a "+h.Kind.Member, "address", peer)
 				}
@@ -73,20 +73,20 @@ func (h *Host) followMoves(t *loop.Task) {
 	}
 }
 
-// nextMove picks an address to record, or returns a zero ID. etcd refuses one that another seat has, so
-// when two machines have traded addresses, one seat first gets an address that leads nowhere. A learner is
+// nextMove picks an address to record, or returns a zero ID. etcd refuses one that another membership has, so
+// when two machines have traded addresses, one membership first gets an address that leads nowhere. A learner is
 // left alone, since etcd would take it for a voter afterwards.
-func nextMove(seats []etcd.Seat, moved map[uint64]string) (id uint64, peer string) {
-	for _, s := range seats {
+func nextMove(memberships []etcd.Membership, moved map[uint64]string) (id uint64, peer string) {
+	for _, s := range memberships {
 		to := moved[s.ID]
 		if to == "" || s.Learner {
 			continue
 		}
-		i := slices.IndexFunc(seats, func(other etcd.Seat) bool { return other.Peer == to })
+		i := slices.IndexFunc(memberships, func(other etcd.Membership) bool { return other.Peer == to })
 		if i < 0 {
 			return s.ID, to
 		}
-		if other := seats[i]; moved[other.ID] != "" && !other.Learner {
+		if other := memberships[i]; moved[other.ID] != "" && !other.Learner {
 			id, peer = other.ID, fmt.Sprintf("%x.invalid:1", other.ID)
 		}
 	}

@@ -9,7 +9,7 @@ type Kind struct {
 	name string
 	// Cluster and Member name the cluster, and one of its members, in messages.
 	Cluster, Member string
-	// label points to the field of a node's record that says whether it has a seat.
+	// label points to the field of a node's record that says whether it has a membership.
 	label func(*metastore.Node) *bool
 }
 
@@ -20,5 +20,5 @@ var (
 	EtcdProtocol = Kind{"etcd", "the etcd protocol", "member of the etcd protocol", func(n *metastore.Node) *bool { return &n.EtcdMember }}
 )
 
-// Seated reports whether a node's record says that it has a seat in this cluster.
-func (k Kind) Seated(n metastore.Node) bool { return *k.label(&n) }
+// IsMember reports whether a node's record says that it has a membership in this cluster.
+func (k Kind) IsMember(n metastore.Node) bool { return *k.label(&n) }

@@ -14,25 +14,25 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// startPatience is the extra time that a learner gets to start. It takes etcd about
+// startTimeout is the extra time that a learner gets to start. It takes etcd about
 // half a minute if another member is silent.
-const startPatience = time.Minute
+const startTimeout = time.Minute
 
-// lead makes at most one change to the seats, if this node's member is the leader.
+// lead makes at most one change to the memberships, if this node's member is the leader.
 func (h *Host) lead(t *loop.Task) {
 	if h.member == nil || !h.member.Leads() || h.diskFailed() {
 		clear(h.missing)
 		return
 	}
-	if next, _ := h.plan(h.survey(h.State.Seats)); next == rest && len(h.mislabelled(h.State.Seats)) == 0 {
+	if next, _ := h.plan(h.survey(h.State.Memberships)); next == rest && len(h.mislabelled(h.State.Memberships)) == 0 {
 		return
 	}
-	seats, err := h.read(t)
+	memberships, err := h.read(t)
 	if err != nil || h.Store.Sync(t) != nil {
 		return
 	}
-	for _, n := range h.mislabelled(seats) {
-		if h.label(t, n.Name, !h.Kind.Seated(n)) != nil {
+	for _, n := range h.mislabelled(memberships) {
+		if h.label(t, n.Name, !h.Kind.IsMember(n)) != nil {
 			return
 		}
 	}
@@ -40,7 +40,7 @@ func (h *Host) lead(t *loop.Task) {
 	if member == nil || !member.Leads() {
 		return
 	}
-	switch next, p := h.plan(h.survey(seats)); {
+	switch next, p := h.plan(h.survey(memberships)); {
 	case next == add:
 		err = h.add(t, p.node)
 	case next == promote:
@@ -48,7 +48,7 @@ func (h *Host) lead(t *loop.Task) {
 	case next == remove && p.id == member.ID():
 		h.HandOver(t)
 	case next == remove:
-		err = h.remove(t, etcd.Seat{ID: p.id, Name: p.node}, cmp.Or(p.unwanted, "it is not needed"))
+		err = h.remove(t, etcd.Membership{ID: p.id, Name: p.node}, cmp.Or(p.unwanted, "it is not needed"))
 	}
 	if err != nil {
 		h.Logger.Debug("cannot change "+h.Kind.Cluster+"'s members yet", "error", err)
@@ -59,19 +59,19 @@ func (h *Host) plan(places []place) (action, place) {
 	return plan(places, sizeFor(places, h.State.Size))
 }
 
-// survey lists the seats and then, in random order, the nodes without one.
-func (h *Host) survey(seats []etcd.Seat) []place {
+// survey lists the memberships and then, in random order, the nodes without one.
+func (h *Host) survey(memberships []etcd.Membership) []place {
 	nodes := h.Store.Nodes()
 	h.loop.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	var places []place
 	missing := map[uint64]time.Time{}
-	for _, s := range seats {
-		p, patience := place{node: s.Name}, h.ReplaceAfter
+	for _, s := range memberships {
+		p, timeout := place{node: s.Name}, h.ReplaceAfter
 		if i := slices.IndexFunc(nodes, func(n metastore.Node) bool { return h.holds(n, s) }); i >= 0 {
 			p, nodes = h.place(nodes[i]), slices.Delete(nodes, i, i+1)
 		}
 		if p.up && s.Name == "" {
-			p.up, patience = false, patience+startPatience
+			p.up, timeout = false, timeout+startTimeout
 		}
 		if p.id, p.learner = s.ID, s.Learner; !p.up {
 			since := h.loop.Now()
@@ -79,7 +79,7 @@ func (h *Host) survey(seats []etcd.Seat) []place {
 				since = peer.Since // A new leader does not begin to count again.
 			}
 			missing[s.ID] = cmp.Or(h.missing[s.ID], since)
-			if h.loop.Since(missing[s.ID]) > patience {
+			if h.loop.Since(missing[s.ID]) > timeout {
 				p.unwanted = "it stays away"
 			}
 		}
@@ -118,7 +118,7 @@ func (h *Host) shortfall(places []place, leads bool) string {
 		}
 	}
 	if next, _ := h.plan(places); len(amiss) > 0 && next == rest && learners == 0 {
-		amiss = append(amiss, "no node is free to take a seat, so bring back those that are down, or add one with --join")
+		amiss = append(amiss, "no node is free to become a member, so bring back those that are down, or add one with --join")
 	}
 	return strings.Join(amiss, "; ")
 }
@@ -136,23 +136,23 @@ func (h *Host) place(n metastore.Node) place {
 	return p
 }
 
-// mislabelled lists the nodes whose records are wrong about having a seat.
-func (h *Host) mislabelled(seats []etcd.Seat) []metastore.Node {
+// mislabelled lists the nodes whose records are wrong about having a membership.
+func (h *Host) mislabelled(memberships []etcd.Membership) []metastore.Node {
 	return slices.DeleteFunc(h.Store.Nodes(), func(n metastore.Node) bool {
-		return h.Kind.Seated(n) == slices.ContainsFunc(seats, func(s etcd.Seat) bool { return h.holds(n, s) })
+		return h.Kind.IsMember(n) == slices.ContainsFunc(memberships, func(s etcd.Membership) bool { return h.holds(n, s) })
 	})
 }
 
-func (h *Host) label(t *loop.Task, name string, seated bool) error {
+func (h *Host) label(t *loop.Task, name string, memberNodes bool) error {
 	return t.Within(changeTimeout, func(t *loop.Task) error {
 		return h.Store.UpdateNode(t, name, func(n *metastore.Node) error {
-			*h.Kind.label(n) = seated
+			*h.Kind.label(n) = memberNodes
 			return nil
 		})
 	})
 }
 
-// add labels the node first, so that it cannot be retired while it gets its seat.
+// add labels the node first, so that it cannot be retired while it gets its membership.
 // That is also how the node hears of it.
 func (h *Host) add(t *loop.Task, name string) error {
 	if err := h.label(t, name, true); err != nil {
@@ -180,7 +180,7 @@ func (h *Host) promote(t *loop.Task, p place) error {
 	return err
 }
 
-func (h *Host) remove(t *loop.Task, s etcd.Seat, why string) error {
+func (h *Host) remove(t *loop.Task, s etcd.Membership, why string) error {
 	if err := h.announce(t, s.ID, false); err != nil {
 		return err
 	}

@@ -21,12 +21,12 @@ func (h *Host) CheckMargin(t *loop.Task) error {
 	if h == nil {
 		return nil
 	}
-	seats, err := h.read(t)
+	memberships, err := h.read(t)
 	if err != nil {
 		return fmt.Errorf("%s does not answer", h.Kind.Cluster)
 	}
-	voting := make([]bool, len(seats))
-	_ = loop.Each(t, seats, func(t *loop.Task, i int, s etcd.Seat) error {
+	voting := make([]bool, len(memberships))
+	_ = loop.Each(t, memberships, func(t *loop.Task, i int, s etcd.Membership) error {
 		if !s.Learner && !h.Peers.Get(s.Name).Down {
 			id, err := h.Kind.votingMethod().Call(t, h.Witness.Endpoint, s.Name, &rpc.Nothing{}, changeTimeout)
 			voting[i] = err == nil && *id == s.ID
@@ -34,22 +34,22 @@ func (h *Host) CheckMargin(t *loop.Task) error {
 		return nil
 	})
 	var sure []string
-	for i, s := range seats {
+	for i, s := range memberships {
 		if voting[i] {
 			sure = append(sure, s.Name)
 		}
 	}
-	voters := len(votersBut(seats, 0))
+	voters := len(votersBut(memberships, 0))
 	if len(sure)-1 <= voters/2 {
 		return fmt.Errorf("%s cannot lose another member: it has %d voters, and those that work are %s", h.Kind.Cluster, voters, strings.Join(sure, ", "))
 	}
-	if next, _ := h.plan(h.survey(seats)); next != rest || voters < len(seats) {
+	if next, _ := h.plan(h.survey(memberships)); next != rest || voters < len(memberships) {
 		return fmt.Errorf("%s is still changing its members", h.Kind.Cluster)
 	}
 	return nil
 }
 
-// confirmVoting answers with the ID of this node's seat.
+// confirmVoting answers with the ID of this node's membership.
 func (h *Host) confirmVoting(t *loop.Task, _ string, _ *rpc.Nothing) (*uint64, error) {
 	member := h.member
 	if member == nil {

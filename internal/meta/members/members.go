@@ -1,9 +1,9 @@
-// Package members keeps the embedded etcd clusters (kind.go) fully seated, on sound disks.
+// Package members keeps the embedded etcd clusters (kind.go) at full size, on sound disks.
 //
 // etcd lets a member vote with whatever its disk holds, and replaces none by
-// itself. So every node follows who has the seats (members.go); each decides
+// itself. So every node follows who has the memberships (members.go); each decides
 // whether its own member may run (own.go); and the one whose member leads fills
-// the seats of those that have gone, one change at a time (lead.go, plan.go).
+// the memberships of those that have gone, one change at a time (lead.go, plan.go).
 // The lead is kept away from slow disks (relieve.go).
 package members
 
@@ -25,10 +25,10 @@ import (
 
 const (
 	// reviewEvery is the pace of checks that need no I/O, and rereadEvery the
-	// longest that a node goes without reading the seats.
+	// longest that a node goes without reading the memberships.
 	reviewEvery = 250 * time.Millisecond
 	rereadEvery = 5 * time.Second
-	// changeTimeout bounds one change of the seats, and diskTimeout work on the node's own disk.
+	// changeTimeout bounds one change of the memberships, and diskTimeout work on the node's own disk.
 	changeTimeout = 2 * time.Second
 	diskTimeout   = time.Minute
 )
@@ -37,14 +37,14 @@ const (
 type State struct {
 	// Size is how many members founded the cluster.
 	Size int `json:"size"`
-	// Seats are the last that the node has read.
-	Seats []etcd.Seat `json:"seats"`
+	// Memberships are the last that the node has read.
+	Memberships []etcd.Membership `json:"memberships"`
 	// Founding is set while the node is due to start one of the first members.
 	Founding bool `json:"founding,omitempty"`
-	// Own is the ID of the seat whose data the folder holds, or zero.
+	// Own is the ID of the membership whose data the folder holds, or zero.
 	Own uint64 `json:"own,omitempty"`
-	// Changing is the last seat that was about to be promoted or removed, as it was before: see partners.go.
-	Changing etcd.Seat `json:"changing,omitzero"`
+	// Changing is the last membership that was about to be promoted or removed, as it was before: see partners.go.
+	Changing etcd.Membership `json:"changing,omitzero"`
 }
 
 // Config is what a [Host] is made from.
@@ -77,7 +77,7 @@ type Host struct {
 	loop  *loop.Loop
 	tasks []*loop.Task
 
-	lost    bool // the last attempt to read the seats failed
+	lost    bool // the last attempt to read the memberships failed
 	unsaved bool
 	saving  bool
 	saved   loop.Signal
@@ -94,12 +94,12 @@ type Host struct {
 	retryPause time.Duration
 	// opened is set once a server of this process has had the data's files open.
 	opened bool
-	// held says why a member that has a seat here is not running.
+	// held says why a member that has a membership here is not running.
 	held string
-	// synced has the index that the member's log has reached, by seat. It is replaced, never modified.
+	// synced has the index that the member's log has reached, by membership. It is replaced, never modified.
 	synced vouch.Extents
 
-	// missing is since when, as far as the leader can tell, each seat has been empty.
+	// missing is since when, as far as the leader can tell, each membership has been empty.
 	missing map[uint64]time.Time
 }
 
@@ -114,10 +114,10 @@ func Start(l *loop.Loop, config Config) *Host {
 	return h
 }
 
-// Endpoints lists the client ports of the seats that vote.
-func Endpoints(seats []etcd.Seat, endpoint func(peer string) string) []string {
+// Endpoints lists the client ports of the memberships that vote.
+func Endpoints(memberships []etcd.Membership, endpoint func(peer string) string) []string {
 	var endpoints []string
-	for _, s := range seats {
+	for _, s := range memberships {
 		if !s.Learner {
 			endpoints = append(endpoints, endpoint(s.Peer))
 		}
@@ -125,7 +125,7 @@ func Endpoints(seats []etcd.Seat, endpoint func(peer string) string) []string {
 	return endpoints
 }
 
-// Lost reports whether no majority of the seats that this node knows has answered lately.
+// Lost reports whether no majority of the memberships that this node knows has answered lately.
 func (h *Host) Lost() bool { return h.lost }
 
 // Writes is [etcd.Member.Writes] of the member that runs here, or zero.
@@ -175,7 +175,7 @@ func (h *Host) Shortfall() []string {
 	if h == nil || h.member == nil || h.diskFailed() {
 		return nil
 	}
-	shortfall := h.shortfall(h.survey(h.member.Seats()), h.member.Leads())
+	shortfall := h.shortfall(h.survey(h.member.Memberships()), h.member.Leads())
 	if shortfall == "" {
 		return nil
 	}
@@ -186,10 +186,10 @@ func (h *Host) Shortfall() []string {
 }
 
 // diskFailed reports whether this node's disk is hung or dead. Its member then hears of no
-// election and no change of the seats, and may go on taking itself for the leader.
+// election and no change of the memberships, and may go on taking itself for the leader.
 func (h *Host) diskFailed() bool { return h.Peers.Get(h.Witness.Name).DiskState == health.DiskFailed }
 
-// follow keeps the seats up to date, and leads when it is this node's turn.
+// follow keeps the memberships up to date, and leads when it is this node's turn.
 func (h *Host) follow(t *loop.Task) {
 	var read time.Time
 	for ; ; t.Sleep(t.UntilBeat(reviewEvery)) {
@@ -201,43 +201,43 @@ func (h *Host) follow(t *loop.Task) {
 	}
 }
 
-// contradicted reports whether this node's member, or the nodes' records, tell of other seats.
+// contradicted reports whether this node's member, or the nodes' records, tell of other memberships.
 func (h *Host) contradicted() bool {
 	if h.member != nil {
-		return !slices.Equal(h.member.Seats(), h.State.Seats)
+		return !slices.Equal(h.member.Memberships(), h.State.Memberships)
 	}
-	return len(h.mislabelled(h.State.Seats)) > 0
+	return len(h.mislabelled(h.State.Memberships)) > 0
 }
 
-// read returns the seats as a majority has them now, and remembers them.
-func (h *Host) read(t *loop.Task) ([]etcd.Seat, error) {
-	seats, err := loop.Block(t, changeTimeout, h.Client.Seats)
+// read returns the memberships as a majority has them now, and remembers them.
+func (h *Host) read(t *loop.Task) ([]etcd.Membership, error) {
+	memberships, err := loop.Block(t, changeTimeout, h.Client.Memberships)
 	if err != nil {
 		return nil, err
 	}
-	if h.unsaved || !slices.Equal(seats, h.State.Seats) {
-		h.State.Seats = seats
+	if h.unsaved || !slices.Equal(memberships, h.State.Memberships) {
+		h.State.Memberships = memberships
 		h.route()
 		if err := h.save(t); err != nil {
 			h.Logger.Warn("cannot remember "+h.Kind.Cluster+"'s members", "error", err)
 		}
 	}
-	return seats, nil
+	return memberships, nil
 }
 
-// Hear takes another node's word for the seats, when those that this one remembers may all be gone.
-func (h *Host) Hear(seats []etcd.Seat) {
-	_ = h.Client.SetEndpoints(slices.Concat(h.endpoints(h.State.Seats), Endpoints(seats, h.Endpoint)))
+// Hear takes another node's word for the memberships, when those that this one remembers may all be gone.
+func (h *Host) Hear(memberships []etcd.Membership) {
+	_ = h.Client.SetEndpoints(slices.Concat(h.endpoints(h.State.Memberships), Endpoints(memberships, h.Endpoint)))
 }
 
 // route points the client at the members that can answer it.
 func (h *Host) route() {
 	var local *etcd.Member
-	if own := h.seat(h.State.Seats); !own.Learner {
+	if own := h.membership(h.State.Memberships); !own.Learner {
 		local = h.member
 	}
 	h.Client.SetLocal(local)
-	_ = h.Client.SetEndpoints(h.endpoints(h.State.Seats))
+	_ = h.Client.SetEndpoints(h.endpoints(h.State.Memberships))
 }
 
 // save writes the state, after any write that is under way. The task may be a client's, which is

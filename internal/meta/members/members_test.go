@@ -10,7 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop/looptest"
 )
 
-// 'status --wait' reads the seats, and so may save them. A node whose later saves all hung would promote no member.
+// 'status --wait' reads the memberships, and so may save them. A node whose later saves all hung would promote no member.
 func TestAClientThatLeavesDuringASaveHoldsUpNoOther(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		var (

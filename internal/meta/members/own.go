@@ -13,20 +13,20 @@ import (
 )
 
 // sit looks after this node's own member. A member runs only on data that has been
-// vouched for, or in a seat that has never had any.
+// vouched for, or in a membership that has never had any.
 func (h *Host) sit(t *loop.Task) {
 	if h.State.Own != 0 {
 		h.failure = h.checkLog(t)
 	}
 	for {
-		own := h.seat(h.State.Seats)
+		own := h.membership(h.State.Memberships)
 		switch {
 		case h.member != nil:
 			h.tend(t)
 		case h.failure == nil && (h.State.Founding || h.owns(own)):
 			h.resume(t)
 		case own.Peer != "" || h.State.Own != 0:
-			h.reseat(t)
+			h.rejoin(t)
 			t.Sleep(reviewEvery / 5)
 		default:
 			h.held = ""
@@ -35,30 +35,30 @@ func (h *Host) sit(t *loop.Task) {
 	}
 }
 
-// seat finds this node's seat, or returns a zero one.
-func (h *Host) seat(seats []etcd.Seat) etcd.Seat {
+// membership finds this node's membership, or returns a zero one.
+func (h *Host) membership(memberships []etcd.Membership) etcd.Membership {
 	// The ID comes first, because another node may have had this one's address, and not yet been found at its new one.
-	i := slices.IndexFunc(seats, func(s etcd.Seat) bool { return s.ID != 0 && s.ID == h.State.Own })
+	i := slices.IndexFunc(memberships, func(s etcd.Membership) bool { return s.ID != 0 && s.ID == h.State.Own })
 	if i < 0 {
-		i = slices.IndexFunc(seats, func(s etcd.Seat) bool { return h.where(s) == h.Member.AdvertisePeer })
+		i = slices.IndexFunc(memberships, func(s etcd.Membership) bool { return h.where(s) == h.Member.AdvertisePeer })
 	}
 	if i < 0 {
-		return etcd.Seat{}
+		return etcd.Membership{}
 	}
-	return seats[i]
+	return memberships[i]
 }
 
-// owns reports whether the folder holds the data of a seat. The founders' seats
+// owns reports whether the folder holds the data of a membership. The founders' memberships
 // have no IDs until they have first been read.
-func (h *Host) owns(s etcd.Seat) bool {
+func (h *Host) owns(s etcd.Membership) bool {
 	return h.State.Own != 0 && (s.ID == h.State.Own || s.ID == 0) && h.where(s) == h.Member.AdvertisePeer
 }
 
 // resume starts the member once its disk is vouched for. If that takes long and
-// the others can do without it, it gives up its seat and starts afresh.
+// the others can do without it, it gives up its membership and starts afresh.
 func (h *Host) resume(t *loop.Task) {
 	began, said := t.Now(), false
-	for h.State.Founding || h.owns(h.seat(h.State.Seats)) {
+	for h.State.Founding || h.owns(h.membership(h.State.Memberships)) {
 		verdict := h.verdict()
 		if verdict.Vouched {
 			h.start(t, h.Member)
@@ -76,31 +76,31 @@ func (h *Host) resume(t *loop.Task) {
 	}
 }
 
-// giveUp reports whether a majority has removed this node's seat.
+// giveUp reports whether a majority has removed this node's membership.
 func (h *Host) giveUp(t *loop.Task) bool {
-	seats, err := h.read(t)
-	if own := h.seat(seats); err != nil || own.Peer != "" && h.remove(t, own, "nobody can vouch for its disk") != nil {
+	memberships, err := h.read(t)
+	if own := h.membership(memberships); err != nil || own.Peer != "" && h.remove(t, own, "nobody can vouch for its disk") != nil {
 		return false
 	}
-	h.State.Founding, h.failure = false, errors.New("it has given up its seat")
+	h.State.Founding, h.failure = false, errors.New("it has given up its membership")
 	return true
 }
 
-// reseat gets a node whose folder does not match its seat one step closer. It
-// acts only on the word of a live majority: until that has removed the seat,
+// rejoin gets a node whose folder does not match its membership one step closer. It
+// acts only on the word of a live majority: until that has removed the membership,
 // even data that must not vote may be the last copy.
-func (h *Host) reseat(t *loop.Task) {
-	h.held = "its folder does not hold its data, and only a majority of the other members can give it a new seat"
+func (h *Host) rejoin(t *loop.Task) {
+	h.held = "its folder does not hold its data, and only a majority of the other members can give it a new membership"
 	if h.failure != nil {
-		h.held = fmt.Sprintf("%v; only a majority of the other members can give it a new seat", h.failure)
+		h.held = fmt.Sprintf("%v; only a majority of the other members can give it a new membership", h.failure)
 	}
-	seats, err := h.read(t)
-	switch own := h.seat(seats); {
+	memberships, err := h.read(t)
+	switch own := h.membership(memberships); {
 	case err != nil:
 		h.retry(t)
 	case h.failure == nil && h.owns(own):
 	case own.Peer == "":
-		_ = h.discard(t) // A failure is met again before any new seat is taken.
+		_ = h.discard(t) // A failure is met again before any new membership is taken.
 	case own.Learner && own.Name == "" && own.ID != h.State.Own:
 		if err := h.discard(t); err != nil {
 			h.held = err.Error()
@@ -109,7 +109,7 @@ func (h *Host) reseat(t *loop.Task) {
 		h.State.Own = own.ID
 		config := h.Member
 		config.Existing, config.Peers = true, map[string]string{}
-		for _, s := range seats {
+		for _, s := range memberships {
 			config.Peers[cmp.Or(s.Name, config.Name)] = s.Peer
 		}
 		h.start(t, config)
@@ -156,22 +156,24 @@ func (h *Host) start(t *loop.Task, config etcd.MemberConfig) {
 	}
 }
 
-// tend waits a moment, and stops the member if it has failed or lost its seat.
+// tend waits a moment, and stops the member if it has failed or lost its membership.
 func (h *Host) tend(t *loop.Task) {
 	t.Sleep(t.UntilBeat(reviewEvery))
 	select {
 	case err := <-h.member.Err():
 		h.stop(t, err)
 	default:
-		if !h.seated(h.State.Seats) {
-			if seats, err := h.read(t); err == nil && !h.seated(seats) {
-				h.stop(t, errors.New("its seat has been removed"))
+		if !h.memberNodes(h.State.Memberships) {
+			if memberships, err := h.read(t); err == nil && !h.memberNodes(memberships) {
+				h.stop(t, errors.New("its membership has been removed"))
 			}
 		}
 	}
 }
 
-func (h *Host) seated(seats []etcd.Seat) bool { return slices.ContainsFunc(seats, h.owns) }
+func (h *Host) memberNodes(memberships []etcd.Membership) bool {
+	return slices.ContainsFunc(memberships, h.owns)
+}
 
 func (h *Host) stop(t *loop.Task, cause error) {
 	member := h.member

@@ -20,14 +20,14 @@ import (
 // from after it asks the partners of both configurations. Two kinds of change need this: a
 // promotion, and going from four voters to three, when two become a majority.
 
-func (k Kind) expectMethod() rpc.Method[etcd.Seat, rpc.Nothing] {
-	return rpc.Method[etcd.Seat, rpc.Nothing]{Name: "members." + k.name + ".expect"}
+func (k Kind) expectMethod() rpc.Method[etcd.Membership, rpc.Nothing] {
+	return rpc.Method[etcd.Membership, rpc.Nothing]{Name: "members." + k.name + ".expect"}
 }
 
-// votersBut names the voters, other than that of one seat.
-func votersBut(seats []etcd.Seat, id uint64) []string {
+// votersBut names the voters, other than that of one membership.
+func votersBut(memberships []etcd.Membership, id uint64) []string {
 	var names []string
-	for _, s := range seats {
+	for _, s := range memberships {
 		if !s.Learner && s.ID != id {
 			names = append(names, s.Name)
 		}
@@ -35,63 +35,63 @@ func votersBut(seats []etcd.Seat, id uint64) []string {
 	return names
 }
 
-// announce returns once a learner may be promoted, or a voter removed. The caller has just read the seats.
+// announce returns once a learner may be promoted, or a voter removed. The caller has just read the memberships.
 func (h *Host) announce(t *loop.Task, id uint64, promoting bool) error {
-	i := slices.IndexFunc(h.State.Seats, func(s etcd.Seat) bool { return s.ID == id })
+	i := slices.IndexFunc(h.State.Memberships, func(s etcd.Membership) bool { return s.ID == id })
 	if i < 0 {
-		return errors.New("the seat is gone")
+		return errors.New("the membership is gone")
 	}
-	seat, staying := h.State.Seats[i], votersBut(h.State.Seats, id)
-	if !promoting && (seat.Learner || len(staying) != fewVoters) {
+	membership, staying := h.State.Memberships[i], votersBut(h.State.Memberships, id)
+	if !promoting && (membership.Learner || len(staying) != fewVoters) {
 		return nil
 	}
 	return loop.Each(t, staying, func(t *loop.Task, _ int, name string) error {
-		_, err := h.Kind.expectMethod().Call(t, h.Witness.Endpoint, name, &seat, changeTimeout)
+		_, err := h.Kind.expectMethod().Call(t, h.Witness.Endpoint, name, &membership, changeTimeout)
 		return err
 	})
 }
 
-func (h *Host) expect(t *loop.Task, _ string, seat *etcd.Seat) (*rpc.Nothing, error) {
-	seats, err := h.read(t)
+func (h *Host) expect(t *loop.Task, _ string, membership *etcd.Membership) (*rpc.Nothing, error) {
+	memberships, err := h.read(t)
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(seats, *seat) {
-		return nil, errors.New("the seat has changed already")
+	if !slices.Contains(memberships, *membership) {
+		return nil, errors.New("the membership has changed already")
 	}
-	h.State.Changing = *seat
+	h.State.Changing = *membership
 	if err := h.save(t); err != nil {
 		return nil, err
 	}
-	if !seat.Learner && h.Kind.name == MetadataStore.name {
+	if !membership.Learner && h.Kind.name == MetadataStore.name {
 		// If the third voter died just after the removal, the other two could no longer give up their witnesses.
 		if err := h.Witness.AwaitAlone(t); err != nil {
 			return nil, err
 		}
 	}
-	return &rpc.Nothing{}, h.Witness.Publish(t, votersBut(seats, seat.ID))
+	return &rpc.Nothing{}, h.Witness.Publish(t, votersBut(memberships, membership.ID))
 }
 
 // groups lists the configurations in which this node's member may have voted. If it is a
 // learner, it may have been promoted since the node last heard.
 func (s State) groups() []vouch.Group {
-	group := func(votes func(etcd.Seat) bool) vouch.Group {
+	group := func(votes func(etcd.Membership) bool) vouch.Group {
 		var g vouch.Group
-		for _, seat := range s.Seats {
-			if votes(seat) || seat.ID == s.Own {
-				g.Members = append(g.Members, seat.Name)
+		for _, membership := range s.Memberships {
+			if votes(membership) || membership.ID == s.Own {
+				g.Members = append(g.Members, membership.Name)
 			}
 		}
 		// More than five can shrink unannounced to a size at which three are a majority.
 		g.Majority = min(len(g.Members), manyVoters)/2 + 1
 		return g
 	}
-	groups := []vouch.Group{group(func(seat etcd.Seat) bool { return !seat.Learner })}
-	changing := func(seat etcd.Seat) bool { // Its address may have changed since.
-		return seat.ID != 0 && seat.ID == s.Changing.ID && seat.Learner == s.Changing.Learner
+	groups := []vouch.Group{group(func(membership etcd.Membership) bool { return !membership.Learner })}
+	changing := func(membership etcd.Membership) bool { // Its address may have changed since.
+		return membership.ID != 0 && membership.ID == s.Changing.ID && membership.Learner == s.Changing.Learner
 	}
-	if slices.ContainsFunc(s.Seats, changing) {
-		groups = append(groups, group(func(seat etcd.Seat) bool { return seat.Learner == changing(seat) }))
+	if slices.ContainsFunc(s.Memberships, changing) {
+		groups = append(groups, group(func(membership etcd.Membership) bool { return membership.Learner == changing(membership) }))
 	}
 	return groups
 }

@@ -5,15 +5,15 @@ import (
 	"slices"
 )
 
-// A place is a seat, or a node that has none, as the leader sees it.
+// A place is a membership, or a node that has none, as the leader sees it.
 type place struct {
 	node, zone string
-	// id is that of its seat, or zero.
+	// id is that of its membership, or zero.
 	id      uint64
 	learner bool
 	// up is set if the node answers and, for a learner, has started.
 	up bool
-	// unwanted says why it should lose its seat, or not be given one.
+	// unwanted says why it should lose its membership, or not be given one.
 	unwanted string
 	retiring bool
 }
@@ -63,7 +63,7 @@ func sizeFor(places []place, founders int) int {
 }
 
 // plan picks the next change towards size voters that are all wanted. Of the
-// nodes that are equally good for a seat, it takes the first.
+// nodes that are equally good for a membership, it takes the first.
 //
 // A member that is up goes only once its replacement votes, or if there can be none and
 // enough others vote. One that stays down goes first, even with no replacement. It adds
@@ -90,7 +90,7 @@ func plan(places []place, size int) (action, place) {
 
 	gone := slices.IndexFunc(voters, func(p place) bool { return !p.up && p.unwanted != "" })
 	leaving := slices.IndexFunc(voters, func(p place) bool { return p.unwanted != "" })
-	// A zone that has a majority gives up a seat to one that has at least two fewer.
+	// A zone that has a majority gives up a membership to one that has at least two fewer.
 	spreads := func(p place) bool {
 		return p.zone != "" && slices.ContainsFunc(voters, func(v place) bool { return zones[v.zone] > max(size/2, zones[p.zone]+1) })
 	}

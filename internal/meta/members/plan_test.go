@@ -119,8 +119,8 @@ func TestTheSizeFollowsTheNodes(t *testing.T) {
 
 // Whatever change is under way, a member asks everyone with whom it could make a majority before or after it.
 func TestAMemberAsksThePartnersOfBothConfigurations(t *testing.T) {
-	a, b, c, d := etcd.Seat{ID: 1, Name: "a"}, etcd.Seat{ID: 2, Name: "b"}, etcd.Seat{ID: 3, Name: "c"}, etcd.Seat{ID: 4, Name: "d"}
-	learner := etcd.Seat{ID: 3, Name: "c", Learner: true}
+	a, b, c, d := etcd.Membership{ID: 1, Name: "a"}, etcd.Membership{ID: 2, Name: "b"}, etcd.Membership{ID: 3, Name: "c"}, etcd.Membership{ID: 4, Name: "d"}
+	learner := etcd.Membership{ID: 3, Name: "c", Learner: true}
 	group := func(majority int, names ...string) vouch.Group {
 		return vouch.Group{Members: names, Majority: majority}
 	}
@@ -128,12 +128,12 @@ func TestAMemberAsksThePartnersOfBothConfigurations(t *testing.T) {
 		State
 		want []vouch.Group
 	}{
-		"a learner":            {State{Own: 1, Seats: []etcd.Seat{a, b, learner}}, []vouch.Group{group(2, "a", "b")}},
-		"the learner itself":   {State{Own: 3, Seats: []etcd.Seat{a, b, learner}}, []vouch.Group{group(2, "a", "b", "c")}},
-		"a promotion":          {State{Own: 1, Seats: []etcd.Seat{a, b, learner}, Changing: learner}, []vouch.Group{group(2, "a", "b"), group(2, "a", "b", "c")}},
-		"a promotion, done":    {State{Own: 1, Seats: []etcd.Seat{a, b, c}, Changing: learner}, []vouch.Group{group(2, "a", "b", "c")}},
-		"a promotion, aborted": {State{Own: 1, Seats: []etcd.Seat{a, b}, Changing: learner}, []vouch.Group{group(2, "a", "b")}},
-		"a removal":            {State{Own: 1, Seats: []etcd.Seat{a, b, c, d}, Changing: d}, []vouch.Group{group(3, "a", "b", "c", "d"), group(2, "a", "b", "c")}},
+		"a learner":            {State{Own: 1, Memberships: []etcd.Membership{a, b, learner}}, []vouch.Group{group(2, "a", "b")}},
+		"the learner itself":   {State{Own: 3, Memberships: []etcd.Membership{a, b, learner}}, []vouch.Group{group(2, "a", "b", "c")}},
+		"a promotion":          {State{Own: 1, Memberships: []etcd.Membership{a, b, learner}, Changing: learner}, []vouch.Group{group(2, "a", "b"), group(2, "a", "b", "c")}},
+		"a promotion, done":    {State{Own: 1, Memberships: []etcd.Membership{a, b, c}, Changing: learner}, []vouch.Group{group(2, "a", "b", "c")}},
+		"a promotion, aborted": {State{Own: 1, Memberships: []etcd.Membership{a, b}, Changing: learner}, []vouch.Group{group(2, "a", "b")}},
+		"a removal":            {State{Own: 1, Memberships: []etcd.Membership{a, b, c, d}, Changing: d}, []vouch.Group{group(3, "a", "b", "c", "d"), group(2, "a", "b", "c")}},
 	} {
 		require.Equal(t, tc.want, tc.groups(), name)
 	}

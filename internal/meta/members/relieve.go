@@ -10,7 +10,7 @@ import (
 )
 
 // relieveAfter is how long the members try to depose a leader before they ask it for
-// the lead. Each later seat waits a second more, so that only one member asks.
+// the lead. Each later membership waits a second more, so that only one member asks.
 const relieveAfter = 5 * time.Second
 
 // relieve takes the lead from a node whose disk is slow, since every write to the store would wait for that disk.
@@ -20,13 +20,13 @@ const relieveAfter = 5 * time.Second
 func (h *Host) relieve(t *loop.Task) {
 	for since := t.Now(); ; t.Sleep(t.UntilBeat(time.Second)) {
 		member := h.member
-		seat := slices.IndexFunc(h.State.Seats, func(s etcd.Seat) bool { return member != nil && s.ID == member.ID() && !s.Learner })
+		membership := slices.IndexFunc(h.State.Memberships, func(s etcd.Membership) bool { return member != nil && s.ID == member.ID() && !s.Learner })
 		switch {
-		case seat < 0 || !h.betterLeaderThan(member.Leader()):
+		case membership < 0 || !h.betterLeaderThan(member.Leader()):
 			since = t.Now()
 		case t.Since(since) < relieveAfter:
 			_ = t.Block(changeTimeout, func(context.Context) error { return member.Depose() })
-		case t.Since(since) > relieveAfter+time.Duration(seat)*time.Second:
+		case t.Since(since) > relieveAfter+time.Duration(membership)*time.Second:
 			err := t.Block(changeTimeout, func(context.Context) error { return member.TakeLead() })
 			if since = t.Now(); err == nil {
 				h.Logger.Info("took the lead of " + h.Kind.Cluster + " from a slow disk")

@@ -13,8 +13,8 @@ import (
 const maxRetryPause = time.Minute
 
 // retry gives the data of a member that has failed another chance. While the others have a majority
-// it is better off with a new seat, and a fresh copy from them. But one I/O error on each of two disks
-// leaves no majority to give out seats, though nothing has been lost. The data then passes the
+// it is better off with a new membership, and a fresh copy from them. But one I/O error on each of two disks
+// leaves no majority to give out memberships, though nothing has been lost. The data then passes the
 // same checks as after a restart: its log must reach what was synced, and it must be vouched for.
 func (h *Host) retry(t *loop.Task) {
 	if h.failure == nil || h.State.Own == 0 && !h.State.Founding || t.Since(h.failed) < h.retryPause {

@@ -13,8 +13,8 @@ const (
 	accessPrefix = "access/"
 	tokenPrefix  = accessPrefix + "tokens/"
 	purgedKey    = accessPrefix + "purged"
-	// spreadPatience is how long a node has to confirm that its mirror has caught up.
-	spreadPatience = time.Second
+	// spreadTimeout is how long a node has to confirm that its mirror has caught up.
+	spreadTimeout = time.Second
 )
 
 var syncMethod = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "metastore.sync"}
@@ -117,7 +117,7 @@ func (s *Store) DeleteLapsedTokens(t *loop.Task, by time.Time) (next time.Time, 
 // Spread has every node bring its access tokens up to date, and names those that did not say that they had.
 func (s *Store) Spread(t *loop.Task) (unconfirmed []string) {
 	_ = loop.Each(t, s.Nodes(), func(t *loop.Task, _ int, n Node) error {
-		if _, err := syncMethod.Call(t, s.endpoint, n.Name, &rpc.Nothing{}, spreadPatience); err != nil {
+		if _, err := syncMethod.Call(t, s.endpoint, n.Name, &rpc.Nothing{}, spreadTimeout); err != nil {
 			unconfirmed = append(unconfirmed, n.Name)
 		}
 		return nil

@@ -41,7 +41,7 @@ func (c EtcdCluster) Exists() bool { return c.Generation > 0 && c.State != Retir
 
 // MayFound reports whether a node may start one of the first members, on no data. A founder that
 // has lost its disk has forgotten that it ever did. It has another identity now, so it may not:
-// it waits for a majority of the others to give it a new seat.
+// it waits for a majority of the others to give it a new membership.
 func (c EtcdCluster) MayFound(node string, disk uint64) bool {
 	return slices.ContainsFunc(c.Founders, func(f Founder) bool { return f.Name == node && f.Disk == disk })
 }

@@ -201,7 +201,7 @@ var bugs = []bug{
 	{"sweep-deletes-a-successor", "", []edit{
 		{"internal/control/repair/scrub.go", "w.Chain.All()", "w.Chain.Segments.All()"},
 	}},
-	{"edition-outlives-a-rebuild", "", []edit{
+	{"version-outlives-a-rebuild", "", []edit{
 		{"internal/meta/metastore/rebuilt.go", "segment.End != nil && len(segment.Placements()) > 0", "false"},
 	}},
 	{"chain-asks-no-successor", "", []edit{
@@ -409,7 +409,7 @@ var bugs = []bug{
 	{"etcd-member-founds-on-an-empty-disk", "", []edit{
 		{"internal/meta/metastore/etcdcluster.go", "f.Name == node && f.Disk == disk", "f.Name == node"},
 	}},
-	{"etcd-member-keeps-its-seat-on-an-older-disk", "", []edit{
+	{"etcd-member-keeps-its-membership-on-an-older-disk", "", []edit{
 		{"node/folder.go", "{&m.Members, &m.Etcd.Members}", "{&m.Members}"},
 	}},
 
@@ -424,8 +424,8 @@ var bugs = []bug{
 	{"late-copy-leaks", "", []edit{
 		{"internal/control/repair/copy.go", "	if wrote {", "if wrote && false {"},
 	}},
-	{"move-ignores-the-edition", "", []edit{
-		{"internal/meta/chain/move.go", "old.Edition+1 != next.Edition", "old.Edition == next.Edition"},
+	{"move-ignores-the-version", "", []edit{
+		{"internal/meta/chain/move.go", "old.Version+1 != next.Version", "old.Version == next.Version"},
 	}},
 	{"kept-copies-are-condemned", "", []edit{
 		{"internal/meta/chain/move.go", "return !kept.Has(m) })", "return !kept.Has(m) || len(p.Members) != len(kept.Members) || !slices.Equal(p.Members, kept.Members) })"},
@@ -609,8 +609,8 @@ var onlyFaults = map[string]string{
 
 	"a-stranded-node-says-nothing": "strand",
 
-	"etcd-member-founds-on-an-empty-disk":         "etcd-wipe",
-	"etcd-member-keeps-its-seat-on-an-older-disk": "etcd-roll-back",
+	"etcd-member-founds-on-an-empty-disk":               "etcd-wipe",
+	"etcd-member-keeps-its-membership-on-an-older-disk": "etcd-roll-back",
 
 	"node-runs-on-anothers-segments":    "swap-volumes",
 	"member-runs-on-anothers-data":      "copy-member",

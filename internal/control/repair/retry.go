@@ -1,0 +1,66 @@
+package repair
+
+import (
+	"errors"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A retryState keeps a node from trying the same step on a segment over and over.
+// All are forgotten when the view changes, or where the log's segments are sent.
+type retryState struct {
+	version int
+	// filled is set once a fill has done what it can. The rest waits for a node, which
+	// must not hold up the segment's other steps.
+	filled   bool
+	err      error
+	failures int
+	backoff  loop.Backoff
+	until    time.Time
+	// corruptions counts the failures that were put down to the move's target, which is given
+	// up at more than maxCorruptions. That doubles, so a place that corrupts everything gets few copies.
+	corruptions, maxCorruptions int
+}
+
+func (w *logState) retryState(s *chain.Segment) *retryState {
+	if b := w.retryStates[s.Number]; b != nil && b.version == s.Version {
+		return b
+	}
+	return nil
+}
+
+func (b *retryState) left(now time.Time) time.Duration {
+	if b == nil || b.err == nil {
+		return 0
+	}
+	return b.until.Sub(now)
+}
+
+func (b *retryState) filledForNow() bool { return b != nil && b.filled }
+
+func (b *retryState) corruptTarget(s *chain.Segment) bool {
+	return b != nil && b.corruptions > b.maxCorruptions && !replacing(s)
+}
+
+func (k *Keeper) noteFailure(w *logState, s *chain.Segment, err error) {
+	b := w.retryState(s)
+	if b == nil {
+		b = &retryState{version: s.Version, maxCorruptions: 1, backoff: loop.Backoff{Min: 100 * time.Millisecond, Max: 30 * time.Second}}
+	}
+	if errors.Is(err, loglet.ErrSpoiled) && !errors.Is(err, errUnreadable) {
+		b.corruptions++
+	}
+	if err != nil {
+		b.failures++
+	} else {
+		b.filled = true
+	}
+	b.err, b.until = err, k.Now().Add(b.backoff.Next(k.Loop))
+	if w.retryStates == nil {
+		w.retryStates = map[uint64]*retryState{}
+	}
+	w.retryStates[s.Number] = b
+}
