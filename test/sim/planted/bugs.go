@@ -419,7 +419,7 @@ var bugs = []bug{
 		{"internal/control/repair/move.go", "k.fill(t, w, s, reachable); err != nil {", "k.fill(t, w, s, reachable); err != nil && step == fill {"},
 	}},
 	{"repair-waits-for-ever", "", []edit{
-		{"internal/control/repair/setback.go", "if b == nil || b.err == nil {", "if b.filledForNow() { return time.Hour } else if b == nil {"},
+		{"internal/control/repair/retry.go", "if b == nil || b.err == nil {", "if b.filledForNow() { return time.Hour } else if b == nil {"},
 	}},
 	{"late-copy-leaks", "", []edit{
 		{"internal/control/repair/copy.go", "	if wrote {", "if wrote && false {"},
