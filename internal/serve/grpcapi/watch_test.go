@@ -1,0 +1,67 @@
+package grpcapi_test
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// watch returns a call that watches a node, with its first request sent.
+func (d *door) watch(node string) api.Log_WatchNodeClient {
+	stream, err := d.WatchNode(d.ctx)
+	require.NoError(d.t, err)
+	require.NoError(d.t, stream.Send(&api.WatchNodeRequest{Node: node}))
+	return stream
+}
+
+// awaitLeave waits, without asking, until a watch says to leave.
+func (d *door) awaitLeave(stream api.Log_WatchNodeClient) {
+	for leave := false; !leave; {
+		response, err := stream.Recv()
+		require.NoError(d.t, err)
+		leave = response.Leave
+	}
+}
+
+func TestAWatchSaysWhenItsNodeIsLostOrStopping(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*door){
+		"killed":   func(d *door) { d.cluster.Kill("n3") },
+		"stopping": func(d *door) { d.cluster.Shutdown("n3") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			byEither(t, func(t *testing.T, d *door) {
+				ofLost, ofNone := d.watch("n3"), d.watch("")
+				for _, stream := range []api.Log_WatchNodeClient{ofLost, ofNone} {
+					first, err := stream.Recv()
+					require.NoError(t, err)
+					require.Equal(t, "n1", first.Node)
+				}
+				lose(d)
+				d.awaitLeave(ofLost)
+				d.awaitLeave(d.watch("n3")) // A client that comes later is told too.
+
+				require.NoError(t, ofNone.CloseSend())
+				_, err := ofNone.Recv()
+				require.Equal(t, io.EOF, err, "a call that watches no node was told something")
+			})
+		})
+	}
+}
+
+func TestANodeThatIsCutOffTellsNobodyToLeave(t *testing.T) {
+	byEither(t, func(t *testing.T, d *door) {
+		d.cluster.Kill("n2", "n3")
+		stream := d.watch("n3")
+		for serving := true; serving; {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			serving = response.Serving
+			require.False(t, response.Leave && !serving)
+			require.NoError(t, stream.Send(&api.WatchNodeRequest{Node: "n3"}))
+		}
+	})
+}
