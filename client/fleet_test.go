@@ -97,16 +97,17 @@ func TestAPauseOfTheWholeClusterCostsEachClientThreeConnectionsAtMost(t *testing
 				takes(t, pause, pause+2*time.Second, callers.Wait)
 				time.Sleep(20 * time.Second)
 
-				dials := map[string]int64{}
+				dials, most := map[string]int64{}, map[string]int64{}
 				for i, m := range fleet {
-					dials[kinds[i%len(kinds)]] += m.dials.Load()
+					kind := kinds[i%len(kinds)]
+					dials[kind], most[kind] = dials[kind]+m.dials.Load(), max(most[kind], m.dials.Load())
 					if m.overlapped.Load() {
-						t.Fatalf("%s had two attempts under way", kinds[i%len(kinds)])
+						t.Fatalf("%s had two attempts under way", kind)
 					}
 				}
 				for kind, n := range dials {
-					each := float64(n) * float64(len(kinds)) / fleetSize
-					if t.Logf("%s: %.1f connections each", kind, each); each > 3 {
+					t.Logf("%s: %.1f connections each, and %d at most", kind, float64(n)*float64(len(kinds))/fleetSize, most[kind])
+					if most[kind] > 3 {
 						t.Errorf("that is too many")
 					}
 				}
