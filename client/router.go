@@ -259,6 +259,9 @@ func (r *router) search() {
 // settle has calls go to the active connection, and sees to the spare later.
 func (r *router) settle() {
 	r.drop(&r.candidate)
+	if r.spare != nil && r.spare.name == r.active.name { // A search has come round to the node, which cannot report its own loss.
+		r.drop(&r.spare)
+	}
 	if r.spare != nil {
 		r.enter(settled, never)
 		return
@@ -355,7 +358,7 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 		return
 	}
 	// Any node may be the active one, since a call may be what mends the cluster. A spare has to be worth moving to.
-	if err == nil && r.state != connecting && !first.GetServing() {
+	if err == nil && r.state != connecting && !r.doesBetter(first) {
 		err = errCutOff
 	}
 	if err != nil {
@@ -377,6 +380,12 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 	r.drop(&r.spare)
 	r.spare = c
 	r.told(c, first)
+}
+
+// doesBetter reports whether a node that has given this response is worth moving to. If a majority is lost,
+// no node is serving. One that answers is then still better than one that is silent, and may take the call that mends the cluster.
+func (r *router) doesBetter(response *api.WatchNodeResponse) bool {
+	return response.GetServing() || response != nil && r.state == searching && r.suspicion.why == errSilent
 }
 
 func (r *router) attemptFailed(why error) {
@@ -410,8 +419,9 @@ func (r *router) told(c *conn, response *api.WatchNodeResponse) {
 		r.move(errMoving)
 	case r.state == settled, r.state == leaving:
 	case !response.Serving && r.state == asking:
+		r.nodes.blame(c.node, errCutOff)
 		r.search()
-	case !response.Serving:
+	case !r.doesBetter(response):
 	case r.suspicion.why == errCutOff:
 		r.move(errCutOff)
 	default:

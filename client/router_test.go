@@ -139,6 +139,93 @@ func TestEveryCallFindsAThirdNodeIfTheSpareIsLostToo(t *testing.T) {
 	})
 }
 
+// The call that mends a cluster must reach some node, though none is serving until it has.
+func TestASilentNodeIsLeftEvenIfNoOtherIsServing(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.nodes[0].frozen.shut()
+		f.cutOff(f.nodes[1:]...)
+		takes(t, silence+grace, 2*reconnectTimeout, func() { _, err := log.Tail(bounded(t)); must(t, err) })
+	})
+}
+
+func TestASearchLeavesNoSpareAtTheActiveNode(t *testing.T) {
+	virtually(t, 2, func(t *testing.T, f *fakeCluster, log *Log) {
+		// The writer's stream is stuck, with its keepalives, until the search has come round to its node.
+		var stuck gate
+		stuck.shut()
+		defer stuck.open()
+		f.locked(func() { f.nodes[0].onRequest = func(*api.AppendStreamRequest) error { stuck.pass(); return nil } })
+		f.nodes[1].frozen.shut()
+		before := f.watchesAt(f.nodes[0])
+		go func() {
+			for f.watchesAt(f.nodes[0]) == before && sleep(t.Context(), 10*ms) {
+			}
+			time.Sleep(ms)
+			stuck.open()
+		}()
+		appendOne(t, log)
+		f.nodes[1].frozen.open()
+		time.Sleep(2 * forgiveAfter)
+
+		f.nodes[0].frozen.shut()
+		f.declareLost(f.nodes[0])
+		takes(t, 0, 0, func() { appendOne(t, log) })
+	})
+}
+
+func TestASpareThatIsNotServingIsNotConnectedToAgainAtOnce(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.cutOff(f.nodes[:2]...)
+		if appendOne(t, log); f.nodes[1].accepted.Load() != 1 {
+			t.Errorf("the spare's node has had %d connections", f.nodes[1].accepted.Load())
+		}
+	})
+}
+
+func TestWhatOneCallLearnsMovesTheOthersToo(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		next := follow(t, f, log)
+		// The node goes on sending the follower keepalives, and no entries.
+		f.nodes[0].behind.Store(true)
+		f.locked(func() {
+			f.nodes[0].onRequest = func(*api.AppendStreamRequest) error { return api.Errorf(api.Error_UNKNOWN, "no progress") }
+		})
+		takes(t, 0, 10*ms, func() { appendOne(t, log); next() })
+	})
+}
+
+// A writer has no timeout for a node that sends keepalives. It is the node that gives up.
+func TestAWriterLeavesANodeThatHasHeldItsAppendsInVain(t *testing.T) {
+	virtually(t, 2, func(t *testing.T, f *fakeCluster, log *Log) {
+		const hold = 5 * time.Second
+		f.nodes[0].holding.shut()
+		f.locked(func() {
+			f.nodes[0].onRequest = func(*api.AppendStreamRequest) error { return api.Errorf(api.Error_UNKNOWN, "no progress") }
+		})
+		time.AfterFunc(hold, f.nodes[0].holding.open)
+		takes(t, hold, hold+5*ms, func() { appendOne(t, log) })
+	})
+}
+
+func TestAHeavyWriterGetsItsSpareAtAStandbyThatHadFailed(t *testing.T) {
+	virtually(t, 4, func(t *testing.T, f *fakeCluster, log *Log) {
+		log.client.nodes.blame(log.client.nodes.all[3], errSilent)
+		l := moveWriter(t, f, log)
+		time.Sleep(forgiveAfter)
+		for range 2 * heavyBytes / answerWeight {
+			l.send(1)
+			l.flush()
+		}
+		synctest.Wait()
+		f.nodes[2].frozen.shut()
+		f.declareLost(f.nodes[2])
+		l.send(3)
+		if takes(t, 0, 0, l.flush); f.nodes[3].streams.Load() != 1 {
+			t.Error("it went by way of another node")
+		}
+	})
+}
+
 func TestANewClientTriesTheNextNodeSoon(t *testing.T) {
 	virtually(t, 3, func(t *testing.T, f *fakeCluster, _ *Log) {
 		f.nodes[0].frozen.shut()
