@@ -182,6 +182,38 @@ func TestAnOperatorWatchesBrowsesSwapsAndRetires(t *testing.T) {
 	p.shows("#problems", "node n1 has been down")
 }
 
+// evaluate gives the result of the body of an async function, as JSON.
+func (p page) evaluate(body string) string {
+	p.t.Helper()
+	p.do(chromedp.Evaluate[chromedp.Void](fmt.Sprintf("window.result = undefined; void (async () => { %s })().then((v) => window.result = JSON.stringify(v))", body)))
+	var result string
+	eventually(p.t, func(t *assert.CollectT) {
+		result, _ = chromedp.Run(p.ctx, chromedp.Evaluate[string](`window.result ?? ""`))
+		assert.NotEmpty(t, result)
+	})
+	return result
+}
+
+func TestAFailoverIsShownAsItWas(t *testing.T) {
+	_, sites := start(t, switchyardtest.Nodes(3))
+	sites["n1"].ok(t, "PUT /v1/logs/orders", `{}`)
+	p := open(t, string(sites["n1"]))
+	p.shows("#history tr", "created")
+
+	// Node a sequences the log and has all its clients, at 1,000 entries a second. It is lost 20 ms before the next poll.
+	require.JSONEq(t, `[[980, 98000], [null, null]]`, p.evaluate(`
+		const { sample } = await import("./dashboard/samples.js");
+		const node = (run, entries, tail) => ({ run, entries, bytes: 100 * entries, waits: [0, 0], tails: tail ? { orders: tail } : {} });
+		const at = (second, ...nodes) => ({ time: new Date(1000 * second).toISOString(), wait_bounds_ms: [1], nodes });
+		const before = at(0, node("a", 5000, 5000), node("b", 0));
+		return [at(1, node("b", 0, 5980)), at(1, node("b", 0))].map((after) => sample(before, after, "orders")).map((s) => [s.rate, s.bytes]);`))
+
+	require.Equal(t, "true", p.evaluate(`
+		const row = document.querySelector("#history tr:last-child");
+		row.cells[3].textContent = "sequencer a-node-with-a-long-name.eu-west-1.example.com could not keep up, and then two replicas dropped out";
+		return row.lastChild.getBoundingClientRect().right <= row.closest(".scroll").getBoundingClientRect().right + 1;`), "a long reason hides the pause")
+}
+
 func TestThePageShowsAndAllowsOnlyWhatItsAccessTokenGrants(t *testing.T) {
 	t.Parallel()
 	p := open(t, "about:blank")

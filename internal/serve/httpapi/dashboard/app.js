@@ -65,7 +65,7 @@ async function pollLog() {
   const activity = await api.get(api.logPath(polled.name, "activity")).catch(note(polled));
   if (activity) {
     if (polled.activity) {
-      const next = sample(polled.activity, activity);
+      const next = sample(polled.activity, activity, polled.name);
       polled.samples = [...polled.samples.filter((s) => next.time - s.time < maxSpan), next];
       logRates = rates(polled.activity, activity);
     }

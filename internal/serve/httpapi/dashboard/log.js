@@ -11,8 +11,8 @@ export function drawLog({ name, chain, tail, activity, samples }) {
   $("name").textContent = name;
   show($("protocol"), pill(open.protocol), chain.swapping_to && pill(chain.swapping_to, `swapping to ${chain.swapping_to}`));
   show($("figures"), Object.entries({
-    "Entries a second": latest ? count(latest.rate) : "–",
-    "Bytes a second": latest ? size(latest.bytes) : "–",
+    "Entries a second": latest?.rate != null ? count(latest.rate) : "–",
+    "Bytes a second": latest?.bytes != null ? size(latest.bytes) : "–",
     "Wait, 99%": duration(latest?.p99),
     "Tail": count(tail),
     "Trim point": count(chain.trim_point),

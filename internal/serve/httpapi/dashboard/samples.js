@@ -1,8 +1,11 @@
 // Turns the nodes' running counts into rates and quantiles.
 
-// sample describes the time between two activities. A node counts only if it is
+// sample describes a log between two activities. A node counts only if it is
 // in both, in the same run, so that one which comes or goes makes no spike.
-export function sample(before, after) {
+//
+// A node that is lost takes with it what it had counted since the first, and the busiest clients use the sequencer's
+// node. So the rate is then how far the tail has moved. That is unknown, and not zero, if no node gave the tail.
+export function sample(before, after, log) {
   const time = Date.parse(after.time);
   const seconds = (time - Date.parse(before.time)) / 1000;
   const waits = new Array(after.wait_bounds_ms.length + 1).fill(0);
@@ -14,8 +17,19 @@ export function sample(before, after) {
     bytes += node.bytes - earlier.bytes;
     node.waits.forEach((n, i) => (waits[i] += n - earlier.waits[i]));
   }
+  if (before.nodes.some((node) => !after.nodes.some((other) => other.run === node.run))) {
+    const total = (name) => before.nodes.reduce((sum, node) => sum + node[name], 0);
+    const [from, to] = [before, after].map((activity) => tails(activity).get(log));
+    if (from != null && to != null) {
+      entries = Math.max(entries, to - from);
+      bytes = Math.max(bytes, (entries * total("bytes")) / (total("entries") || 1));
+    } else {
+      entries = bytes = null;
+    }
+  }
+  const perSecond = (n) => (n == null ? null : n / seconds);
   const at = (q) => quantile(waits, after.wait_bounds_ms, q);
-  return { time, rate: entries / seconds, bytes: bytes / seconds, p50: at(0.5), p99: at(0.99), worst: at(1) };
+  return { time, rate: perSecond(entries), bytes: perSecond(bytes), p50: at(0.5), p99: at(0.99), worst: at(1) };
 }
 
 // quantile is the upper bound of the bucket that holds it, or null if nothing was counted.
