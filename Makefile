@@ -45,7 +45,7 @@ export AWS_EC2_METADATA_DISABLED = true
 
 check: lint ## Run the quick checks: lint, the tests that start no processes, and the simulator. It installs nothing.
 	go test $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v /localtest | cut -d ' ' -f 1)
-	go -C test test ./layers ./benchmarks ./sim
+	go -C test test ./layers ./sim
 
 test: tools ## Run every check. It first says what it needs to install.
 	go build -race ./...

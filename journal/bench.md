@@ -17,3 +17,25 @@ are from a shared 32-core machine, against a server that answers at once and sto
 - **One writer tops out at about 940,000 a second**, because one goroutine makes, checksums and sends each entry in about a
   microsecond. Use a few clients to find a cluster's limit.
 - **Reader lag counts from when the append was due**, not from its acknowledgement, so it includes the append's own wait.
+
+## One driver, and the headline
+
+The problem: each case of `test/benchmarks` had its own way to start a load and to judge an event, some in the driver's process and some
+in five others, whose quantiles could only be bounded by the worst. None had 60,000 clients, readers and faults together.
+
+- **Every load is `switchyard bench` of the build under test**, and the driver uses only that binary's commands. Linking the client into the driver was simpler, but
+  then one driver cannot measure two builds whose protocols differ. The price is 50 ms of CPU for each look at the chain, and a test that the commands still fit.
+- **The processes report each tenth of a second as they go, with its histogram**, on slots of the wall clock. So quantiles are of all the appends, and a phase can wait for a backlog to go.
+  Before, an event's end was inferred afterwards from the rate, which cannot see one quiet client that is stranded.
+- **Callers give up and call again only in the blackout.** At first they did in every phase. Half a second of trouble then added 120,000 appends a second, and `969ebed` on nine nodes collapsed before its calm
+  period in both runs, and on six cores never recovered from a ramp. That is a real danger, but it made every row a measure of the same thing.
+- **The generator's CPU is the client library's.** In a profile at 60,000 clients, of a run that was backlogged, making entries, pacing and metering were about 5%, and system calls 36%. With many clients the pacer
+  now sleeps for 500 µs and not 100; that was not measured alone. Two threads for each process instead of four saved nothing: 71.5 µs an append against 70.6, where a bare echo client takes 39.
+- **A fault goes to a node that has not failed before**, since clients do not return to one that has, and its second failure would cost them nothing. The others then fill up:
+  with five nodes, the third victim had 19,524 of its 20,000 files open. So the story has one fault of each kind.
+
+Removed: the cases for 10,000 moving cursors and for the CPU of a light load, with their targets; swaps beside unsettled writers, for which `-load-flags --named` now fills the deduplication table;
+and the bare relay and link probe of `sizing`, which were a second generator and an `iperf3`. All are in `969ebed`.
+
+Two programs stay beside the driver. `test/sizing` uses the same generator, but nothing may start a process on another machine, so it is a command for each machine and a merge.
+`test/dbload` speaks etcd's API, so that it can load etcd and Kubernetes too, and checks watches and reads that a log does not have.

@@ -3,6 +3,7 @@ package bench
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,5 +72,15 @@ func TestPacerKeepsItsScheduleWhenHeldUp(t *testing.T) {
 	})
 	if want := []time.Duration{0, 0, 8 * ms, 8 * ms, 16 * ms, 16 * ms}; err != nil || !slices.Equal(dues, want) {
 		t.Errorf("got %v, %v; want %v", dues, err, want)
+	}
+}
+
+func TestARateChangesWhenItWasToldToEvenIfThePacerIsBehind(t *testing.T) {
+	const ms = time.Millisecond
+	var change atomic.Pointer[rateChange]
+	change.Store(&rateChange{at: 15 * ms, factor: 5})
+	next := schedule{rate: 100, change: &change}.dues()
+	if got, want := []time.Duration{next(), next(), next(), next(), next()}, []time.Duration{0, 10 * ms, 20 * ms, 22 * ms, 24 * ms}; !slices.Equal(got, want) {
+		t.Errorf("got %v; want %v", got, want)
 	}
 }
