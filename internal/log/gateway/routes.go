@@ -44,7 +44,7 @@ func (g *Gateway) Routes() Routes {
 		}
 		if p.Down {
 			down = append(down, p.Name)
-		} else if p.Up && !p.Draining {
+		} else if p.Up && !p.Draining && !p.Lost {
 			r.Up = append(r.Up, p.Name)
 		}
 	}
