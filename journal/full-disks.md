@@ -19,4 +19,9 @@ log, over a condition that a trim cures in a second. So the shipped clients retr
 the tail until someone seals or closes the segment, and a tail check already rules out both, so it now goes on answering. A successful tail check no longer counts as progress
 at a gateway whose appends are waiting, or it would keep other nodes from taking over.
 
-Not handled: if the sequencer is lost while less than half of the reserve is free on most disks, no successor can start, and tail checks wait for space.
+**A sequencer that was lost below half of the reserve had no successor**, so tail checks waited for space. A failover needs three writes: the successor's file, the seal's repair of
+the batches that were in flight, and the begin. Those may now use the whole reserve. The rest of a large checkpoint may not, so the new sequencer can fail at once, and go on serving readers.
+It is not replaced while too few disks have room, or each replacement's begin would take a little more of the reserve.
+A ballast file that is deleted when the disk fills, as CockroachDB keeps, was considered and not built: whoever filled the disk would take that space too.
+
+Not handled: with no free block at all on most disks, a lost sequencer still gets no successor.

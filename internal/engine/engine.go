@@ -213,7 +213,7 @@ func (e *Engine) report() health.Report {
 	status := e.config.Disk.Health()
 	report := health.Report{
 		Run: e.Run, Disk: e.config.Self.Disk, Free: status.Free, Used: status.Used,
-		Load: e.Sequencers.Load(), Strained: e.Controller.Strained(), Draining: e.draining,
+		Load: e.Sequencers.Load(), Draining: e.draining,
 	}
 	e.Feeds.Report(&report)
 	e.disk.judge(&report, e.Now(), status, e.Peers.All())

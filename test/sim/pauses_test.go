@@ -103,10 +103,10 @@ func (s *story) failsOverPromptly() {
 	s.pause(s.machine(open.Sequencer))
 	s.awaitSegment(open.Number + 1)
 	const roundTrip = time.Millisecond // at the most
-	s.expect(sealed-lost < 16*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
+	s.expect(sealed-lost < 10*time.Millisecond+2*roundTrip, "the standby started to seal after %v", sealed-lost)
 }
 
-func TestASequencerIsMissedWithinSixteenMilliseconds(t *testing.T) {
+func TestASequencerIsMissedWithinTenMilliseconds(t *testing.T) {
 	for name, before := range map[string]func(*story){
 		"of a busy log":                        func(s *story) { s.keepBusy(s.n2) },
 		"of a quiet log, written on that node": func(s *story) { s.trickle(s.n1, 300*time.Millisecond) },

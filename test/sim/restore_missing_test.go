@@ -130,6 +130,7 @@ func TestABeginThatAMissingMachineHidDoesNotWinTheNextRestore(t *testing.T) {
 		}
 		s.heal()
 		s.restoreWithout(s.n1)
+		s.awaitSegment(hidden.Number)
 		s.expect(s.chain().Open().Number == hidden.Number, "the log has gone on to segment %d", s.chain().Open().Number)
 		s.restoreWithout()
 	})

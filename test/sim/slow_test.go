@@ -10,11 +10,11 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// throttle gives each node that matches an outgoing link of so many bytes a second for its appends.
+// throttle gives each node that matches an outgoing link of so many bytes a second for its appends and load tests.
 func (s *story) throttle(match func(*message) bool, rate int) {
 	free := map[string]time.Duration{}
 	s.mending(s.net.addRule(func(m *message) bool {
-		if m.method != "quorum.append" || !match(m) {
+		if m.method != "quorum.append" && m.method != "peers.fill" || !match(m) {
 			return false
 		}
 		free[m.from] = max(free[m.from], s.now) + time.Duration(len(m.frame.Blobs[0]))*time.Second/time.Duration(rate)
@@ -69,22 +69,81 @@ func TestABriefBacklogMovesNothing(t *testing.T) {
 	})
 }
 
-func TestALoadThatIsTooMuchForAnyLinkMovesEverMoreRarely(t *testing.T) {
+// floodFor keeps the log saturated for a while.
+func (s *story) floodFor(m *machine, d time.Duration) {
+	done := false
+	flooding := s.task.Go(func(t *loop.Task) {
+		for flooder := (&story{client: s.client, task: t}); !done; {
+			flooder.flood(m, 16)
+		}
+	})
+	s.wait(d)
+	done = true
+	s.heal()
+	s.soon(time.Minute, "the flood has ended", func() bool { return !flooding.Running() })
+}
+
+func TestALoadThatIsTooMuchForAnyLinkMovesNothing(t *testing.T) {
 	tell(t, setting{nodes: 5, large: true}, func(s *story) {
-		s.throttle(messages("", "", ""), 2<<20)
-		done := false
-		flooding := s.task.Go(func(t *loop.Task) {
-			for flooder := (&story{client: s.client, task: t}); !done; {
-				flooder.flood(s.n5, 16)
+		tests := 0
+		s.mending(s.net.addRule(func(m *message) bool {
+			if m.method == "peers.test" {
+				tests++
 			}
-		})
-		// The second move may follow the first after 8 s, and the third only 32 s after that.
-		s.soon(25*time.Second, "the log has moved twice", func() bool { return s.handovers(chain.ForSlow) == 2 })
-		s.wait(31 * time.Second)
-		s.expect(s.handovers(chain.ForSlow) == 2, "%d moves", s.handovers(chain.ForSlow))
-		done = true
-		s.heal()
-		s.soon(time.Minute, "the flood has ended", func() bool { return !flooding.Running() })
+			return false
+		}))
+		s.throttle(messages("", "", ""), 2<<20)
+		s.floodFor(s.n5, 56*time.Second)
+		s.expect(s.chain().Open().Sequencer == "n1" && s.handovers(chain.ForSlow) == 0, "%d moves", s.handovers(chain.ForSlow))
+		s.expect(tests > 0 && tests <= 14, "other nodes were asked for %d load tests", tests)
+	})
+}
+
+// Its batches queue, but a load test shows that its link has room.
+func TestASequencerWhoseReplicasAreBothSlowStays(t *testing.T) {
+	tell(t, setting{nodes: 5, large: true}, func(s *story) {
+		s.throttle(messages("quorum.append", "n1", ""), 4<<20)
+		s.floodFor(s.n2, 8*time.Second)
+		s.expect(s.handovers(chain.ForSlow) == 0, "the log has moved")
+	})
+}
+
+// Its link seems slow only because its process is so often kept from running. That load would follow the log.
+func TestASequencerThatIsShortOfProcessorTimeStays(t *testing.T) {
+	tell(t, setting{nodes: 5, large: true}, func(s *story) {
+		s.throttle(messages("", "n1", ""), 4<<20)
+		s.mending(s.task.Every(12*time.Millisecond, func() { s.task.After(9*time.Millisecond, s.n1.node.paused.close(&s.clock)) }).Cancel)
+		s.floodFor(s.n2, 8*time.Second)
+		s.expect(s.handovers(chain.ForSlow) == 0, "the log has moved")
+	})
+}
+
+// loseFrames has TCP lose a share of the frames to and from a node, each of which holds up its connection for a retransmission timeout.
+func (s *story) loseFrames(name string, share float64) {
+	s.mending(s.net.addRule(func(m *message) bool {
+		if last := s.net.links[route{m.from, m.to, m.frame.Lane}]; across(name)(m) && last != nil && *last < s.now+time.Millisecond && s.chance(share) {
+			*last = s.now + 200*time.Millisecond
+		}
+		return false
+	}))
+}
+
+func TestALossyNetworkMovesNoLogForSlowness(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		for _, m := range s.machines {
+			s.loseFrames(m.name, 0.005)
+		}
+		s.mending(s.task.Every(20*time.Millisecond, func() { s.start(s.n2) }).Cancel)
+		s.wait(12 * time.Second)
+		s.expect(s.handovers(chain.ForSlow) == 0, "the log has moved")
+	})
+}
+
+func TestAQuietLogLeavesASequencerWhoseLinkIsLossy(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.loseFrames("n1", 0.01)
+		s.mending(s.task.Every(20*time.Millisecond, func() { s.start(s.n2) }).Cancel)
+		s.soon(5*time.Second, "the log has moved", func() bool { return s.chain().Open().Sequencer != "n1" })
 	})
 }
 

@@ -2,7 +2,8 @@
 //
 // There are two layers. Each node knows the state of its own links, from heartbeats and pings (heartbeat.go).
 // It tells the others with every heartbeat, so all of them know the state of all links, and a
-// majority decides that a node is lost, as in Raft's pre-vote (verdict.go).
+// majority decides that a node is lost, as in Raft's pre-vote (verdict.go). A node
+// is slow only if another would do better (capacity.go).
 //
 // A verdict may be wrong. It only ever decides when to hand over and where to look first, so a
 // mistake costs a few milliseconds and never an answer. The pings also carry each node's
@@ -77,6 +78,7 @@ func New(e *rpc.Endpoint, report func() Report) *Table {
 	t.SetNodes(nil)
 	t.self = t.find(e.Name)
 	t.serve()
+	t.serveTests()
 	e.Go(t.run)
 	return t
 }

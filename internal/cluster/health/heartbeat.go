@@ -23,7 +23,7 @@ const (
 	// beatCost spaces the heartbeats of a large cluster, so that no node sends more than 2,000 a second.
 	beatCost = 500 * time.Microsecond
 	// minOverdue is how late the heartbeat of the steadiest node may be.
-	minOverdue = 12 * time.Millisecond
+	minOverdue = 6 * time.Millisecond
 	// useLasts is how long a log counts as in use after an append, a tail check or a commit.
 	useLasts = time.Second
 
@@ -45,6 +45,8 @@ type heartbeat struct {
 	Down     []string `cbor:"4,keyasint,omitempty"`
 	// News is set if the sender's report has changed in a way that cannot wait, so that the receiver asks at once.
 	News bool `cbor:"5,keyasint,omitempty"`
+	// Received is how many bytes have come from the receiver since the sender's last heartbeat to it.
+	Received uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 var (
@@ -61,6 +63,10 @@ type link struct {
 	waiting           bool
 	waitingSince      time.Time
 	unanswered, quiet time.Duration
+	// delivered is how many bytes the node has said that it has received, and reported how many of its own it has been told of.
+	delivered, reported uint64
+	// stalled is the share of the last few seconds in which the node's frames were held up. For this node itself, it is the share in which it did not run.
+	stalled float64
 	// roundTrip is that of the last ping. Only what an answer takes beyond that counts as late.
 	roundTrip time.Duration
 	// estimator learns how late the node may be. It outlives the node's runs.
@@ -100,7 +106,7 @@ func (t *Table) receive(from string, said *heartbeat) {
 		return
 	}
 	before := p.said
-	p.said = *said
+	p.said, p.delivered = *said, p.delivered+said.Received
 	if said.InUse {
 		t.beatUntil = t.endpoint.Now().Add(useLasts)
 	}
@@ -144,6 +150,7 @@ func (t *Table) run(task *loop.Task) {
 		} else {
 			t.due = began.Add(length)
 			t.roused.WaitFor(task, length)
+			t.timePause(task.Since(began), task.Since(t.due))
 		}
 		t.tick(min(task.Since(began), length))
 	}
@@ -212,6 +219,7 @@ func (t *Table) time(p *Peer, length time.Duration, now time.Time) {
 	} else if p.said.Next > 0 {
 		p.silent += length
 	}
+	p.timeStall(length, t.awaitsBeat(p) && p.silent > stallAfter)
 	if timeout := p.estimator.Timeout(silence.Floor); p.unanswered >= p.roundTrip+timeout || t.awaitsBeat(p) && p.silent >= timeout {
 		t.markDown(p)
 	}
@@ -226,7 +234,8 @@ func (t *Table) heartbeatFor(p *Peer) *heartbeat {
 	if own.InUse = now.Before(t.usedUntil); now.Before(t.beatUntil) {
 		own.Next = max(beatEvery, time.Duration(len(t.peers)-1)*beatCost)
 	}
-	said := *own
+	said, received := *own, t.endpoint.ReceivedFrom(p.Name)
+	said.Received, p.reported = received-p.reported, received
 	if p.Down {
 		said.Next = 0
 	}

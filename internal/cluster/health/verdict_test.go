@@ -158,9 +158,9 @@ func TestANodeThatIsOftenLateRaisesOneAlarmAndLaterEarnsTheShortTimeoutAgain(t *
 func TestDelaysThatGrowRaiseTheTimeoutBeforeTheyReachIt(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		for delay := minOverdue - beatEvery; delay < silence.Ceiling/2; delay += delay / 2 {
-			for range 8 {
+			for phase := time.Duration(0); phase < beatEvery; phase += beatEvery / 10 {
+				c.Sleep(c.UntilBeat(beatEvery) + phase)
 				c.hiccup("a", delay)
-				c.Sleep(beatEvery / 8)
 			}
 			if len(c.alarms) > 0 {
 				t.Fatalf("a delay of %v was taken for a failure", delay)

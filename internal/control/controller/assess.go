@@ -50,9 +50,7 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 			s.noteDropout(own.Segment, node)
 		}
 	}
-	if own.Choked() {
-		s.choke.note(s.Now())
-	}
+	s.reviewLink(own)
 	wish := s.wish()
 	switch {
 	case errors.Is(own.Err, loglet.ErrSealed) || errors.Is(own.Err, sequencer.ErrClosed):
@@ -61,11 +59,13 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 		}
 		return &cause{Kind: chain.ForFailure, Reason: "a handover was left half done", Since: own.Stopped}
 	case own.Err != nil:
-		if s.Since(s.log.Opened) < minLifetime {
+		// A sequencer whose appends have failed still serves readers. With no room anywhere the next
+		// would fail likewise, and each one's begin would take a little more of the disks' reserve.
+		if s.Since(s.log.Opened) < minLifetime || own.State() == sequencer.Failed && wish == nil && s.noRoom() {
 			return nil
 		}
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet failed", Since: own.Stopped}
-	case wish == nil && s.tooSlow(own):
+	case wish == nil && s.relief(own) != "":
 		return &cause{Kind: chain.ForSlow, Reason: fmt.Sprintf("sequencer %s could not keep up", s.Name)}
 	case own.Stalled() > timeouts.Stall:
 		return &cause{Kind: chain.ForFailure, Reason: "the loglet stalled", Since: s.Now().Add(-own.Stalled())}
@@ -120,6 +120,19 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
 	}
 	return s.returnToPin(open)
+}
+
+// noRoom reports whether full disks leave too few nodes for a majority of the next segment.
+func (s *steward) noRoom() bool {
+	full, roomy := 0, 0
+	for _, p := range s.peers.All() {
+		if p.Up && p.DiskState == health.DiskFull {
+			full++
+		} else if s.placer.Fitness(p.Name) < placement.Unwritable {
+			roomy++
+		}
+	}
+	return full > 0 && roomy <= s.log.Chain.Layout.Replicas/2 && len(s.log.Chain.Open().Placement.Nodes()) > 0
 }
 
 // degraded is the cause for leaving a node that answers, if there is one.

@@ -42,7 +42,9 @@ type Controller struct {
 
 	stewards []*steward // oldest first
 	byLog    map[*virtuallog.Log]*steward
-	choke    choke
+
+	symptom    symptom
+	comparison comparison
 
 	// Witnesses returns how many other nodes a replica must reach in order to acknowledge.
 	Witnesses func() int

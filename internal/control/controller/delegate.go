@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -36,7 +37,8 @@ func (s *steward) nextSequencer(cause *cause) string {
 		}
 	}
 	if cause.Kind == chain.ForSlow {
-		return s.shed()
+		defer s.pardon()
+		return cmp.Or(s.relief(own), s.Name)
 	}
 	if name := s.pinnedSequencer(); name != "" && (name != s.Name || !slices.Contains(own.Failing(), s.Name)) {
 		return name

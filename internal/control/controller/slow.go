@@ -1,57 +1,135 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A machine that answers every ping may still be too slow for a log. As a replica it drops out. As the
-// sequencer it chokes, or starves one replica after another. Either way it gets a penalty.
+// A machine that answers every ping may still be too slow for a log, and it is blamed only by comparison.
 //
-// A load that is too much for any machine looks the same, and would take its log round the cluster.
-// So a log that moves gets a penalty too, and does not move again during that backoff.
+// A sequencer whose batches queue to leave its node, or whose links keep stalling, has package health look for
+// a node that would do better. If every machine is at its limit there is none, and nothing moves.
+// A replica is blamed when it drops out. But if that happens to one after another, the sequencer is.
 const (
-	// A sequencer is slow once it has been choked for chokeLimit, which outlasts the
-	// backlog of a failover, at all reviews but the odd one.
-	chokeLimit = 2 * time.Second
-	chokeBreak = reviewEvery * 5 / 2
-	// So is one from which starvedLimit nodes have lately dropped out, or all the others if there are fewer.
-	// A recent choke counts as one of them, however short it was.
+	// A symptom must last for symptomLimit, which outlasts the backlog of a failover, at all reviews but the odd one.
+	symptomLimit = 2 * time.Second
+	symptomBreak = reviewEvery * 5 / 2
+	// compareEvery spaces the comparisons that find nothing, since each adds to the load for a moment.
+	compareEvery = placement.MinBackoff
+	// rivals is how many nodes one comparison tries.
+	rivals = 2
+	// A sequencer is slow once starvedLimit nodes have lately dropped out, or all the others if there are fewer.
 	starvedLimit = 3
 )
 
-// A choke is the latest stretch of time in which a sequencer on this node had more to send than it could.
-type choke struct{ from, to time.Time }
+// A symptom is the latest stretch of time in which a sequencer on this node seemed held back by its link.
+type symptom struct{ from, to time.Time }
 
-func (c *choke) note(now time.Time) {
-	if now.Sub(c.to) > chokeBreak {
-		c.from = now
+func (s *symptom) note(now time.Time) {
+	if now.Sub(s.to) > symptomBreak {
+		s.from = now
 	}
-	c.to = now
+	s.to = now
 }
 
-func (c *choke) lasting(now time.Time) bool {
-	return now.Sub(c.to) <= reviewEvery && c.to.Sub(c.from) >= chokeLimit
+func (s *symptom) lasting(now time.Time) bool {
+	return now.Sub(s.to) <= reviewEvery && s.to.Sub(s.from) >= symptomLimit
 }
 
-// Strained reports whether a sequencer on this node has lately been choked.
-func (c *Controller) Strained() bool { return c.Since(c.choke.to) < placement.MinBackoff }
+// A comparison is the latest search for a node with a better link than this one's.
+type comparison struct {
+	task  *loop.Task
+	ended time.Time
+	// faster is the node that it found, if any.
+	faster string
+}
+
+// suffers reports whether a log that this node sequences may be held back by the node's link.
+func (s *steward) suffers(own *sequencer.Sequencer) bool {
+	return own.Choked() || own.Active(symptomBreak) && s.peers.Lossy()
+}
+
+// reviewLink starts a comparison if the symptom has lasted.
+func (s *steward) reviewLink(own *sequencer.Sequencer) {
+	if !s.suffers(own) {
+		return
+	}
+	s.symptom.note(s.Now())
+	c := &s.comparison
+	if !s.symptom.lasting(s.Now()) || c.task.Running() || s.Since(c.ended) < compareEvery {
+		return
+	}
+	if candidates := s.reliefs(); len(candidates) > 0 {
+		c.task = s.Go(func(t *loop.Task) {
+			c.faster, _ = s.peers.Faster(t, candidates[:min(rivals, len(candidates))])
+			c.ended = t.Now()
+			s.reviewAll()
+		})
+	}
+}
+
+// relief names the node to which the log should go because this one is too slow, or is empty. Only a log that has suffered goes.
+func (s *steward) relief(own *sequencer.Sequencer) string {
+	if faster := s.comparison.faster; faster != "" && s.Since(s.comparison.ended) < symptomLimit && s.suffers(own) && slices.Contains(s.reliefs(), faster) {
+		return faster
+	}
+	// Replicas behind a saturated link drop out too, and only the comparison can say whose fault that is.
+	starving := s.Since(s.lastDropout) < placement.MinBackoff && s.Since(s.symptom.to) > placement.MinBackoff
+	if starving && starves(len(s.starved()), len(s.peers.All())-1) && !s.moves.Avoided(s.Now()) {
+		if candidates := s.reliefs(); len(candidates) > 0 {
+			return candidates[0]
+		}
+	}
+	return ""
+}
+
+// reliefs lists the nodes that might take the log from this one, the likeliest to do better first.
+// One that this node may have starved will do, after those with a clean record.
+func (s *steward) reliefs() (names []string) {
+	now, starved, records := s.Now(), s.starved(), map[string]time.Duration{}
+	for _, c := range s.placer.Candidates(s.log.Chain.Open().Standby) {
+		penalty := s.placer.Penalty(c.Node)
+		record, avoided := penalty.Next(now), penalty.Avoided(now)
+		if slices.Contains(starved, c.Node) {
+			record, avoided = placement.MinBackoff+1, false
+		}
+		if c.Node != s.Name && c.Fit() && !s.declined[c.Node] && s.mayRelieve(c.Node) && !avoided {
+			names, records[c.Node] = append(names, c.Node), record
+		}
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(records[a], records[b]) })
+	return names
+}
 
 // starved names the nodes that have lately dropped out, which may have been this node's fault.
 func (c *Controller) starved() (names []string) {
 	for _, p := range c.peers.All() {
-		if penalty := c.placer.Penalty(p.Name); penalty.Fault == placement.DroppedOut && c.Since(penalty.At) < placement.MinBackoff && p.Name != c.Name {
+		penalty := c.placer.Penalty(p.Name)
+		if penalty.Fault == placement.DroppedOut && c.Since(penalty.At) < placement.MinBackoff && p.Name != c.Name {
 			names = append(names, p.Name)
 		}
 	}
 	return names
 }
 
-// noteDropout charges a member of the open segment. One that is lost or unwell has shown no sign of slowness.
+// starves reports whether too many of a sequencer's peers have dropped out for the fault to be theirs.
+func starves(starved, peers int) bool { return starved > 1 && starved >= min(starvedLimit, peers) }
+
+// pardon clears the nodes that this one has starved, as it gives a log away. That uses up
+// the evidence, so logs leave one at a time, and stop leaving once the rest fit.
+func (c *Controller) pardon() {
+	for _, name := range c.starved() {
+		*c.placer.Penalty(name) = placement.Penalty{}
+	}
+}
+
+// noteDropout charges a member of the open segment. One that is lost or degraded has shown no sign of slowness.
 func (s *steward) noteDropout(open *chain.Segment, name string) {
 	s.lastDropout = s.Now()
 	for _, m := range open.Placement.AllMembers() {
@@ -69,51 +147,4 @@ func (s *steward) noteHandover(open *chain.Segment) {
 		s.moves.Charge(placement.SlowSequencer, s.Now())
 		s.placer.Charge(last.Sequencer, last.Run, placement.SlowSequencer)
 	}
-}
-
-// tooSlow reports whether the log should leave this node. Only a log that has suffered does.
-func (s *steward) tooSlow(own *sequencer.Sequencer) bool {
-	now := s.Now()
-	choked := s.choke.lasting(now) && own.Choked()
-	starving := now.Sub(s.lastDropout) < placement.MinBackoff && starves(len(s.starved()), len(s.peers.All())-1, s.Strained())
-	return (choked || starving) && !s.moves.Avoided(now) && s.relief() != s.Name
-}
-
-// starves reports whether too many of a sequencer's peers have dropped out for the fault to be theirs.
-func starves(starved, peers int, choked bool) bool {
-	limit := starvedLimit
-	if choked {
-		limit--
-	}
-	return starved > 1 && starved >= min(limit, peers)
-}
-
-// shed names the node to which a log goes from this slow one, and pardons those that it has starved.
-// That uses up the evidence, so logs leave one at a time, and stop leaving once the rest fit.
-func (s *steward) shed() string {
-	to := s.relief()
-	for _, name := range s.starved() {
-		*s.placer.Penalty(name) = placement.Penalty{}
-	}
-	s.choke.from = s.Now()
-	return to
-}
-
-// relief names the node that is likeliest to do better, or else this one.
-// One that it may have starved will do, after those with a clean record.
-func (s *steward) relief() string {
-	now, starved := s.Now(), s.starved()
-	best, least := s.Name, placement.MaxBackoff+1
-	for _, c := range s.placer.Candidates(s.log.Chain.Open().Standby) {
-		penalty := s.placer.Penalty(c.Node)
-		record, avoided := penalty.Next(now), penalty.Avoided(now)
-		if slices.Contains(starved, c.Node) {
-			record, avoided = placement.MinBackoff+1, false
-		}
-		willing := c.Node != s.Name && c.Fit() && !s.declined[c.Node] && !s.peers.Get(c.Node).Strained && s.mayRelieve(c.Node)
-		if willing && !avoided && record < least {
-			best, least = c.Node, record
-		}
-	}
-	return best
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAChokeLastsThroughTheOddReviewThatMissesIt(t *testing.T) {
+func TestASymptomLastsThroughTheOddReviewThatMissesIt(t *testing.T) {
 	start := time.Unix(1e6, 0)
 	for reviews, lasting := range map[string]bool{
 		"xxxxxxxxx":    true,
@@ -18,7 +18,7 @@ func TestAChokeLastsThroughTheOddReviewThatMissesIt(t *testing.T) {
 		"xxxxxxxxx..":  false,
 	} {
 		var (
-			c   choke
+			c   symptom
 			now time.Time
 		)
 		for i, seen := range reviews {
@@ -33,15 +33,13 @@ func TestAChokeLastsThroughTheOddReviewThatMissesIt(t *testing.T) {
 func TestWhichDropoutsAreTheSequencersFault(t *testing.T) {
 	for name, test := range map[string]struct {
 		starved, others int
-		choked, blamed  bool
+		blamed          bool
 	}{
-		"three nodes":            {3, 4, false, true},
-		"two of four":            {2, 4, false, false},
-		"both of two":            {2, 2, false, true},
-		"two, and a short choke": {2, 4, true, true},
-		"one, and a short choke": {1, 4, true, false},
-		"the only other node":    {1, 1, true, false},
+		"three nodes":         {3, 4, true},
+		"two of four":         {2, 4, false},
+		"both of two":         {2, 2, true},
+		"the only other node": {1, 1, false},
 	} {
-		require.Equal(t, test.blamed, starves(test.starved, test.others, test.choked), name)
+		require.Equal(t, test.blamed, starves(test.starved, test.others), name)
 	}
 }

@@ -340,6 +340,11 @@ func (s *Sequencer) Stalled() time.Duration {
 	return s.host.Since(s.progress)
 }
 
+// Active reports whether the sequencer has batches in flight, or has committed one within some time.
+func (s *Sequencer) Active(within time.Duration) bool {
+	return len(s.flights) > 0 || s.host.Since(s.progress) < within
+}
+
 // Failing names the nodes that the loglet has given up on.
 func (s *Sequencer) Failing() []string {
 	if s.appender == nil {

@@ -148,7 +148,7 @@ func (q *Loglet) byPreference(members []loglet.Member, scan bool, from loglet.Of
 			return 3
 		case m.Node == q.endpoint.Name && !scan:
 			return 0
-		case peer.Strained || peer.Load > 0 && (!scan || m == busiest):
+		case peer.Load > 0 && (!scan || m == busiest):
 			return 2
 		}
 		return 1

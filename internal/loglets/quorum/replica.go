@@ -134,7 +134,11 @@ func (r *Replica) take(c *copyState, req *writeRequest, reply func(*openReply, e
 	case req.From == c.next: // Anything lower is a repeat, and the original answers for it.
 		c.next += loglet.Offset(len(req.Blobs))
 		whenWitnessed := r.Appending()
-		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) {
+		write := r.Store.Write
+		if req.From == 0 { // The segment's begin.
+			write = r.Store.WriteUrgently
+		}
+		write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) {
 			// A seal that came during the sync reported a tail without this batch.
 			c.failed = cmp.Or(c.failed, err)
 			if c.sealed || c.failed != nil {
@@ -212,7 +216,7 @@ func (r *Replica) repair(_ string, req *writeRequest, reply func(*rpc.Nothing, e
 		reply(nil, errDeleted)
 	default:
 		r.Writing()
-		r.Store.Write(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) { reply(&rpc.Nothing{}, err) })
+		r.Store.WriteUrgently(req.Member.Copy, req.From, req.Blobs, req.Commit, func(err error) { reply(&rpc.Nothing{}, err) })
 	}
 }
 

@@ -66,9 +66,9 @@ func (s *Store) full() bool {
 	return s.space.free < s.opts.Reserve
 }
 
-// exhausted reports whether writes must be refused. A full disk still lends half of its reserve
-// to the appends that were in flight and to the checkpoints of new segments. Without those a
-// log could answer no tail check after a restart, nor free its open segment after a trim.
+// exhausted reports whether all but urgent writes must be refused. A full disk still lends half of its
+// reserve to the appends that were in flight and to the checkpoints of new segments. Without
+// those a log could not free its open segment after a trim.
 func (s *Store) exhausted() bool { return s.full() && s.space.free < s.opts.Reserve/2 }
 
 // short reports whether the disk is too close to full to keep spares.

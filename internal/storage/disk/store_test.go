@@ -282,7 +282,8 @@ func TestFullDiskKeepsItsReserveAndRecoversByDeleting(t *testing.T) {
 	}
 	r.wantErr(err, disk.ErrFull)
 	r.wantErr(r.store.Health().Err, disk.ErrFull)
-	r.wantErr(r.prepare(2, false), disk.ErrFull)
+	r.must(r.prepare(2, false))
+	r.wantErr(r.write(2, 0, 1), disk.ErrFull)
 	if free, _ := fs.Free(); free == 0 {
 		t.Error("the store used up the reserve")
 	}

@@ -26,8 +26,10 @@ type write struct {
 	batches [][]byte
 	commit  loglet.Offset
 	began   time.Time
-	done    func(error)
-	err     error
+	// urgent is set if it may use the whole of the reserve.
+	urgent bool
+	done   func(error)
+	err    error
 }
 
 // Write stores batches at consecutive offsets, with a hint of how far the
@@ -38,22 +40,32 @@ type write struct {
 // After [ErrFull] a later write may succeed. After a failed write or sync none
 // does in this run, for the system may have dropped what it could not write.
 func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit loglet.Offset, done func(error)) {
-	for _, batch := range batches {
+	s.write(id, write{from: from, batches: slices.Clone(batches), commit: commit, done: done})
+}
+
+// WriteUrgently is [Store.Write] for the little that a handover must write, which may use the whole of the reserve.
+// A log whose sequencer is lost can answer no tail check until its seal's repair and its successor's begin are on disk.
+func (s *Store) WriteUrgently(id uint64, from loglet.Offset, batches [][]byte, commit loglet.Offset, done func(error)) {
+	s.write(id, write{from: from, batches: slices.Clone(batches), commit: commit, urgent: true, done: done})
+}
+
+func (s *Store) write(id uint64, w write) {
+	for _, batch := range w.batches {
 		if len(batch) == 0 || len(batch) > maxFrameSize/2 {
-			done(fmt.Errorf("a batch cannot have %d bytes", len(batch)))
+			w.done(fmt.Errorf("a batch cannot have %d bytes", len(batch)))
 			return
 		}
 	}
 	s.written++
 	c := s.ensure(id, false)
-	w := write{from: from, batches: slices.Clone(batches), commit: commit, began: s.loop.Now(), done: done}
+	w.began = s.loop.Now()
 	s.wrote = w.began
 	if len(c.queue) == 0 {
 		s.writing[c] = struct{}{}
 	}
 	c.queue = append(c.queue, w)
 	if c.refusal == nil {
-		s.cache.add(&c.recent, from, w.batches, s.opts.CacheBytes)
+		s.cache.add(&c.recent, w.from, w.batches, s.opts.CacheBytes)
 	}
 	c.flush()
 }
@@ -76,7 +88,7 @@ func (c *copyFile) flush() {
 	case c.occupied, c.settled == len(c.queue):
 	case c.refusal != nil:
 		c.settle(len(c.queue), c.refusal)
-	case s.exhausted():
+	case s.exhausted() && !slices.ContainsFunc(c.queue[c.settled:], func(w write) bool { return w.urgent }):
 		c.settle(len(c.queue), ErrFull)
 	default:
 		c.occupied = true

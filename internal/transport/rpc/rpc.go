@@ -91,9 +91,15 @@ type Endpoint struct {
 	handlers  map[string]func(from string, call uint64, body []byte, blobs [][]byte)
 	local     map[string]any // of Handler, by method
 	calls     map[uint64]pending
-	heard     map[string]time.Time
+	heard     map[string]traffic
 	// lastCall starts at random, so that a reply to an earlier run matches nothing.
 	lastCall uint64
+}
+
+// traffic is what has come from one node.
+type traffic struct {
+	last  time.Time
+	bytes uint64
 }
 
 type pending struct {
@@ -108,15 +114,16 @@ func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 		handlers: map[string]func(string, uint64, []byte, [][]byte){},
 		local:    map[string]any{},
 		calls:    map[uint64]pending{},
-		heard:    map[string]time.Time{},
+		heard:    map[string]traffic{},
 		lastCall: l.NewID() >> 1,
 	}
 }
 
 // Receive takes a frame from the transport. It drops one that makes no sense.
 func (e *Endpoint) Receive(from string, f Frame) {
-	e.Received += uint64(f.Size())
-	e.heard[from] = e.Now()
+	size := uint64(f.Size())
+	e.Received += size
+	e.heard[from] = traffic{e.Now(), e.heard[from].bytes + size}
 	kind, id, name, body := f.Parse()
 	if kind == kindForwarded && len(body) > 0 && len(body) > int(body[0]) {
 		kind, from, body = kindRequest, string(body[1:][:body[0]]), body[1:][body[0]:]
@@ -139,7 +146,10 @@ func (e *Endpoint) Receive(from string, f Frame) {
 }
 
 // LastHeard is when the last frame came from a node, on any lane.
-func (e *Endpoint) LastHeard(node string) time.Time { return e.heard[node] }
+func (e *Endpoint) LastHeard(node string) time.Time { return e.heard[node].last }
+
+// ReceivedFrom is how many bytes have come from a node.
+func (e *Endpoint) ReceivedFrom(node string) uint64 { return e.heard[node].bytes }
 
 // Broken fails the calls that are out to a node whose connection was lost.
 func (e *Endpoint) Broken(node string) {

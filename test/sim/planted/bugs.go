@@ -594,6 +594,27 @@ var bugs = []bug{
 	{"penalty-never-grows", "", []edit{
 		{"internal/control/placement/penalty.go", "p.backoff = p.Next(at)", "p.backoff = MinBackoff"},
 	}},
+	{"a-sequencer-without-its-quorum-stays", "", []edit{
+		{"internal/cluster/health/verdict.go", "p.Up && !t.CanServe(p, q) &&", "false &&"},
+	}},
+	{"a-node-that-was-away-votes-at-once", "", []edit{
+		{"internal/cluster/health/verdict.go", "t.endpoint.Now().Before(t.abstainUntil)", "false"},
+	}},
+	{"saturation-is-blamed-on-the-sequencer", "", []edit{
+		{"internal/cluster/health/capacity.go", "err == nil && result.Passed &&", "err == nil &&"},
+	}},
+	{"a-starved-sequencer-blames-its-link", "", []edit{
+		{"internal/cluster/health/capacity.go", "t.self.stalled > starvedShare", "false"},
+	}},
+	{"a-nearly-full-disk-refuses-a-begin", "", []edit{
+		{"internal/loglets/quorum/replica.go", "if req.From == 0 {", "if false {"},
+	}},
+	{"a-nearly-full-disk-refuses-a-repair", "", []edit{
+		{"internal/loglets/quorum/replica.go", "r.Store.WriteUrgently(req.Member.Copy", "r.Store.Write(req.Member.Copy"},
+	}},
+	{"full-disks-get-one-segment-after-another", "", []edit{
+		{"internal/control/controller/assess.go", "wish == nil && s.noRoom()", "false"},
+	}},
 	{"stale-view-takes-over", "", []edit{
 		{"internal/cluster/health/verdict.go", "t.suspects(p) && t.outvoted(p, q)", "t.suspects(p)"},
 	}},

@@ -1,0 +1,158 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/flow/silence"
+	"github.com/switchyard-log/switchyard/internal/transport/rpc"
+	"github.com/switchyard-log/switchyard/loop"
+)
+
+// A sequencer whose batches queue may have a slow link. But a load that is too much for every machine
+// looks just the same, and moving the log would then only add a pause to the overload. An idle machine's
+// traffic shows nothing of what it could carry, so the nodes find out by a short load test:
+//
+//  1. The sequencer's node tries to deliver twice what it does now. If it can, its link is not the limit.
+//  2. Another node tries to deliver twice what the first one managed. If it can, it would do better.
+//
+// A lossy link may carry enough, and still hold up every few appends for a retransmission. The heartbeats show that.
+// Another node would do better if it can carry the load, and its own links stall far less.
+//
+// A node that is short of processor time is not compared at all, since that load would follow the log.
+const (
+	testLength = 250 * time.Millisecond
+	// minTestBytes is enough to tell a working link from one that is all but dead.
+	minTestBytes = 1 << 20
+	// Each other node is sent up to testWindow frames at a time.
+	testFrameBytes = 128 << 10
+	testWindow     = 8
+
+	// A link is stalled from stallAfter into a silence. That is longer than a busy scheduler's delays, and shorter than TCP's timeout.
+	stallAfter = silence.Floor / 2
+	// stallMemory is the time over which stalls are averaged.
+	stallMemory = 2 * time.Second
+	// A node's links are lossy if they are typically stalled for more than lossyShare of the time.
+	lossyShare = 0.05
+	// A node is short of processor time if it is kept from running for more than starvedShare of the time.
+	starvedShare = 0.2
+)
+
+type testRequest struct{ Bytes uint64 }
+
+type testResult struct {
+	Passed  bool
+	Stalled float64
+}
+
+type filler struct{ rpc.Payload }
+
+var (
+	testMethod = rpc.Method[testRequest, testResult]{Name: "peers.test"}
+	fillMethod = rpc.Method[filler, rpc.Nothing]{Name: "peers.fill", Lane: rpc.Spread}
+)
+
+func (t *Table) serveTests() {
+	fillMethod.Handle(t.endpoint, func(_ string, _ *filler, reply func(*rpc.Nothing, error)) { reply(&rpc.Nothing{}, nil) })
+	testMethod.Serve(t.endpoint, func(task *loop.Task, from string, req *testRequest) (*testResult, error) {
+		return &testResult{t.deliver(task, req.Bytes, from) >= req.Bytes, t.stalled()}, nil
+	})
+}
+
+// timeStall adds a stretch of time to the moving average of a link's stalls.
+func (l *link) timeStall(length time.Duration, stalled bool) {
+	weight := min(float64(length)/float64(stallMemory), 1)
+	l.stalled *= 1 - weight
+	if stalled {
+		l.stalled += weight
+	}
+}
+
+// timePause takes note of how late a tick of this node's was.
+func (t *Table) timePause(length, late time.Duration) {
+	if late < beatEvery {
+		late = 0 // Any timer is a little late.
+	}
+	t.self.timeStall(length-late, false)
+	t.self.timeStall(late, true)
+}
+
+// stalled is the median, over this node's links, of the share of the time for which they stall.
+func (t *Table) stalled() float64 {
+	var shares []float64
+	for _, p := range t.peers {
+		if p != t.self && !p.Lost {
+			shares = append(shares, p.stalled)
+		}
+	}
+	if len(shares) == 0 {
+		return 0
+	}
+	slices.Sort(shares)
+	return shares[(len(shares)-1)/2]
+}
+
+// Lossy reports whether most of this node's links keep stalling.
+func (t *Table) Lossy() bool { return t.stalled() > lossyShare }
+
+// Faster returns the first of some nodes that would carry this one's traffic much better, if this one's link is what limits it.
+func (t *Table) Faster(task *loop.Task, candidates []string) (name string, found bool) {
+	if t.self.stalled > starvedShare {
+		return "", false
+	}
+	t.Quicken()
+	before, stalled := t.delivered(""), t.stalled()
+	task.Sleep(testLength)
+	want := max(t.delivered("")-before, minTestBytes)
+	if stalled <= lossyShare {
+		own := t.deliver(task, 2*want, "")
+		if own >= 2*want {
+			return "", false
+		}
+		want = 2 * max(want, own)
+	}
+	for _, name := range candidates {
+		result, err := testMethod.Call(task, t.endpoint, name, &testRequest{want}, pingTimeout)
+		if err == nil && result.Passed && result.Stalled < max(stalled, lossyShare)/4 {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// deliver sends filler to all other nodes but one, until they have received so many bytes
+// from this node, its other traffic included, or the test's time is up. It returns how many they have.
+func (t *Table) deliver(task *loop.Task, want uint64, except string) uint64 {
+	t.Quicken()
+	began, before, over := task.Now(), t.delivered(except), false
+	defer func() { over = true }()
+	frame := &filler{rpc.Payload{Blobs: [][]byte{make([]byte, testFrameBytes)}}}
+	var send func(to string)
+	send = func(to string) {
+		fillMethod.Go(t.endpoint, to, frame, pingTimeout, func(_ *rpc.Nothing, err error) {
+			if err == nil && !over && t.delivered(except)-before < want {
+				send(to)
+			}
+		})
+	}
+	targets := slices.DeleteFunc(slices.Clone(t.peers), func(p *Peer) bool { return !p.Up || p == t.self || p.Name == except })
+	for range testWindow {
+		for _, p := range targets {
+			send(p.Name)
+		}
+	}
+	for t.delivered(except)-before < want && task.Since(began) < testLength {
+		task.Sleep(beatEvery)
+	}
+	return t.delivered(except) - before
+}
+
+// delivered is how many bytes all other nodes but one have said that they have received from this one.
+func (t *Table) delivered(except string) (bytes uint64) {
+	for _, p := range t.peers {
+		if p.Name != except {
+			bytes += p.delivered
+		}
+	}
+	return bytes
+}
