@@ -58,11 +58,11 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Crowds](crowds.md) | What is harmless for twelve clients and ruins 60,000 |
 | [Streams that wait their turn](queued-streams.md) | Under an overload requests stay in their sockets, and nothing is sent twice |
 | [Append streams without goroutines](parked-lines.md) | A few epoll loops serve a node's thousands of writers |
-| [The baseline](baseline.md) | The first whole version, and its figures |
+| [The baseline](runs/baseline.md) | The first whole version, and its figures |
 | [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |
 | [Filling early](early-fill.md) | A swap could be 2 ms shorter, but would leak data |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
-| [Separate machines](separate-machines.md) | What changes when links cost something, and power really goes |
+| [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
 | [The readers' tree](readers-tree.md) | Nodes feed each other, and readers move to the leaves |
 | [Tail rounds](tail-rounds.md) | Several rounds are out at once, evenly spaced |
 | [Relaying](relaying.md) | The sequencer sends each byte once, down a chain that a silent relay does not stop |
@@ -84,7 +84,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Standing in for etcd](standing-in.md) | Large requests and imports go through the log in parts, and members are only a directory |
 | [Calls that leave](calls-that-leave.md) | A replica that is cut off refuses calls so that etcd's client takes them elsewhere |
 | [Sixteen gigabytes](sixteen-gigabytes.md) | A heap that grows by a quarter, and a snapshot that makes no fsync wait |
-| [Visible on all](visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
+| [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
 | [Slips](slips.md) | The node refuses what would destroy entries, and says what would be lost |
 | [One survey](truth.md) | `status`, `/healthz` and the metrics show the same answers from every node |
@@ -98,14 +98,14 @@ One page for each decision: the problem, what was tried, and what failed.
 | [`verify`](verify.md) | The promises, checked from outside on real processes |
 | [Faults that last](lasting-faults.md) | Service is required while disks are bad and zones are away, and `status` must say so |
 | [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
-| [The promises, on separate machines](promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
+| [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
-| [The review](review.md) | Reading what the checks reach least |
+| [The review](runs/review.md) | Reading what the checks reach least |
 | [Mix-ups](mix-ups.md) | Another node's data, and another cluster's backup, are refused |
 | [Archives' owners](archive-owners.md) | A rehearsal of a restore cannot write or delete in the live archive |
 | [The failing seeds of restores](restore-seeds.md) | A seed that passes again proves nothing: three of six were still bugs |
 | [A restore with one machine missing](one-missing-machine.md) | A committed successor is on two machines, so one cannot hide it |
-| [The suite](suite.md) | Few clusters at once, and what a starved machine exposed |
-| [Checks that had been relaxed](relaxed-checks.md) | A second reader's verdict on each, and the bounds that were put back |
+| [The suite](runs/suite.md) | Few clusters at once, and what a starved machine exposed |
+| [Checks that had been relaxed](runs/relaxed-checks.md) | A second reader's verdict on each, and the bounds that were put back |
 | [The documents](documents.md) | Their commands are run by the tests |
-| [First use](first-use.md) | Where a newcomer stumbled, on one machine and on five |
+| [First use](runs/first-use.md) | Where a newcomer stumbled, on one machine and on five |

@@ -29,7 +29,7 @@ If a protocol dies in the milliseconds between its trial and the real prepare, o
 ## The load
 
 A protocol may declare a `Capacity`. The node watches the log, and the others on that protocol, for 200 ms, and refuses an unconfirmed swap that would exceed it. `etcd` declares 32 MiB/s,
-just below the worst of [the baseline's runs](baseline.md), and its quota of 32 GiB, which a migration could fill. That is a figure from one kind of machine, and slower disks will carry less. Measuring
+just below the worst of [the baseline's runs](runs/baseline.md), and its quota of 32 GiB, which a migration could fill. That is a figure from one kind of machine, and slower disks will carry less. Measuring
 the protocol with a trial load was rejected, because it would write batches to a placement that no chain records, and would slow the logs that are there already.
 
 ## The checks

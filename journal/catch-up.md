@@ -45,7 +45,7 @@ queued behind repair, and a deletion behind other copies' reads. A retry always 
 
     switchyard verify --seed 23 --rate 150000 --size 1024 --protocols quorum,striped --duration 120s
 
-The test is unchanged. These are all the full runs since [the first two](verify.md#seed-23-repair-on-a-saturated-machine), with other seeds where it says so. No run got a wrong answer.
+The test is unchanged. These are all the full runs since [the first two](runs/verify.md#seed-23-repair-on-a-saturated-machine), with other seeds where it says so. No run got a wrong answer.
 The *quick* disks wrote 1.3 to 2.8 GB/s, and fell to about 0.7 for tens of seconds; their machines ran nothing else. The *slow* one gave 0.5 to 0.9 GB/s, beside other work.
 Runs marked † had progress printing compiled in.
 

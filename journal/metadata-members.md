@@ -29,7 +29,7 @@ founder had its vote back 0.4 s after it was ready.
 ## Not solved
 
 Removing first has a price, which `verify` met: a member that returns just after its removal is no help until it has been
-promoted again. See [that journal](verify.md#a-second-pair-of-eyes).
+promoted again. See [that journal](runs/verify.md#a-second-pair-of-eyes).
 
 The leader judges a member by its node. One that fails says so and gives up its seat, but one whose etcd ports alone are cut
 off keeps it. A majority of members cannot change address at once, except by a restore.

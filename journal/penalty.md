@@ -25,7 +25,7 @@ did not answer at the end of its list. Neither decides where data goes.
 
 ## Takeovers after a cut
 
-On [separate machines](promises-on-separate-machines.md), three takeovers came about 4 s after a cut had healed. Both sides of a cut close their connections after 1.5 s, but the kernel keeps
+On [separate machines](runs/promises-on-separate-machines.md), three takeovers came about 4 s after a cut had healed. Both sides of a cut close their connections after 1.5 s, but the kernel keeps
 retransmitting what was left in them, ever more rarely. So an old connection delivered its last frames and its end seconds after the new one was working. The end of a connection is how a killed process looks.
 
 Five nodes in network namespaces were joined by a bridge, and one was cut off for 4 s, six times.

@@ -28,7 +28,7 @@ At 150,000 appends/s on one quiet machine, three runs each, by turns. Millisecon
 
 The last row is lower in each pair and the one above it mostly higher. We take both for the disk, and did not check.
 
-On six [separate machines](separate-machines.md), whose links fall silent for 100 ms and more a few times a minute, at 50,000/s. Each run had 45 calm seconds and four freezes.
+On six [separate machines](runs/separate-machines.md), whose links fall silent for 100 ms and more a few times a minute, at 50,000/s. Each run had 45 calm seconds and four freezes.
 
 | | Runs | The log's pause: median, range | Worst wait: median, range | Needless takeovers |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # A machine that is alive but too slow
 
-On [separate machines](separate-machines.md), one could take about 105 MB/s where the log needed 154. As a replica it fell
+On [separate machines](runs/separate-machines.md), one could take about 105 MB/s where the log needed 154. As a replica it fell
 48 MiB behind and was replaced about every 4 s: its probation lasted 2 s, and it was the emptiest node. Another, of 63 MB/s, was
 the sequencer. It stayed so, took 54,000 of 150,000 appends/s, and in 30 s replaced a sound replica 12 times.
 

@@ -65,7 +65,7 @@ A second review found two faults in the standby's invitation, which sends append
   A successor now holds appends only while a takeover is under way.
 - A gateway that lost the standby went back to the open segment, and passed on its `REFUSED` for an append that the successor then landed. Such a refusal is now `UNKNOWN`.
 
-On [separate machines](promises-on-separate-machines.md), 3 of 11 calm rolls failed once and paused for 33 to 43 ms. A standby whose successor had been closed prepared another at once, and so raced the handover that had closed it.
+On [separate machines](runs/promises-on-separate-machines.md), 3 of 11 calm rolls failed once and paused for 33 to 43 ms. A standby whose successor had been closed prepared another at once, and so raced the handover that had closed it.
 It now waits as long as it would for any other node's successor. A story reproduces the race; the rolls have not been measured again.
 
 ## Measurements

@@ -1,15 +1,16 @@
 # The promises, on separate machines
 
-**Question:** with the prepared successor, do the six promises hold while real links are cut and machines lose power under load?
-**Answer:** in these runs, yes: no answer was wrong, and appends resumed wherever the majorities lived. A client of a node that is cut off from its peers waits 2 to 8 s, and some rolls take two attempts.
-**Commits:** "journal: the promises, checked on separate machines". Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not.
+- **Question.** With the prepared successor, do the six promises hold while real links are cut and machines lose power under load?
+- **Answer.** In these runs, yes: no answer was wrong, and appends resumed wherever the majorities lived. A client of a node that is cut off from its peers waits 2 to 8 s, and some rolls take two attempts.
+- **Status.** It is of those builds. Clients now [leave a node](../hedging.md) in another way.
+- **Commits.** Runs A to D are of `1eba3cc`, and E and F of `52781c5`. [The second round](#the-second-round) found failures that these runs could not.
 
 ## What was checked
 
 Someone who had not written the code wrote a recorder on the Go client. It shares nothing with `verify` or `internal/harness/checker`. It keeps every call and its answer, and judges them at the end.
 A record that was falsified on purpose failed seven of its checks.
 
-| [Promise](../docs/guarantees.md) | Check |
+| [Promise](../../docs/guarantees.md) | Check |
 |---|---|
 | 1. An acknowledged append stays | Every entry is read again 45 s later or at the end, before it is trimmed. It must be at its acknowledged position, byte for byte |
 | 2. There is one log | A follower at each node, and every short read, must match that second reading. No entry is there twice, and none that nobody sent |
@@ -67,7 +68,7 @@ The two nodes of the one-way cut held the majority of the open segment, so the l
   With two such nodes, a writer on the third log waited 8.5 s and one on the main log 4.3 s. The first such wait ended as its cut healed, and looked like an outage. Run C held the cuts for 12 s, and the waits stayed the same.
 - **Some rolls take two attempts.** In run D, 3 of 11 failed with "the successor has been closed or replaced", after the open segment had been closed. They paused for 33 to 43 ms, and the others for 6 to 15. The chain then says "a handover was left half done".
   Run F had none in 11, which is too few to call it cured. The likely cause, from reading the code only: once the sequencer has ended the standby's successor, the standby at once records a new one, in place of the sequencer's.
-- **Takeovers in a calm minute: none**, at 20,000 a second or at 50,000, though run F once replaced a healthy replica as lost, with a pause of 10 ms. In run A there were four that no fault explains. Three came about 4 s after a cut had healed, and one just after two nodes had restarted. They paused the log for 15 to 97 ms. [Two causes have since been removed](penalty.md).
+- **Takeovers in a calm minute: none**, at 20,000 a second or at 50,000, though run F once replaced a healthy replica as lost, with a pause of 10 ms. In run A there were four that no fault explains. Three came about 4 s after a cut had healed, and one just after two nodes had restarted. They paused the log for 15 to 97 ms. [Two causes have since been removed](../penalty.md).
 
 ## The repeat, on `d037208`
 

@@ -1,5 +1,10 @@
 # A review by someone who wrote none of it
 
+- **Question.** What does a reader find in the code that the checks reach least?
+- **Answer.** Bugs in what an operator does, or does twice. Moves, garbage collection and the compare-and-swaps held.
+- **Status.** What was left open has a section of its own.
+- **Commits.** The first review is recorded in `e2a2124`, and the second in `42c425e`.
+
 The parts that the model and `verify` reach least were read line by line, looking for an order of events that loses,
 repeats or hides an entry, or waits for ever: the keeper, the metadata store's mirror, vouching, members, a node's start
 and restore, the `archive`, `striped` and `etcd` loglets, the server's streams and the client's tokens.

@@ -1,6 +1,11 @@
 # The baseline
 
-The tag `baseline` is `a836454`: the first commit at which the log worked from end to end. Later versions are measured against it.
+- **Question.** How fast was the first version that worked from end to end?
+- **Answer.** It held 150,000 appends a second through 25 swaps, and a frozen sequencer cost about 160 ms.
+- **Status.** It is the reference for later figures. [Performance](../../docs/performance.md) has the present ones.
+- **Commits.** The baseline is `a836454`. It is compared with `006b290`.
+
+`a836454` is the first commit at which the log worked from end to end. Later versions are measured against it.
 
 It ran its own `benchmarks`, shortened with `-scale`, three times in alternation with `006b290`, on an otherwise idle 32-core virtual
 machine. Entries are 1 KB, three copies, synced on a majority; each run read back what it wrote, and none found a fault.
@@ -31,4 +36,4 @@ The baseline was already close. What came after it uses less CPU and has fewer l
 little slower to recover from a kill. Both slowed down after the first round, as the host grew busier: in the second, the virtual
 CPUs waited 8 s for the host during the baseline's three minutes and 31 s during the other's, against 1 to 2.4 s in the other rounds.
 
-[Performance](../docs/performance.md) has the peers from the same sitting, and longer runs of a later commit.
+[Performance](../../docs/performance.md) has the peers from the same sitting, and longer runs of a later commit.

@@ -1,13 +1,14 @@
 # Why a put is not visible on all twelve replicas in 15 ms
 
-**The question:** at Kestrel's peak on one machine, where does the time go until the last replica has a put?
-**The answer:** mostly to the replicas' garbage collections, on a machine with no core to spare. The target is missed.
-**The commit:** "configdb: writes share the store's lock, and pruning is spread out".
+- **Question.** At Kestrel's peak on one machine, where does the time go until the last replica has a put?
+- **Answer.** Mostly to the replicas' garbage collections, on a machine with no core to spare. The target is missed.
+- **Status.** The target has since been withdrawn.
+- **Commits.** `e2238b6`. The builds compared are `7b2e298` and `d3e064d`.
 
 ## What was measured
 
 Two runs of `make kestrel`'s peak, after a shortened start, on a 32-core virtual machine whose host kept its cores waiting for 169 and 271 s in all. Apart from one stretch of 61,000, they carried 111,000 to 128,000 puts a second of the 150,000.
-So the figures are of an overloaded machine, and cannot be set beside the 86 ms in [the database's page](configdb.md). In the second run each probe was matched with what the replicas were doing. Its three stretches of 14 s gave:
+So the figures are of an overloaded machine, and cannot be set beside the 86 ms in [the database's page](../configdb.md). In the second run each probe was matched with what the replicas were doing. Its three stretches of 14 s gave:
 
 | A probe, in ms | p50 | p99 |
 |---|---|---|

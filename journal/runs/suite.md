@@ -1,5 +1,10 @@
 # Keeping the suite green
 
+- **Question.** Why did eleven tests fail on a busy machine?
+- **Answer.** Some were faults of the tests and their rigs, and the rest were starved. So the suite runs few clusters at once.
+- **Status.** The Makefile says how many run at once now.
+- **Commits.** `d6228e5`; the proxy was fixed in `df27c75`.
+
 By default `go test` runs as many packages at once as there are cores, and as many tests in each. On 32 cores that is dozens of
 race-built clusters. On a machine that also ran benchmarks (a load average of 150, a saturated disk) eleven tests failed.
 

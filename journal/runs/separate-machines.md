@@ -1,5 +1,10 @@
 # On separate machines
 
+- **Question.** What changes when links cost something, and power really goes?
+- **Answer.** These runs replace every machine, cut the power, replay 221 GB, and measure swaps, stripes and many logs on up to 45 machines.
+- **Status.** The figures are of the builds that the headings name.
+- **Commits.** `234f04c`, `72b6253` and `c9655de`, and others as given with each run.
+
 Everything else was measured on one machine, where a link costs nothing and a killed process keeps its page cache. These
 runs ask what changes when that is not so.
 
@@ -101,7 +106,7 @@ No run lost, repeated or misplaced an entry. Waits are in milliseconds, and ther
 
 The later build races a slow seal with a close at once. Its runs had no dropouts, so the machines may also have been steadier by then.
 After 27 of the 30 cuts every wait was under 50 ms again within a second. Two more kills are left out, because the log had just
-left that machine as [too slow](slow-machines.md). At 150,000/s, shortly before this build, 25 swaps had a median of 49 and a worst
+left that machine as [too slow](../slow-machines.md). At 150,000/s, shortly before this build, 25 swaps had a median of 49 and a worst
 of 264, and 20 kills a median of 110 and a worst of 198. Another run at that rate was more than its sequencers could send, and waits passed a second.
 
 ### Where the time went
@@ -211,4 +216,4 @@ The aim was one for a swap, and five after detection for a failover. The standby
 The mesh then made a lane's connection at its first use, which would explain the threes. It now makes those that carry appends in advance. These figures are from before that.
 
 At 1% loss and 30,000/s, in runs of 60 s, there were 2, 1, 3 and 0 failovers that nobody asked for, against 1, 0 and 1 for `7b2e298`. The worst latency of a run was 73 to 183 ms, and 99 to 188 for `7b2e298`.
-In the same runs a replica was replaced three times, and never with `7b2e298`. A lost handshake of one of the four connections that [relaying](relaying.md) uses would do that, and was the other reason to make them in advance.
+In the same runs a replica was replaced three times, and never with `7b2e298`. A lost handshake of one of the four connections that [relaying](../relaying.md) uses would do that, and was the other reason to make them in advance.

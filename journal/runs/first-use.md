@@ -1,5 +1,10 @@
 # First use
 
+- **Question.** Where does a newcomer stumble, with only a fresh clone and the documents?
+- **Answer.** In a dozen places, none of which lost an entry.
+- **Status.** Each stumble in the tables was fixed.
+- **Commits.** The clone was of `daaf6e8`. The separate machines ran `463148d` and `fe02cb3`.
+
 Someone who had written none of it took a fresh clone (daaf6e8) and the documents, and read code only after a stumble.
 
 ## On one machine

@@ -1,8 +1,9 @@
 # Checks that had been relaxed
 
-**Question:** which checks were weaker than they looked, and which relaxations were right?
-**Answer:** most relaxations corrected a check that accused the system wrongly. But memory was never checked in `make test`, `verify` allowed a minute where the promise says seconds, and two tests passed with their old bugs put back.
-**Commits:** "tests: memory and outages are bounded wherever the tests run".
+- **Question.** Which checks were weaker than they looked, and which relaxations were right?
+- **Answer.** Most relaxations corrected a check that accused the system wrongly. But memory was never checked in `make test`, `verify` allowed a minute where the promise says seconds, and two tests passed with their old bugs put back.
+- **Status.** It stands.
+- **Commits.** `9bbb86c`.
 
 ## Bounds
 
