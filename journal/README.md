@@ -32,7 +32,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Direct writes](direct-writes.md) | Recycled files and no page cache |
 | [Repair](repair.md) | One kind of move, with its state in the chain and nobody in charge |
 | [Long chains](long-chains.md) | A change costs the same with 10,000 segments, and an idle node wakes on shared beats |
-| [Catch-up](catch-up.md) | Readers that are behind share each read, and the hindmost goes first |
+| [Catch-up](read-classes.md#before-readers-shared-and-the-hindmost-went-first) | Readers that are behind share each read, and the hindmost goes first |
 | [Lookups](lookups.md) | One old entry costs 23 KiB of disk reads, however it was batched |
 | [Classes](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Overload](overload.md) | A node stays under a gigabyte whatever its clients do, and retries have a budget |
@@ -52,12 +52,12 @@ One page for each decision: the problem, what was tried, and what failed.
 |---|---|
 | [The data path](data-path.md) | Where an append's time goes |
 | [One flow window](flow-window.md) | Small messages are spaced by time and not by count, in the client, the gateway and the sequencer |
-| [Lines](lines.md) | The Go client's hot calls each get a connection, and skip HTTP/2 |
+| [Lines](direct-transport.md) | The Go client's hot calls each get a connection, and skip HTTP/2 |
 | [After the pause](backlog.md) | Half of a swap's wait was the backlog, and the seal's repair |
 | [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |
 | [Crowds](crowds.md) | What is harmless for twelve clients and ruins 60,000 |
 | [Streams that wait their turn](queued-streams.md) | Under an overload requests stay in their sockets, and nothing is sent twice |
-| [Append streams without goroutines](parked-lines.md) | A few epoll loops serve a node's thousands of writers |
+| [Append streams without goroutines](direct-transport.md#append-streams-without-goroutines) | A few epoll loops serve a node's thousands of writers |
 | [The baseline](runs/baseline.md) | The first whole version, and its figures |
 | [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |
 | [Filling early](early-fill.md) | A swap could be 2 ms shorter, but would leak data |

@@ -1,5 +1,10 @@
 # gRPC or framed TCP between nodes
 
+- **Question.** Should nodes speak gRPC to each other, as clients do?
+- **Answer.** No. Framed TCP takes a sixth less CPU at peak, and 0.2 ms less for a lone append.
+- **Status.** It stands.
+- **Commits.** Framed TCP is `1224977`, and gRPC streams are `feffc1c`.
+
 Clients speak gRPC, so using it between nodes too would leave one protocol and less code of our own. But every append crosses
 the mesh at least four times, and the mesh is where a frame's bytes are copied or not. So it was built both ways.
 

@@ -30,7 +30,7 @@ does not fit on this machine together with its clients, and when it is offered, 
 
 ## With lines
 
-[Lines](lines.md) took a node from five goroutines for each connection to two, and starting the sender only when there is something to send, to one.
+[Lines](direct-transport.md) took a node from five goroutines for each connection to two, and starting the sender only when there is something to send, to one.
 These runs had 24 of the cores, for the nodes and the clients together.
 
 - At 120,000/s an append costs about 170 µs, 70 of them in the client. The kernel's share is 46. The rest is spread thin, over cache misses of 0.5 µs each on
@@ -42,4 +42,4 @@ These runs had 24 of the cores, for the nodes and the clients together.
   Keeping the writers in blocks took the encoding from 22 ms to between 14 and 17 (`BenchmarkCrowd`, with cold caches). Larger blocks did no better.
 
 On all 32 cores of a quiet machine 150,000/s is now carried, with a p99 of 31 to 57 ms and [little to spare](../docs/performance.md#the-targets).
-A p99 of 15 ms would need both gone: pooled buffers, so that collections are rare, and a checkpoint that is mostly made before the seal. Neither was built. [The goroutines went later](parked-lines.md).
+A p99 of 15 ms would need both gone: pooled buffers, so that collections are rare, and a checkpoint that is mostly made before the seal. Neither was built. [The goroutines went later](direct-transport.md#append-streams-without-goroutines).

@@ -1,5 +1,10 @@
 # Where an append's time goes
 
+- **Question.** Why did an append take 4.4 ms, on a disk that syncs in a third of a millisecond?
+- **Answer.** Mostly because of system calls and waking threads, and not copying. So the work was to wake fewer.
+- **Status.** The changes to entries, timers and frames stand. [One flow window](flow-window.md) has replaced the count of batches in flight, and the Go client now has [a transport of its own](direct-transport.md).
+- **Commits.** Before is `a836454`. The changes are `94d6eac`, `56b660e`, `3092050` and `1224977`.
+
 **The problem.** The first whole version already held 150,000 appends a second, at a median of 4.4 ms on a busy machine, against a
 disk that syncs in a third of a millisecond. These are single runs of a few seconds that guided the work;
 [docs/performance.md](../docs/performance.md) has the repeated ones.

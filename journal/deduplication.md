@@ -1,8 +1,9 @@
 # A deduplication table that is bounded and loses no answer
 
-**Question:** how can the table be bounded if no client may lose an answer to another's load?
-**Answer:** it forgets only by time, and refuses appends when it is short of room. A pipeline's stop is one number for each writer.
-**Commits:** "writers: push back instead of evicting, and stop a pipeline at its first failure". The old table is in `7b2e298`.
+- **Question.** How can the table be bounded if no client may lose an answer to another's load?
+- **Answer.** It forgets only by time, and refuses appends when it is short of room. A pipeline's stop is one number for each writer.
+- **Status.** It stands.
+- **Commits.** `7dd0c26`. The old table is in `7b2e298`.
 
 ## The problem
 

@@ -1,8 +1,9 @@
 # An entry's time, fence and batch
 
-**Question.** How does a reader learn each entry's time, fence and atomic batch, and find a time in 2 TB, at no cost for each entry?
-**Answer.** The time is that of the sequencer's batch, by a majority of the clocks, and every edge carries it. A response describes its entries in runs, called spans.
-**Commits.** `batch, sequencer: a batch's time never falls, and goes by a majority of the clocks`; `api: readers see times, fences and batches, and read since a time or the last entries`.
+- **Question.** How does a reader learn each entry's time, fence and atomic batch, and find a time in 2 TB, at no cost for each entry?
+- **Answer.** The time is that of the sequencer's batch, by a majority of the clocks, and every edge carries it. A response describes its entries in runs, called spans.
+- **Status.** It stands.
+- **Commits.** `68a97ee`, `40bafd1`.
 
 **The problem.** A reader got positions and bytes. A database that follows a write-ahead log could not tell where a transaction ended, or which leader wrote it, and an
 operator could not ask for "since 09:30". Each batch had a time already, but it was the sequencer's own clock, which went back at a handover and could be a month out.

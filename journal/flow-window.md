@@ -1,8 +1,9 @@
 # One flow window
 
-**Question:** when may a client, a gateway or a sequencer send its next message?
-**Answer:** all three ask one window, which spaces small messages by time and bounds the bytes in flight. Polling connections before parking did not pay.
-**Commits:** the window is `4b7353d`, and the three rules before it are in `4528cff`. Polling is `298a60e`, which was not kept.
+- **Question.** When may a client, a gateway or a sequencer send its next message?
+- **Answer.** All three ask one window, which spaces small messages by time and bounds the bytes in flight. Polling connections before parking did not pay.
+- **Status.** It stands.
+- **Commits.** The window is `4b7353d`, and the three rules before it are in `4528cff`. Polling is `298a60e`, which was not kept.
 
 ## The problem
 

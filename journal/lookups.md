@@ -1,8 +1,9 @@
 # A read costs what it asks for
 
-**Question.** How can one old entry be read without reading its batch, and its neighbours, whole?
-**Answer.** A copy indexes its batches by position, and a large batch has a directory of checksummed sections.
-**Commits.** `disk, loglet, virtuallog: reads by position, in classes, within budgets`; `bench: random reads of single entries`; `archive: an entry is fetched without its block`.
+- **Question.** How can one old entry be read without reading its batch, and its neighbours, whole?
+- **Answer.** A copy indexes its batches by position, and a large batch has a directory of checksummed sections.
+- **Status.** It stands.
+- **Commits.** `4139674`, `4c614f0`, `e5e4df3`.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # A node's logic runs on one loop, as callbacks and coroutines
 
+- **Question.** How can a seeded simulator drive the code that ships, with its retries and timeouts?
+- **Answer.** All of a node's logic runs on one loop, with coroutines for work of several steps.
+- **Status.** It stands. The handover has since become [a state machine](../docs/handover.md) on the same loop.
+- **Commits.** `bb6da3c` has the loop, and `f8de9d8` the simulator that drives it. The other options were not built.
+
 **The problem.** The handover's bugs live in interleavings, so a seeded simulator has to drive the code that ships. Usually
 only a pure core can be driven, and the goroutines around it (retries, timeouts, who cancels whom) go untested. In this
 design most of the handover *is* that wiring.

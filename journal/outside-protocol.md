@@ -1,8 +1,9 @@
 # A protocol from outside
 
-**Question:** what does a team need in order to ship a replication protocol of its own?
-**Answer:** an option on `cli.Main`, and a contract that says nothing of the built-in protocols. The example is a module of its own, on hashicorp/raft.
-**Commits:** "loglet, cli: a team can ship its own protocol". The earlier example, on a bucket, is in `acf8db0`.
+- **Question.** What does a team need in order to ship a replication protocol of its own?
+- **Answer.** An option on `cli.Main`, and a contract that says nothing of the built-in protocols. The example is a module of its own, on hashicorp/raft.
+- **Status.** It stands.
+- **Commits.** `5a40533`. The earlier example, on a bucket, is in `acf8db0`.
 
 ## The problem
 

@@ -15,7 +15,7 @@ a refusal ends the stream, and the writer then reconnects and sends its whole ba
 |---|---|
 | A longer backoff after a refusal | Not tried. Every attempt still sends the backlog, and a backoff long enough for 60,000 writers leaves the log idle once the overload ends |
 | Smaller requests from quiet writers | Not tried. It depends on every client's good manners, and 12,000 requests of any useful size fill the budget |
-| **Wait before reading** | Chosen. It needs a transport that can stop reading one writer, which [parked lines](parked-lines.md) can. A gRPC stream waits as long, but with its request in memory, and is refused when that room is full |
+| **Wait before reading** | Chosen. It needs a transport that can stop reading one writer, which [parked lines](direct-transport.md#append-streams-without-goroutines) can. A gRPC stream waits as long, but with its request in memory, and is refused when that room is full |
 
 Once a log has a queue, a stream that sees the header of a request joins it, and keeps at most 4 KiB. Its turn is a share of the budget, which it loses if the request has not arrived in 250 ms.
 A client used to take four seconds of empty heartbeats for a stall, and would have left and sent everything again. So the heartbeats say `queued` while the log's queue moves.

@@ -43,13 +43,13 @@ Pace: 50,000 appends/s of 1 KiB, in alternate windows of 3 s with and without a 
 A fixed rate more than doubled the p99 in two of the four quiet pairs, so the resting was added. It brought the p50 to within
 a third of calm, at a third of the speed. **It is not shown that the p99 at most doubles:** the other work moved it by far more
 than repair did, and that needs a quiet machine. A third run, at a load average of 370, said nothing.
-There are runs on [a quiet one](catch-up.md#one-reader-beside-peak).
+There are runs on [a quiet one](read-classes.md#one-reader-beside-peak).
 
 ## What the tests found
 
 - Resting starved repair on a saturated machine: about 20 MiB/s for the whole cluster, whatever `--repair-rate` said, and `verify`
   ran out of patience. A copy now rests only down to half of that rate, and takes chunks of up to 4 MiB where queues are long.
-  On a disk that the appends alone fill [that was not enough](catch-up.md): one chunk at a time gave 40 to 60 MB/s for the cluster at the worst moments. Now a fill whose write
+  On a disk that the appends alone fill [that was not enough](read-classes.md#before-readers-shared-and-the-hindmost-went-first): one chunk at a time gave 40 to 60 MB/s for the cluster at the worst moments. Now a fill whose write
   takes 20 ms may have three out, and the default rate is 128 MiB/s, which gave about twice that.
 - Repair went oldest first, and so raced trimming for the same segments. It now starts from the newest, and the two meet. Moves to another protocol still go oldest first.
 - One seed had not moved 47 segments to `quorum` after 90 s, at 1 MiB/s a node. Each of the three new copies read the source for itself, and

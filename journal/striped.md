@@ -1,5 +1,10 @@
 # The striped loglet
 
+- **Question.** How can a log be faster than one disk, using only the public loglet interface?
+- **Answer.** Deal its batches over several `quorum` segments in turn. The tail is the first gap.
+- **Status.** It stands. [Later runs](runs/separate-machines.md#stripes-where-disks-are-the-limit) measured it where disks are the limit.
+- **Commits.** `2b3cb5f`.
+
 ## The problem
 
 Every replica of a `quorum` segment writes every byte, so a log is no faster than one disk. `striped` deals the batches

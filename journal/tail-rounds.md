@@ -1,8 +1,9 @@
 # Tail checks share overlapping rounds
 
-**Question.** Why did a tail check through a gateway take 4.8 round trips, when its messages need three?
-**Answer.** It waited for the round in progress at each of three places. Now up to 32 rounds are out, a sixteenth of a round apart.
-**Commits.** `pipeline: tail checks share rounds that overlap`.
+- **Question.** Why did a tail check through a gateway take 4.8 round trips, when its messages need three?
+- **Answer.** It waited for the round in progress at each of three places. Now up to 32 rounds are out, a sixteenth of a round apart.
+- **Status.** It stands.
+- **Commits.** `a8802c4`. Its parent has one round at a time.
 
 A check may share only a round that starts after it arrived, or it could miss an append. The gateway had one question out, which takes two round trips, and the sequencer
 one round, which takes one. The Go client had two. Under load a check therefore waited, on average, for half of a round at each.

@@ -67,7 +67,7 @@ rested up to 100 ms after each MiB. It was given a floor.
 The same run then failed again. The checker's trims had fallen behind, so the wipe left 5.5 GiB to copy, and the disk filled before
 it was done. With more room it went on failing, for the cause was that appends starved the readers, the checker's trimmer among them.
 Having appends give way to them passed two runs of three, and was taken out, since any twelve readers could then stop a log. Now readers share their reads, and
-have a floor on a saturated disk. The test is unchanged, and passes: [every run, the failures included](../catch-up.md#seed-23).
+have a floor on a saturated disk. The test is unchanged, and passes: [every run, the failures included](../read-classes.md#seed-23).
 
 ### Seed 4: two voters
 
