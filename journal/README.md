@@ -9,7 +9,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Before a seal](before-a-seal.md) | A write proves the store, a trial proves the next protocol, and its capacity is checked |
 | [The metadata store's timing](metadata-timing.md) | Requests, not heartbeats, notice that etcd's leader is lost |
 | [Its members](metadata-members.md) | A first start takes every founder, and empty seats are filled by themselves |
-| [Five members](five-members.md) | Growing, shrinking, and what "safe to remove" means |
+| [Five members](metadata-members.md#five-members-shrinking-and-what-safe-to-remove-means) | Growing, shrinking, and what "safe to remove" means |
 | [The `etcd` protocol's members](etcd-members.md) | Inside the nodes, under the metadata store's guard, and only while a segment needs them |
 | [After an I/O error](member-retry.md) | A wedged etcd server is silenced, and another starts on copies of its files |
 | [New addresses](new-addresses.md) | A member belongs to its node's name, and is called wherever that node is now |
@@ -39,13 +39,13 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed |
 | [Cursors and access tokens](cursors.md) | Plain keys with a limit and a floor, after a compacting log inside etcd cost more than it bought |
 | [The admission gate](admission.md) | Every call takes a token from its principal's share |
-| [Retention by size](footprint.md) | A limit counts the blocks that a disk writes, and an idle disk keeps one spare file |
+| [Retention by size](retention.md#retention-by-size) | A limit counts the blocks that a disk writes, and an idle disk keeps one spare file |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [An entry's time, fence and batch](entry-api.md) | The time goes by a majority of the clocks and is in every edge; responses describe entries in spans |
 | [The OpenAPI description](openapi.md) | A node makes it from the API's messages, and a test calls all of it |
 | [Full disks](full-disks.md) | Appends are refused before writes fail, so reads and tail checks go on |
 | [The archive](archive.md) | Objects that are a function of the batches alone |
-| [Scrubbing an archive](archive-scrub.md) | A fill checks what is there, and a mirror is the same objects at a second URL |
+| [Scrubbing an archive](archive.md#scrubbing-an-archive) | A fill checks what is there, and a mirror is the same objects at a second URL |
 | [Stripes](striped.md) | A loglet made of loglets, whose tail is the first gap |
 
 | Speed | |

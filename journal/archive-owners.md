@@ -1,8 +1,9 @@
 # Who may delete in an archive
 
-**The question.** A restore is rehearsed on machines that cannot see the live cluster, but can write to its archive. What keeps it from deleting there?
-**The answer.** The archive records, for each log, the ID of the cluster that owns it. A restore gives a cluster a new ID, and only an operator's command takes the logs over.
-**The commits.** `archive: one cluster owns each log's segments`.
+- **Question.** A restore is rehearsed on machines that cannot see the live cluster, but can write to its archive. What keeps it from deleting there?
+- **Answer.** The archive records, for each log, the ID of the cluster that owns it. A restore gives a cluster a new ID, and only an operator's command takes the logs over.
+- **Status.** It stands.
+- **Commits.** `ce11e3a`. The record's second copy is `2e83d01`, and the rule for snapshots `4715430`.
 
 ## The problem
 

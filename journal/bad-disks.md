@@ -1,8 +1,9 @@
 # A bad disk is a failed machine
 
-**Question:** how does a cluster notice a disk that hangs, dies or limps under a process that answers every ping?
-**Answer:** each node judges its own disk by the fsync that it makes for its count, and that verdict decides placement, metadata membership and repair.
-**Commits:** "engine, controller, keeper: a bad disk is a failed machine, and zones stay spread"; "disk: an outage of the whole disk is not damage"; "tools, local: a disk that can be made to fail under a real process".
+- **Question.** How does a cluster notice a disk that hangs, dies or limps under a process that answers every ping?
+- **Answer.** Each node judges its own disk by the fsync that it makes for its count, and that verdict decides placement, metadata membership and repair.
+- **Status.** It stands.
+- **Commits.** `0d69a5b`, `cae48f6`, `dab593c`. The handler of SIGBUS is `816f6d1`.
 
 ## The problem
 

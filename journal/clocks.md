@@ -1,8 +1,9 @@
 # Wrong clocks
 
-**Question.** Whose clock says that a segment is old enough to trim or archive?
-**Answer.** A majority's. The nodes report their clocks with each ping, a segment is dated a second after its seal, and both ends of an age are chosen to make it shorter.
-**Commits.** `keeper, peers: data ages by a majority of the clocks`; `sim, verify: wrong clocks`.
+- **Question.** Whose clock says that a segment is old enough to trim or archive?
+- **Answer.** A majority's. The nodes report their clocks with each ping, a segment is dated a second after its seal, and both ends of an age are chosen to make it shorter.
+- **Status.** It stands.
+- **Commits.** `5f0ec77`, `7a80164`.
 
 **The problem.** An age was the trimming node's clock minus the sealing node's. With a policy of seven days, one node that was 30 days
 ahead trimmed entries that were seconds old. So did one that was 30 days behind, once it had sealed a segment and a healthy node looked at

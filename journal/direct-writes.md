@@ -1,5 +1,10 @@
 # Direct writes to recycled files, or the page cache
 
+- **Question.** Should replicas write through the page cache, and to new files?
+- **Answer.** Neither. Recycling files halves the median latency, and direct writes take off another 10 to 30%.
+- **Status.** It stands.
+- **Commits.** `0c9bf64` has all four ways, in `BenchmarkWrite`. Zeros ahead are `ab6d54c`, the freeing steps `e54b8d2`, and huge pages `c72bf2d`.
+
 Three replicas on one disk must each sync 154 MB/s, while old segments are deleted beside them. `BenchmarkWrite` in
 `internal/storage/disk` does just that, with segments of 512 MiB and batches of 30 KB, in four ways. Only the flag that opens the
 file and the reuse of deleted files differ.

@@ -1,5 +1,10 @@
 # The disk format
 
+- **Question.** After a crash, how does a replica tell a torn write from the loss of something that was synced?
+- **Answer.** Each copy is one file of frames. A header says what was synced when it was written, and each sector has a checksum.
+- **Status.** It stands. The format without checksums in its sectors was removed in `5c17673`.
+- **Commits.** The first format is `0c9bf64`, and the checksums came with `a6567d0`. Encoding in parts is `674acf6`, which was not kept.
+
 A replica's "I don't have it" can cut acknowledged entries off a log. So after any crash the storage has to say
 truthfully which of two things happened: a write was torn and never acknowledged, or something synced was lost.
 It also has to hold terabytes in constant memory, and restart without reading them.

@@ -1,8 +1,9 @@
 # The `etcd` protocol's members
 
-**The question:** how does the `etcd` protocol become as safe as `quorum`, without a cost to clusters that never use it?
-**The answer:** its members run inside the nodes, under the code that guards the metadata store's, from its first use until its last segment has gone.
-**The commits:** "members: a host serves either of two embedded etcd clusters"; "etcd protocol: its members run inside the nodes, under the metadata store's guard"; "verify, sim: the etcd protocol's members come back on lesser disks".
+- **Question.** How does the `etcd` protocol become as safe as `quorum`, without a cost to clusters that never use it?
+- **Answer.** Its members run inside the nodes, under the code that guards the metadata store's, from its first use until its last segment has gone.
+- **Status.** It stands.
+- **Commits.** `8321550`, `ec85261`, `269b29e`.
 
 ## The problem
 

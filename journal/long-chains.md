@@ -1,5 +1,10 @@
 # Long chains and idle nodes
 
+- **Question.** How can a handover cost the same with 10,000 segments as with ten, and an idle node cost little?
+- **Answer.** A change copies one path of a trie, and its readers look only at the difference. An idle node's timers share one beat.
+- **Status.** It stands.
+- **Commits.** The trie is `7119136`, the shared beats `7f395e3`, and the fix of the warming `5b29da1`.
+
 **The problem.** The `segments` benchmark could no longer build its chain of 10,000: after a minute it had 1,248. A handover is an
 append's wait, so whatever it does for each old segment, a log that keeps 2 TB pays at every swap.
 

@@ -1,8 +1,9 @@
 # After an I/O error
 
-**The question:** how does an embedded etcd member come back after a passing I/O error, when no majority is left to give it a new seat?
-**The answer:** its wedged server is silenced, its files are replaced by synced copies, and another server starts on them after the checks of a restart.
-**The commits:** "members: a member tries its data again after a passing I/O error".
+- **Question.** How does an embedded etcd member come back after a passing I/O error, when no majority is left to give it a new seat?
+- **Answer.** Its wedged server is silenced, its files are replaced by synced copies, and another server starts on them after the checks of a restart.
+- **Status.** It stands.
+- **Commits.** `ecc31a4`.
 
 etcd ends the process at a failed write. Here the goroutine that met the error is parked instead, and the member used to wait for a new seat. With the disks of two of three nodes
 dead for a moment, nobody could give one, and the test's writers made no progress for the minute that it waited.

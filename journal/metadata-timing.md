@@ -1,5 +1,10 @@
 # How long the metadata store pauses when its leader is lost
 
+- **Question.** How can the metadata store elect a leader within 350 ms, and still be cheap when idle?
+- **Answer.** A request that has waited pings the leader, and starts an election if that fails. Heartbeats are only a backstop.
+- **Status.** It stands.
+- **Commits.** Quick heartbeats are `b5b4ab5`, and what was chosen is `5f46f13`.
+
 Every failover writes the chain, so when the lost machine also led etcd, appends wait for etcd's election. The aim was
 350 ms at worst, with an idle member near 1% of a core.
 

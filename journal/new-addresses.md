@@ -1,8 +1,9 @@
 # New addresses
 
-**The question:** how does a cluster come back when every machine has another address?
-**The answer:** a member belongs to its node's name. The nodes find each other through `--join`, call each member where its node is now, and then record that through Raft.
-**The commits:** "members, node: a cluster comes back when all its addresses have changed".
+- **Question.** How does a cluster come back when every machine has another address?
+- **Answer.** A member belongs to its node's name. The nodes find each other through `--join`, call each member where its node is now, and then record that through Raft.
+- **Status.** It stands.
+- **Commits.** `4914d36`.
 
 A member's address is in its cluster's Raft log, and a node's is in the metadata store. Changing either takes a majority, which takes addresses that work. A node did not even recognise
 its own seat at a new address, so `status` blamed its folder. The `etcd` protocol's cluster has the same problem, and holds entries.

@@ -1,8 +1,9 @@
 # Pins
 
-**Question:** how can an operator keep a log on chosen machines, without that choice ever causing an outage?
-**Answer:** a pin is a list of preferred nodes in the log's layout. Placement reads it, failover does not, and a sequencer that finds a fit pinned node unused hands over.
-**Commits:** `controller: an operator can pin a log to nodes`
+- **Question.** How can an operator keep a log on chosen machines, without that choice ever causing an outage?
+- **Answer.** A pin is a list of preferred nodes in the log's layout. Placement reads it, failover does not, and a sequencer that finds a fit pinned node unused hands over.
+- **Status.** It stands.
+- **Commits.** `3c94e1f`.
 
 ## The problem
 

@@ -1,8 +1,9 @@
 # Zones stay spread
 
-**Question:** why did the loss of one zone stop logs, and why did a node that came back from a cut take them from healthy sequencers?
-**Answer:** zones now rank above penalties, whatever is crowded is spread again, and a suspicion that is not new needs the agreement of other nodes.
-**Commits:** "engine, controller, keeper: a bad disk is a failed machine, and zones stay spread".
+- **Question.** Why did the loss of one zone stop logs, and why did a node that came back from a cut take them from healthy sequencers?
+- **Answer.** Zones now rank above penalties, whatever is crowded is spread again, and a suspicion that is not new needs the agreement of other nodes.
+- **Status.** The placement stands. The rule for takeovers was replaced in `4b21964`, by [a majority's verdict](silence.md).
+- **Commits.** `0d69a5b`.
 
 ## Placement
 
