@@ -42,7 +42,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [Retention by size](retention.md#retention-by-size) | A limit counts the blocks that a disk writes, and an idle disk keeps one spare file |
 | [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
 | [An entry's time, fence and batch](entry-api.md) | The time goes by a majority of the clocks and is in every edge; responses describe entries in spans |
-| [The OpenAPI description](openapi.md) | A node makes it from the API's messages, and a test calls all of it |
+| [The OpenAPI description](smaller-choices.md#the-openapi-description) | A node makes it from the API's messages, and a test calls all of it |
 | [Full disks](full-disks.md) | Appends are refused before writes fail, so reads and tail checks go on |
 | [The archive](archive.md) | Objects that are a function of the batches alone |
 | [Scrubbing an archive](archive.md#scrubbing-an-archive) | A fill checks what is there, and a mirror is the same objects at a second URL |
@@ -75,7 +75,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The Go client](client.md) | Batching for fast writers, and leaving a frozen node quickly |
 | [Leaving a bad node](hedging.md) | Clients race another node instead of timing out, and a node that is cut off says so |
 | [The Python client](python-client.md) | One implementation, for asyncio |
-| [The command line](command-line.md) | Why conditional appends go one at a time, and other choices |
+| [The command line](smaller-choices.md#the-command-line) | Why conditional appends go one at a time, and other choices |
 | [The replica library](replica.md) | A digest finds divergence, and one cursor guards a store of snapshots |
 | [A replica that may be wrong](outvoting.md) | Replicas vote through the log, and a snapshot is confirmed before it is written |
 | [State on disk](state-on-disk.md) | A machine saves a bookmark with each batch, and its snapshots share pieces with the one before last |
@@ -83,7 +83,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | [The config database](configdb.md) | Applying 150,000 puts a second on one goroutine |
 | [Standing in for etcd](standing-in.md) | Large requests and imports go through the log in parts, and members are only a directory |
 | [Calls that leave](calls-that-leave.md) | A replica that is cut off refuses calls so that etcd's client takes them elsewhere |
-| [Sixteen gigabytes](sixteen-gigabytes.md) | A heap that grows by a quarter, and a snapshot that makes no fsync wait |
+| [Sixteen gigabytes](configdb.md#sixteen-gigabytes-in-one-replica) | A heap that grows by a quarter, and a snapshot that makes no fsync wait |
 | [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
 | [Security](security.md) | Certificates for nodes and tokens for clients, checked from memory |
 | [Slips](slips.md) | The node refuses what would destroy entries, and says what would be lost |
@@ -93,7 +93,7 @@ One page for each decision: the problem, what was tried, and what failed.
 | Checking | |
 |---|---|
 | [The model](model.md) | The handover in Promela, small enough for `make test` |
-| [Modelling the prepared successor](successor-model.md) | The rules hold with five additions, and one successor needs fewer of them than two |
+| [Modelling the prepared successor](model.md#modelling-the-prepared-successor) | The rules hold with five additions, and one successor needs fewer of them than two |
 | [The simulator](simulator.md) | Whole clusters and their faults from one seed |
 | [`verify`](verify.md) | The promises, checked from outside on real processes |
 | [Faults that last](lasting-faults.md) | Service is required while disks are bad and zones are away, and `status` must say so |
@@ -107,5 +107,5 @@ One page for each decision: the problem, what was tried, and what failed.
 | [A restore with one machine missing](one-missing-machine.md) | A committed successor is on two machines, so one cannot hide it |
 | [The suite](runs/suite.md) | Few clusters at once, and what a starved machine exposed |
 | [Checks that had been relaxed](runs/relaxed-checks.md) | A second reader's verdict on each, and the bounds that were put back |
-| [The documents](documents.md) | Their commands are run by the tests |
+| [The documents](smaller-choices.md#documents-that-are-run) | Their commands are run by the tests |
 | [First use](runs/first-use.md) | Where a newcomer stumbled, on one machine and on five |

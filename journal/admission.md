@@ -1,7 +1,9 @@
 # One admission gate
 
-**Question.** How does a node keep one caller's flood of calls from slowing every other log?
-**Answer.** Every call takes a token from its principal's bucket for that class of call. A call beyond its share waits, and refusals are rationed too.
+- **Question.** How does a node keep one caller's flood of calls from slowing every other log?
+- **Answer.** Every call takes a token from its principal's bucket for that class of call. A call beyond its share waits, and refusals are rationed too.
+- **Status.** It stands.
+- **Commits.** `8d30885`.
 
 ## The problem
 

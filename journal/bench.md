@@ -1,5 +1,10 @@
 # The benchmark
 
+- **Question.** How does a load check every entry, and keep its own faults out of the figures?
+- **Answer.** It is an open loop that reports its own lateness, and folds what it wrote and read into a digest for each writer.
+- **Status.** It stands. One driver has run every case since `d9bf3b2`.
+- **Commits.** `5ed88ca`.
+
 The problem: a load that reports its own faults as the system's, or that checks only a sample, proves nothing. The figures
 are from a shared 32-core machine, against a server that answers at once and stores nothing.
 

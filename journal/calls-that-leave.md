@@ -1,8 +1,9 @@
 # Calls leave a replica that cannot serve them
 
-**The question:** what should a replica of the config database do with calls while it is cut off from the log?
-**The answer:** refuse them, in the words on which etcd's client tries its next endpoint.
-**The commits:** "configdb: calls leave a replica that is cut off, and more of etcd's API", "configdb: calls leave a replica that is restoring, too", "kestrel: a real API server through faults, and a replica with 16 GB", "tools: run etcd's own client tests against the config database".
+- **Question.** What should a replica of the config database do with calls while it is cut off from the log?
+- **Answer.** Refuse them, in the words on which etcd's client tries its next endpoint.
+- **Status.** It stands.
+- **Commits.** `ae9c1df`, `fb361ac`, `eba064f`, `f069d55`.
 
 ## The problem
 

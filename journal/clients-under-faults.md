@@ -1,8 +1,9 @@
 # Checking the clients under faults
 
-**Question:** how do the general checks find a bug that is in a client, such as a birth that outlives its log?
-**Answer:** `verify` runs the shipped Go client through bad links, leaves it idle, and deletes its log under it. The simulator does the same to the nodes' side.
-**Commits:** "verify: bad links to clients, idle clients, and a log that is made again", "sim: clients' links fail, and a writer outlives its log", "python: test the client through bad links".
+- **Question.** How do the general checks find a bug that is in a client, such as a birth that outlives its log?
+- **Answer.** `verify` runs the shipped Go client through bad links, leaves it idle, and deletes its log under it. The simulator does the same to the nodes' side.
+- **Status.** It stands.
+- **Commits.** `1ad6d3a`, `0d7d3cc`, `f2b231b`.
 
 ## The problem
 

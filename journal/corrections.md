@@ -1,8 +1,9 @@
 # Corrections
 
-**The question:** how does a database get past an entry that it cannot apply, or entries that the log has lost, with all replicas alike?
-**The answer:** one kind of entry, a correction, names positions that are left out. The state is what the log gives without them, and a replica that has applied any goes back and replays.
-**The commits:** "replica: outvote a wrong replica, and correct the log after a bad entry or a loss".
+- **Question.** How does a database get past an entry that it cannot apply, or entries that the log has lost, with all replicas alike?
+- **Answer.** One kind of entry, a correction, names positions that are left out. The state is what the log gives without them, and a replica that has applied any goes back and replays.
+- **Status.** It stands.
+- **Commits.** `389782d`.
 
 ## The problem
 

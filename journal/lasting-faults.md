@@ -1,8 +1,9 @@
 # Faults that last
 
-**Question:** why did no check notice that a hung disk or a lost zone stopped a log, or that `status` said healthy meanwhile?
-**Answer:** the checks asked for service only after healing, and never read `status`. Both now hold such faults in place, require service, and hold `status` to what they know.
-**Commits:** "sim, verify: hold disk faults and zone losses in place, and check status".
+- **Question.** Why did no check notice that a hung disk or a lost zone stopped a log, or that `status` said healthy meanwhile?
+- **Answer.** The checks asked for service only after healing, and never read `status`. Both now hold such faults in place, require service, and hold `status` to what they know.
+- **Status.** It stands.
+- **Commits.** `90b8bf3`.
 
 **The simulator** ends about one run in six with [a phase](../test/sim/endure.go) that begins on a whole cluster and adds up to three faults that stay. It decides from its own record of what it has harmed, and
 from the chains, whether a fault leaves the majorities intact, and skips one that does not. The exception is the first loss of a zone: if the machines allow a spread, a whole cluster must survive it wherever its

@@ -1,8 +1,9 @@
 # A replica that may be wrong
 
-**The question:** with no list of members, how does a replica learn that it is the wrong one, and what keeps its state out of the snapshots?
-**The answer:** replicas report their checksums at agreed positions of the log and count the reports. A snapshot is confirmed that way before a byte of it is written.
-**The commits:** "replica: outvote a wrong replica, and correct the log after a bad entry or a loss".
+- **Question.** With no list of members, how does a replica learn that it is the wrong one, and what keeps its state out of the snapshots?
+- **Answer.** Replicas report their checksums at agreed positions of the log and count the reports. A snapshot is confirmed that way before a byte of it is written.
+- **Status.** It stands.
+- **Commits.** `389782d`.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # Planted bugs
 
+- **Question.** Can the checks fail, and which of them catches which mistake?
+- **Answer.** Bugs are put into the code one at a time, by a build overlay, and each must be caught.
+- **Status.** It stands. The tables are of the runs that they describe, and `make planted` has the present list.
+- **Commits.** `88788f7` and `42661c2`.
+
 A check that has never failed may be unable to. `make planted` puts well over a hundred bugs into the code, one at a time, and runs each net
 against each. A bug is an exact replacement in a build overlay (`test/sim/planted/bugs.go`), so none is ever in the tree, and
 one that no longer fits the code fails the target. So does one that only the model catches.

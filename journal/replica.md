@@ -1,5 +1,10 @@
 # The replica library
 
+- **Question.** What must a state machine provide, and who writes its snapshots and trims its log?
+- **Answer.** It adds a digest to the usual methods. Replicas claim each snapshot through the log, and one cursor guards their store.
+- **Status.** It stands. Divergence is now [acted on](outvoting.md).
+- **Commits.** `7ff8b32`.
+
 Nothing here was settled by measurement. These are the choices, and what each rules out.
 
 - **A fourth method, `Digest`.** A checksum of the commands only shows that replicas read the same log, which the log promises

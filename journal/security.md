@@ -1,5 +1,10 @@
 # Security
 
+- **Question.** How are nodes and clients identified, without the metadata store on the path of an append?
+- **Answer.** Nodes have certificates. Clients have random access tokens, which each node checks against its mirror of their hashes.
+- **Status.** It stands.
+- **Commits.** Certificates are `3e59112`, and access tokens `dac22e7`. The cost at peak is of `7470e1a`.
+
 **The problem.** A node has five ports, and three of them give the whole cluster to whoever connects. Checks had to stay off
 the metadata store's path, as appends do, and must not turn a fault into a wrong answer.
 

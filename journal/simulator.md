@@ -1,5 +1,10 @@
 # The simulator
 
+- **Question.** How are the bugs found that need two or three faults at particular messages?
+- **Answer.** The shipped engine runs on a seeded clock, network, store and disks, with an auditor beside the check of its history.
+- **Status.** It stands.
+- **Commits.** `f8de9d8`.
+
 The handover's bugs need two or three faults at particular messages. Real processes reach those by luck, cannot replay them,
 and never lose an unsynced write. `test/sim` gives the shipped `engine.Engine` a seeded driver, transport, metadata
 store and disks, and runs a whole cluster on one goroutine.

@@ -1,8 +1,9 @@
 # Slips
 
-**Question.** Who asks before an operator's slip destroys data?
-**Answer.** The node. It refuses with `UNCONFIRMED` and says what would be lost, so that the command line, HTTP and gRPC ask alike.
-**Commits.** `server, cli: what destroys entries says so, and needs a confirmation`.
+- **Question.** Who asks before an operator's slip destroys data?
+- **Answer.** The node. It refuses with `UNCONFIRMED` and says what would be lost, so that the command line, HTTP and gRPC ask alike.
+- **Status.** It stands.
+- **Commits.** `07bd829`.
 
 **The problem.** `log delete` destroyed a log at once, `--retain-bytes 500` meant 500 bytes, and `--replicas 1` was taken without a word.
 

@@ -1,8 +1,9 @@
 # Standing in for etcd
 
-**The question:** what does the config database need before Kubernetes or Patroni can move onto it, and off it again?
-**The answer:** mostly etcd's own code on top of the same store. What does not fit one entry of the log goes through it in parts.
-**The commits:** "configdb: what Kubernetes and Patroni need of etcd", "access, cli: client certificates and HTTP for the config database".
+- **Question.** What does the config database need before Kubernetes or Patroni can move onto it, and off it again?
+- **Answer.** Mostly etcd's own code on top of the same store. What does not fit one entry of the log goes through it in parts.
+- **Status.** It stands.
+- **Commits.** `01eb44d`, `74e93c4`.
 
 ## The problem
 

@@ -1,8 +1,9 @@
 # State on disk
 
-**The question:** what does a database that keeps its state on disk need from `replica`?
-**The answer:** batches, an opaque bookmark to save with each, and snapshots that refer to files. A snapshot shares unchanged pieces with the one before last.
-**The commits:** "replica: snapshots of files, incremental and due by size", "examples, raftfsm: a database on Pebble, and hashicorp/raft's FSM", "replica: a large state can be fetched while the others go on".
+- **Question.** What does a database that keeps its state on disk need from `replica`?
+- **Answer.** Batches, an opaque bookmark to save with each, and snapshots that refer to files. A snapshot shares unchanged pieces with the one before last.
+- **Status.** It stands.
+- **Commits.** `bdb704c`, `f144465`, `08d0456`.
 
 ## The problem
 

@@ -7,7 +7,7 @@
 ## The problem
 
 A planned swap stopped appends for a seal, a compare-and-swap, a watch and a checkpoint, and a full segment does the same every 3.5 s at peak. With very many writers the checkpoint alone took 30 to 50 ms.
-A failover was mostly waiting, first by the standby and then by each client, and it was impossible while the store was down. [The model](successor-model.md) came first.
+A failover was mostly waiting, first by the standby and then by each client, and it was impossible while the store was down. [The model](model.md#modelling-the-prepared-successor) came first.
 
 ## Choices
 

@@ -1,8 +1,9 @@
 # One survey
 
-**Question:** why did `status` say healthy while logs did not serve, and why did it disagree with `/healthz` and the alerts?
-**Answer:** each had its own list of what to look at. Now all show one survey, in which every node testifies and idle logs are probed.
-**Commits:** "engine, monitor: status, /healthz and the metrics show one survey".
+- **Question.** Why did `status` say healthy while logs did not serve, and why did it disagree with `/healthz` and the alerts?
+- **Answer.** Each had its own list of what to look at. Now all show one survey, in which every node testifies and idle logs are probed.
+- **Status.** It stands.
+- **Commits.** `9521cb2`. The root cause is `738281e`.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # Checking the promises from outside
 
+- **Question.** How are the promises checked from outside, on real processes at 150,000 appends a second?
+- **Answer.** Each entry names its append, and positions are the order, so one pass checks a whole history.
+- **Status.** It stands.
+- **Commits.** The checker is `532f538`, and the command `b26bf9e`.
+
 `switchyard verify` was written from the promises and the `.proto` comments, before there was a node to run it on, by someone
 who did not write the node. `docs/guarantees.md` lists its checks.
 

@@ -1,5 +1,10 @@
 # Metrics, probes and the dashboard
 
+- **Question.** What do metrics and probes cost the append path, and a cluster with 1,000 logs?
+- **Answer.** Counts are plain fields on the loop, and only the sequencer reports on a log. There are three probes.
+- **Status.** It stands. `/healthz` has since become [the same survey as `status`](truth.md).
+- **Commits.** `081affb` and `c73f143`; the alerts are `8ffc9ec`.
+
 **Where to count.** Appends, waits and readers are counted in the gateway, on the loop, in plain fields: one clock
 read and one bucket search for each request, and no atomic. Prometheus's own counters would cost several atomics for
 each, and could not be sent to the node that serves the dashboard. The price is that the wait leaves out the time
