@@ -74,7 +74,7 @@ One page for each decision: the problem, what was tried, and what failed.
 |---|---|
 | [The Go client](client.md) | Batching for fast writers, and leaving a frozen node quickly |
 | [Leaving a bad node](hedging.md) | Clients race another node instead of timing out, and a node that is cut off says so |
-| [The Python client](python-client.md) | One implementation, for asyncio |
+| [The Python client](client.md#the-python-client) | One implementation, for asyncio |
 | [The command line](smaller-choices.md#the-command-line) | Why conditional appends go one at a time, and other choices |
 | [The replica library](replica.md) | A digest finds divergence, and one cursor guards a store of snapshots |
 | [A replica that may be wrong](outvoting.md) | Replicas vote through the log, and a snapshot is confirmed before it is written |
