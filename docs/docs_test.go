@@ -84,7 +84,7 @@ func TestManifestsUseRealFlags(t *testing.T) {
 
 func TestLinksLeadSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^)#:]+)(#[^)]*)?\)`)
-	for _, pattern := range []string{"../*.md", "../*/*.md"} {
+	for _, pattern := range []string{"../*.md", "../*/*.md", "../journal/runs/*.md"} {
 		documents, err := filepath.Glob(pattern)
 		require.NoError(t, err)
 		for _, document := range documents {

@@ -13,8 +13,8 @@ are from a shared 32-core machine, against a server that answers at once and sto
   fold (sequence, position) into a digest for each writer. Lost, duplicated, reordered and corrupt entries are named exactly.
   The price is that for a moved one the check can name only its writer.
 - **Pacing.** The pacer sleeps on a timerfd, since the runtime's timers round to a millisecond in an idle process, and wakes at
-  most every 100 µs. Its lateness is part of every wait, and is reported beside it: p50 0.07 ms and p99 0.18 ms at 1,000 a
-  second, and 0.04 and 0.25 ms at 150,000. The whole wait for that empty server was 0.4 ms at the median at either rate, which
+  most every 100 µs. Its lateness is part of every latency, and is reported beside it: p50 0.07 ms and p99 0.18 ms at 1,000 a
+  second, and 0.04 and 0.25 ms at 150,000. The whole latency for that empty server was 0.4 ms at the median at either rate, which
   is the floor under any figure from this machine.
 - **The benchmark's own garbage collector was the first thing that it measured.** With 15,000 clients at 37,500 a second, p99
   was 108 ms, all of it in the first second. Collecting once after connecting, and running at GOGC=400 over a small floor, made

@@ -5,11 +5,13 @@
 - **Status.** The batching stands. Both clients now keep a spare connection and [are told when to leave](hedging.md), so their sections on timeouts are history.
 - **Commits.** The Go client is `9b5048e`, with its buffers in `da7fe71`, and the Python client `72b6253`. Hedging is `3fe00f0` and `f9b5e5b`. The spare is `e702cb7`, and `7bd2482` in Python.
 
+## The Go client
+
 The problem: one writer must carry a million entries a second, 60,000 writers must be cheap, and a frozen node must cost
 its clients little more than a tenth of a second. Unless they say otherwise, the figures are from a 32-core machine that
 ran other work too, against a server that answers at once and stores nothing, so they are the client's own limits.
 
-## Throughput
+### Throughput
 
 - **One token for many Sends.** An unnamed writer joins whatever piled up while four requests were in flight into one
   batch, so the servers' work is per request. There is no linger timer: a lone append leaves at once.
@@ -27,13 +29,13 @@ ran other work too, against a server that answers at once and stores nothing, so
   The first guess was 128 KiB. The limit is the one goroutine that writes a connection: it took 0.91 of a core, two thirds
   of that in `write`. Four connections carried 3,023,000 a second.
 
-## Leaving a node
+### Leaving a node
 
 Hedging replaced the timeouts of this section, and [the spare](hedging.md) has replaced that.
 
 - **The watchdog counts four ticks of 30 ms instead of reading the clock.** A pause of the client's own process is then one
   tick, however long it lasts. It does not run while nothing is owed, or while the caller's callbacks do.
-- **Patience doubles after every third timeout in a row**, not after each: two frozen nodes cost 120 ms apiece, and a slow
+- **The timeout doubles after every third timeout in a row**, not after each: two frozen nodes cost 120 ms apiece, and a slow
   network is still outwaited. It also follows how long a first sign of life has lately taken.
 - **Queries are hedged; changes are not.** A hedged swap is two swaps, and a request left in a frozen node's socket takes
   effect whenever that node wakes. So a change goes only to a node that has just answered a probe, and probes beside it tell
@@ -43,9 +45,9 @@ Hedging replaced the timeouts of this section, and [the spare](hedging.md) has r
 - **A heavy writer moves to the sequencer by resending.** Waiting for the old stream to drain is a pause, and carrying on from
   the next sequence number could overtake what the old gateway still holds. Duplicates are dropped anyway.
 
-One run against five real nodes, on a badly overloaded machine, with 30 clients at 10,000 a second: the worst wait was 144 ms
+One run against five real nodes, on a badly overloaded machine, with 30 clients at 10,000 a second: the worst latency was 144 ms
 when a gateway froze, and 99 ms when the sequencer's node was killed. Readers on a frozen node lagged by 1.06 s, which is their
-patience: they hear from an idle node only every 250 ms.
+timeout: they hear from an idle node only every 250 ms.
 
 ## A second reading of the router
 

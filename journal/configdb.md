@@ -61,7 +61,7 @@ No run saw a stale read or a missed event, and in those that ran to the end the 
 **On an idle 32-core machine `make kestrel` carried the whole peak**: 149,790 puts a second, ten to a request, with none shed, through the
 node's retirement and the replica's return. It was one run, on 24 cores. At peak a put waited 9 ms at the median and 78 ms at p99, and was
 visible on all twelve replicas in 10 and 86 ms. None of 891,819 reads was stale, none of 2,660,778 events was missed, the checksums agreed,
-and no replica held more than 1.9 GB for a log of 11.6 GB. The worst wait, 1.8 s, came in the first chapter, and was not traced.
+and no replica held more than 1.9 GB for a log of 11.6 GB. The worst latency, 1.8 s, came in the first chapter, and was not traced.
 
 An earlier run, while a simulator took 12 of the 32 cores at the lowest priority, carried 107,000 puts a second of the 150,000
 offered, ten to a request, and 75,000 in its last chapters. The nodes, replicas and clients took 16 cores between them; what held
@@ -71,7 +71,7 @@ stale, none of 2,253,541 events was missed, and the twelve checksums agreed. No 
 The same load then ran twice on 25 virtual machines of 8 cores with tunnelled links: 7 nodes, 12 replicas, and 6 that each ran
 `kestrel load --scale 0.16667`, for 60,000 services in all.
 
-| Run | Puts a second | Put wait, p50 | Visible on all 12, p50 and p99 |
+| Run | Puts a second | Put latency, p50 | Visible on all 12, p50 and p99 |
 |---|---|---|---|
 | Calm, 50 s | 111,000 to 131,000 | 1 to 5.5 s, all backlog | 0.4 to 0.9 s, 0.6 to 1.1 s |
 | Again: the first 10 s | 149,000 | 28 ms | 39 ms, 197 ms |

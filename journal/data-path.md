@@ -38,7 +38,7 @@ the five were meant for.
 
 With timers in the code, on a quiet 32-core machine at 150,000 a second:
 
-| Small batches in flight | Batches a second | Commit, p50 | Wait, p50 | p99 |
+| Small batches in flight | Batches a second | Commit, p50 | Latency, p50 | p99 |
 |---|---|---|---|---|
 | 1, and another each millisecond | 984 | 0.91 ms | 2.96 ms | 5.09 ms |
 | 1, and another each half millisecond | 1,197 | 0.93 ms | 2.57 ms | 4.42 ms |
@@ -46,7 +46,7 @@ With timers in the code, on a quiet 32-core machine at 150,000 a second:
 | 6 | 1,816 | 1.20 ms | 2.41 ms | 4.49 ms |
 
 More than two only moves the queue from the sequencer to the disk. One saves about a tenth of the CPU (1.77 against 1.93 cores on
-the 8-core machine), but with 12 readers there it raised p99 from 3.4 to 5.0 ms, and the wait matters more. The extra batch for each millisecond is for slow links.
+the 8-core machine), but with 12 readers there it raised p99 from 3.4 to 5.0 ms, and the latency matters more. The extra batch for each millisecond is for slow links.
 
 - **Huge pages for small writes** changed nothing: 176 against 164 µs a write.
 - **The client sent in bunches.** It allowed four requests out, and answers come several at once, so it sent one large request and three
@@ -54,6 +54,6 @@ the 8-core machine), but with 12 readers there it raised p99 from 3.4 to 5.0 ms,
 
 ## What is left
 
-At 1,000 a second on the 32-core machine the wait is 1.2 ms: 0.3 in the write and the sync, 0.27 in the round trip to the replicas, and
+At 1,000 a second on the 32-core machine the latency is 1.2 ms: 0.3 in the write and the sync, 0.27 in the round trip to the replicas, and
 0.6 outside the sequencer. A gRPC client against a server that does nothing takes 0.4 ms there. So a median of 0.5 ms is out of reach while
 clients speak gRPC through grpc-go, whatever the log does.

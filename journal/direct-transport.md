@@ -24,7 +24,7 @@ shared, and a line is under 800 lines of framing. The API is still gRPC: every o
 shared connection batches better. The design had clients speak only gRPC, and this departs from it.
 
 **With few clients the gain is small**, and within the spread of three runs. [The table](../docs/performance.md#beside-the-baseline-and-other-systems) has both: at peak the nodes used 2.1 to 2.2 cores
-against 2.3, and at 1,000/s the median was 0.76 to 1.08 ms against 0.90 to 1.19. Lines were kept for the crowd. With gRPC, 60,000 connections at 150,000/s had collapsed in every run.
+against 2.3, and at 1,000/s the median was 0.76 to 1.08 ms against 0.90 to 1.19. Lines were kept for many connections. With gRPC, 60,000 connections at 150,000/s had collapsed in every run.
 With lines, and the other changes in [crowds](crowds.md), that rate is carried. On one build, `ab15cdc`, a run by line had a p99 of 57 ms, another
 26 ms but an incomplete check, and the run by gRPC left at least three of its five load processes with some 200,000 appends unanswered.
 
@@ -35,7 +35,7 @@ when its caller has taken nothing for a minute. TCP cannot tell that from a read
 
 **Wrong guesses.**
 
-- That gRPC was most of a light append's wait. The first line took 1.23 ms to 1.19. A trace of system calls showed 0.3 ms in the disk, where three copies queue, and
+- That gRPC was most of a light append's latency. The first line took 1.23 ms to 1.19. A trace of system calls showed 0.3 ms in the disk, where three copies queue, and
   about 0.08 for each hop, two of them because only a writer of many *bytes* moved to the sequencer's node. One with many *answers* now moves too.
 - That gRPC's deadline for a handshake would cover a caller who sends half a preface. gRPC clears it as it lets go of the connection, and the test of the doors caught that.
 - That one core for a node would save the wake-ups. It used as much CPU, at 1,000/s and at peak.
@@ -60,7 +60,7 @@ collections were rare. The [memory limit](overload.md) then took that room away,
 
 The call begins as before, in a goroutine, behind the access gate. After the first request the handler *parks* the line: the socket leaves Go's poller for an epoll set, and the call's contexts, headers and buffer are dropped.
 A poller reads every socket that is ready, and posts the round's appends to the loop at once. A second goroutine writes the answers. A request that needs a lookup, a writer or room in a budget pauses its line, and gets a goroutine
-that runs the same code as a gRPC stream does. So there is one append stream with two drivers, and not the second copy that [was feared](direct-transport.md).
+that runs the same code as a gRPC stream does. So there is one append stream with two drivers, and not the second copy that [was feared](#one-call-to-a-connection).
 
 TLS needed no code of its own. `crypto/tls` goes on after a temporary error from a read, and the socket beneath it keeps what a write could not send.
 

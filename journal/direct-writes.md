@@ -23,7 +23,7 @@ Milliseconds from the call to the answer. Cores are for the whole process, pacin
 | page cache, recycled | 0.83, 0.59, 0.52 | 2.7, 1.5, 2.4 | 6.8, 3.6, 5.9 | 1.5 |
 | page cache, new | 1.63, 1.07, 1.06 | 7.0, 3.2, 3.3 | 10, 4.2, 9.3 | 1.5-1.6 |
 
-## Flat out
+## Maximum throughput
 
 MB/s for the three together, over 6.5 GB.
 

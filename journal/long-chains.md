@@ -6,7 +6,7 @@
 - **Commits.** The trie is `7119136`, the shared beats `7f395e3`, and the fix of the warming `5b29da1`.
 
 **The problem.** The `segments` benchmark could no longer build its chain of 10,000: after a minute it had 1,248. A handover is an
-append's wait, so whatever it does for each old segment, a log that keeps 2 TB pays at every swap.
+append's latency, so whatever it does for each old segment, a log that keeps 2 TB pays at every swap.
 
 The suspects were the keeper's scans and the copy of the chain. The profile's largest item, a quarter of the sequencer's CPU, was neither.
 
@@ -28,7 +28,7 @@ Five nodes had 8 cores of a shared machine, at a load average of 5 to 15. These 
 | | A short chain | 10,000 segments |
 |---|---|---|
 | Building it, in seconds | | 86, 81, 138, 72 |
-| An append's worst wait in a swap, median of 30 (ms) | 5.0, 31, 9.6, 6.9 | 6.1, 6.6, 12, 5.2 |
+| An append's worst latency in a swap, median of 30 (ms) | 5.0, 31, 9.6, 6.9 | 6.1, 6.6, 12, 5.2 |
 | the worst of them | 19, 55, 27, 15 | 27, 13, 688, 16 |
 | The busiest node when idle (% of a core), after 10 s | 4.9, 3.5, 2.7 | 6.0, 5.5, 3.9 |
 | after 70 s, in the last run | 3.2 | 3.2 |
@@ -66,7 +66,7 @@ A real load of large batches on a heap so scattered might take new pages as the 
 
 `perf` showed almost no work: the time went to waking up, 450 to 880 times a second counting all threads, for timers and pings that each
 had a phase of their own. Pinging less often would have slowed the finding of failures. Instead all that recurs now keeps to
-multiples of its interval on the clock, so that one wake-up serves several chores, and the nodes' messages arrive together. No interval grew.
+multiples of its interval on the clock, so that one wake-up serves several tasks, and the nodes' messages arrive together. No interval grew.
 
 Two clusters at once, on the same cores; one run of 15 s for each row. The figures are percentages of a core.
 

@@ -15,7 +15,7 @@ A founder with an empty folder cannot tell a first start from a lost disk. Nor c
 working with B, while C has never started. etcd's own check asks the peers, and goes ahead if none answers. So each empty
 folder draws a ticket, and a cluster is founded only when all the founders show one and none has a cluster. The hash of the
 tickets is the cluster's identity and etcd's token. A folder whose ticket is not among them never starts a first member: it
-has a live majority remove its old seat, and comes back as a learner.
+has a live majority remove its old membership, and comes back as a learner.
 
 A node once took up the cluster of a stranger that happened to listen at a founder's address. It now checks the name too.
 
@@ -38,7 +38,7 @@ founder had its vote back 0.4 s after it was ready.
 Removing first has a price, which `verify` met: a member that returns just after its removal is no help until it has been
 promoted again. See [that journal](runs/verify.md#a-second-pair-of-eyes).
 
-The leader judges a member by its node. One that fails says so and gives up its seat, but one whose etcd ports alone are cut
+The leader judges a member by its node. One that fails says so and gives up its membership, but one whose etcd ports alone are cut
 off keeps it. A majority of members cannot change address at once, except by a restore.
 
 ## Five members, shrinking, and what "safe to remove" means

@@ -6,7 +6,7 @@
 - **Commits.** `4914d36`.
 
 A member's address is in its cluster's Raft log, and a node's is in the metadata store. Changing either takes a majority, which takes addresses that work. A node did not even recognise
-its own seat at a new address, so `status` blamed its folder. The `etcd` protocol's cluster has the same problem, and holds entries.
+its own membership at a new address, so `status` blamed its folder. The `etcd` protocol's cluster has the same problem, and holds entries.
 
 | Option | Verdict |
 |---|---|
@@ -21,5 +21,5 @@ need no versions, and one address in `--join` is enough. The word holds until th
 Two things in etcd needed care, both found by reading it. It refuses an address that another member has, so machines that trade addresses would wait for each other for ever; one of them first gets an address that leads nowhere. And
 an update forgets that a member is a learner, so learners are not updated.
 
-A single node that moves now keeps its seats, where it used to be given new ones. The simulator has no addresses, and `verify` does not change them: the check is
+A single node that moves now keeps its memberships, where it used to be given new ones. The simulator has no addresses, and `verify` does not change them: the check is
 `TestAClusterComesBackAtOtherAddresses`, and the runbook itself, which runs with TLS.

@@ -8,7 +8,7 @@
 **The problem.** A lost machine, a retirement, leaving a protocol and archiving all need sealed segments copied, for minutes
 or hours, while anything may die and trims go on.
 
-**What was chosen.** The chain holds all the state: `Moving`, `Whole`, and an `Edition` that every step is conditional on.
+**What was chosen.** The chain holds all the state: `Moving`, `Whole`, and an `Version` that every step is conditional on.
 Each node derives the next step from it, and a hash picks which holder takes it, so the source is usually local.
 
 | Considered | Why not |
@@ -53,7 +53,7 @@ There are runs on [a quiet one](read-classes.md#one-reader-beside-peak).
 ## What the tests found
 
 - Resting starved repair on a saturated machine: about 20 MiB/s for the whole cluster, whatever `--repair-rate` said, and `verify`
-  ran out of patience. A copy now rests only down to half of that rate, and takes chunks of up to 4 MiB where queues are long.
+  timed out. A copy now rests only down to half of that rate, and takes chunks of up to 4 MiB where queues are long.
   On a disk that the appends alone fill [that was not enough](read-classes.md#before-readers-shared-and-the-hindmost-went-first): one chunk at a time gave 40 to 60 MB/s for the cluster at the worst moments. Now a fill whose write
   takes 20 ms may have three out, and the default rate is 128 MiB/s, which gave about twice that.
 - Repair went oldest first, and so raced trimming for the same segments. It now starts from the newest, and the two meet. Moves to another protocol still go oldest first.
@@ -65,4 +65,4 @@ There are runs on [a quiet one](read-classes.md#one-reader-beside-peak).
 - Counting the open segment's copies truthfully showed that a cluster with no spare node never let a restarted replica back
   in. The controller held its failure against it anew at every look.
 - A copy on a stalled disk was found unfillable, and then never replaced: the lane that replaces was not told.
-- Two stories passed with the guard that they were written for taken out, until their timing was made exact.
+- Two scenario tests passed with the guard that they were written for taken out, until their timing was made exact.

@@ -8,7 +8,7 @@
 **The problem.** Only a whole sealed segment can be deleted. So a trim inside the open segment frees nothing, an idle
 log never fills one, and a policy of "keep a day" would keep a quiet log for ever.
 
-**What was chosen.** The log's sequencer applies the policy once a second, and asks for a roll with an ordinary wish
+**What was chosen.** The log's sequencer applies the policy once a second, and asks for a roll with an ordinary swap request
 when the open segment is in the way: it is mostly trimmed (after 2 s if it holds 1 MiB, otherwise after 10 minutes), it
 has reached half of the policy's age or a quarter of [its size](#retention-by-size), or it is due for the archive. A segment with no entries is never rolled, so
 an idle log comes to rest. A log with no policy and nothing trimmed in its open segment has no timer at all.
@@ -20,14 +20,14 @@ read. Counting from each batch's own time would be exact, but would free no more
 lets a trim that somebody asked for pass them: it never trims by itself. The cursor stays, behind the trim point, so that
 `chain` shows who was overtaken.
 
-**Full disks.** Two deadlocks were found by reading, and both are now stories in `internal/control/repair/trim_test.go`.
+**Full disks.** Two deadlocks were found by reading, and both are now scenario tests in `internal/control/repair/trim_test.go`.
 
 - Only a sequencer dropped segments, because only it knows that its checkpoint is committed. After a restart with every
   disk full there is no sequencer, and none can start. Now any node drops on behalf of a log that has lost its sequencer,
   keeping the last sealed checkpoint.
 - If everything is in the open segment, freeing it takes a new segment, which takes space. Letting every new segment use the
   disk's reserve was rejected: a log that keeps rolling would eat it before anyone trims. Instead a trim into the open
-  segment lends a sixteenth of the reserve, and half of it at most. Without that, the two stories about the open segment
+  segment lends a sixteenth of the reserve, and half of it at most. Without that, the two scenario tests about the open segment
   never finish.
 
 **Garbage.** The first sweep listed every dead placement each 10 s and tried each member. With a node away that is

@@ -50,7 +50,7 @@ every consumer could write. So a reader owns the cursors that are named after it
 
 `benchmarks -peak 20000 -scale 0.3 cost`, one run each, on a machine that other work kept fully busy:
 
-| | Nodes' cores | Median wait | p99 |
+| | Nodes' cores | Median latency | p99 |
 |---|---|---|---|
 | In the clear | 2.04 | 3.3 ms | 12 ms |
 | `-secure` | 2.11 | 3.1 ms | 40 ms |
@@ -60,9 +60,9 @@ a system call for each 16 KiB record, where the mesh otherwise gathers a whole q
 
 At peak, on an otherwise idle machine (`7470e1a`, one run each):
 
-| | Nodes' cores at 150,000/s, 5 s | Median wait | p99 | Flat out, 6 s |
+| | Nodes' cores at 150,000/s, 5 s | Median latency | p99 | Maximum throughput, 6 s |
 |---|---|---|---|---|
 | In the clear | 2.22 | 2.9 ms | 4.4 ms | not run at this length |
 | `-secure` | 3.42 | 3.6 ms | 6.0 ms | 678,000/s on 8.4 cores |
 
-So TLS costs about half as much CPU again, and 0.7 ms. Earlier builds in the clear ran flat out at 581,000 to 772,000/s on 4 to 6 cores.
+So TLS costs about half as much CPU again, and 0.7 ms. Earlier builds in the clear reached 581,000 to 772,000/s on 4 to 6 cores.

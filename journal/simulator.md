@@ -22,9 +22,9 @@ store and disks, and runs a whole cluster on one goroutine.
   The auditor fails the run where the invariant breaks, and it was first for most of the [planted bugs](planted-bugs.md).
   Reading the disks costs too much to do always: it checks 2% of commits, every seal that takes in an uncommitted batch, and every move.
 - **No marks in the shipped code.** Rare events are counted from outside, at the loglet interface, the store and the wire.
-  A sweep of 2,000 seeds fails if any is never reached. Go's coverage shows what is left: 200 seeds and the stories reach 97% of
+  A sweep of 2,000 seeds fails if any is never reached. Go's coverage shows what is left: 200 seeds and the scenario tests reach 97% of
   the statements of `quorum`, 96% of `sequencer`, and 90% of `controller` and `gateway`.
-- **Stories for what chance does not reach.** Other systems' bugs are scripts on the same world, with the same auditor.
+- **Scenario tests for what chance does not reach.** Other systems' bugs are scripts on the same world, with the same auditor.
 
 The liveness phase keeps a minority away only if the rest can seal without a witness. A separate last phase, in 15% of the
 seeds, requires repair, moves and retirements to finish, destroys the retired machines, and cuts all power. Where disks are
@@ -57,7 +57,7 @@ freed it. One of those also showed a fill that cannot finish holding up a move, 
 
 ## What it found
 
-Each has a story.
+Each has a scenario test.
 
 | Bug | Seen as |
 |---|---|
@@ -65,7 +65,7 @@ Each has a story.
 | A driver paused before its seal, and woke after the segment had been replaced, trimmed and deleted. The seal found the tail 0, and the assertion in `Extend` crashed the node | 4 of 20,000 seeds, two of them read as far as the panic |
 | After a power cut, a replica that was born sealed could not be a witness. With one machine gone the log never resumed | *service resumes*, in 5 of the first 617 seeds with vouching |
 | A keeper chose to fill a copy, its node came back with another disk, and the fill's "wait for that node" then blocked the replacement for good | repair never finished, in 1 of 2,000 seeds |
-| A witness that had been cut off for 2 s, and then restarted, stood in for the others, so an older disk cut off an acknowledged entry | a story, after idle witnesses were made to ask less often |
+| A witness that had been cut off for 2 s, and then restarted, stood in for the others, so an older disk cut off an acknowledged entry | a scenario test, after idle witnesses were made to ask less often |
 
 The last is narrowed, not closed. Sight now ends when a question times out, at most about 2 s after a cut. A witness that goes
 down sooner than that cannot tell the cut from the start of a power failure.
@@ -89,7 +89,7 @@ Of its live heap of 0.9 GB at the end of the faults, 0.4 were the clients' own e
 
 - A memory limit in place of ballast made one seed with large entries stall every worker in the collector. It looked like a hang.
 - Adding a fault that sets up rival sealers did not make different tails more common: 46 times in 2,000 seeds before, 47 after.
-  The sequencer usually finishes the handover first. Those races rest on the stories and the model.
+  The sequencer usually finishes the handover first. Those races rest on the scenario tests and the model.
 
 ## What it does not show
 

@@ -7,7 +7,7 @@
 
 **Where to count.** Appends, waits and readers are counted in the gateway, on the loop, in plain fields: one clock
 read and one bucket search for each request, and no atomic. Prometheus's own counters would cost several atomics for
-each, and could not be sent to the node that serves the dashboard. The price is that the wait leaves out the time
+each, and could not be sent to the node that serves the dashboard. The price is that the latency leaves out the time
 before a request is let in; refusals are counted instead. The cost on the hot path was not measured.
 
 **Series for each log.** A counter for each log at each gateway is 100,000 series for 1,000 logs on 100 nodes. Only
@@ -39,5 +39,5 @@ joins appends into batches; the panel now says so.
 under load, one of them killed. The tests only parse them and check their names, with a much smaller library. Grafana
 itself has not drawn the dashboard.
 
-**A wrong test.** The test of a half-done swap asked for it through the Go client, whose retries each stored the wish
+**A wrong test.** The test of a half-done swap asked for it through the Go client, whose retries each stored the request
 anew and so overwrote the swap back. It now asks once.

@@ -41,7 +41,7 @@ The cluster began on 463148d. One `bench` of 10,000 appends of 256 bytes a secon
 | A live founder retired | 13 ms | 2.6 s |
 | Another, then both sequencer and metadata leader, killed and retired | 323 ms | 8.0 s |
 
-All 828,038 entries checked out, and none went unacknowledged. Waits were 15 ms at the median, 45 ms at p99 and 353 ms at worst, over tunnels
+All 828,038 entries checked out, and none went unacknowledged. Latencies were 15 ms at the median, 45 ms at p99 and 353 ms at worst, over tunnels
 that share the machines' cores. Under a second `bench`, one node was rolled back to 463148d: a longest pause of 29 ms, and no violation.
 
 | Stumble | Now |

@@ -27,7 +27,7 @@ were given. In turn each machine was destroyed with its disk, and then:
     switchyard node --insecure --name f ... --join d:7400     # on a new machine
     switchyard node retire a --wait
 
-| Destroyed | It was | Left to copy | `retire` took | Longest wait within a second |
+| Destroyed | It was | Left to copy | `retire` took | Worst latency within a second |
 |---|---|---|---|---|
 | 1st | sequencer, metadata leader | 302 MiB | 3.4 s | 187 ms |
 | 2nd | sequencer, metadata member | 637 MiB | 5.7 s | 591 ms |
@@ -39,7 +39,7 @@ The fourth was retired a minute late, and repair had by then done the work unask
 left, and **all 2,724,878 entries were at their acknowledged positions**, none unanswered. The longest time with no answer
 at all was 151 ms.
 
-The worst wait of the run, 1.17 s, was at none of those moments. Some clients stalled 18 s before the fourth loss, and
+The worst latency of the run, 1.17 s, was at none of those moments. Some clients stalled 18 s before the fourth loss, and
 again 30 s after it, while the others went on. The logs of the machines involved were destroyed with them, so the cause
 is unknown. It may have been the links.
 
@@ -49,7 +49,7 @@ A loss of power here drops every write that was not synced, and closes no connec
 30,000 appends/s for 125 s, through five losses of one machine and three of all five, each for 3 s. One bench read
 nothing until after the last loss. **All 3,750,000 entries were in place**, none unanswered or refused.
 
-| Loss | Longest wait |
+| Loss | Worst latency |
 |---|---|
 | One machine (three times a replica, twice not; never the sequencer) | 134, 140, 13, 146, 137 ms |
 | All five, off for 3 s | 4.46, 4.26, 4.06 s |
@@ -57,7 +57,7 @@ nothing until after the last loss. **All 3,750,000 entries were in place**, none
 
 The last row is another run, of 900,000 entries, all in place. Within 25 s the missing member had been replaced.
 
-A last run, on 6d00b05 and other machines, took the power from the sequencer's machine twice (longest waits 183 and 230 ms),
+A last run, on 6d00b05 and other machines, took the power from the sequencer's machine twice (worst latencies 183 and 230 ms),
 then from all five (3.9 s), and then from all five with the sequencer's never returning (5.4 s). All 1,560,000 entries were
 in place when read afterwards. It had one needless failover, which cost 237 ms.
 
@@ -89,11 +89,11 @@ median and 13.3 s at most. Disk use peaked at 20,906 MiB and a node's memory at 
     switchyard swap bench --nodes d,e,a      # every 1.4 s, each time to another sequencer
 
 **The links are the limit.** A connection carried about 200 MB/s and a machine sent 410–620 in all, and the sequencer sends twice
-what it takes. Flat out, the log took 161,000 to 237,000 appends/s, depending on which machine was the sequencer, and at times the
+what it takes. At maximum throughput, the log took 161,000 to 237,000 appends/s, depending on which machine was the sequencer, and at times the
 weakest could not hold 120,000, which is the rate here. Slower machines had been exchanged until five were alike.
-No run lost, repeated or misplaced an entry. Waits are in milliseconds, and there were three runs of each case.
+No run lost, repeated or misplaced an entry. Latencies are in milliseconds, and there were three runs of each case.
 
-| Case | Target | Worst wait |
+| Case | Target | Worst latency |
 |---|---|---|
 | Calm, 25 s | | 102, 262, 248; p50 12, 6.4, 6.9; p99 49, 51, 31 |
 | 22 swaps | median 10, none over 30 | median 41, 41, 40; worst 252, 252, 210 |
@@ -105,7 +105,7 @@ No run lost, repeated or misplaced an entry. Waits are in milliseconds, and ther
 | and it led the metadata store, 10 times | 500 | 280 to 384 |
 
 The later build races a slow seal with a close at once. Its runs had no dropouts, so the machines may also have been steadier by then.
-After 27 of the 30 cuts every wait was under 50 ms again within a second. Two more kills are left out, because the log had just
+After 27 of the 30 cuts every latency was under 50 ms again within a second. Two more kills are left out, because the log had just
 left that machine as [too slow](../slow-machines.md). At 150,000/s, shortly before this build, 25 swaps had a median of 49 and a worst
 of 264, and 20 kills a median of 110 and a worst of 198. Another run at that rate was more than its sequencers could send, and waits passed a second.
 
@@ -117,8 +117,8 @@ The line that a node logs for each handover now gives the time of each step. Mos
 |---|---|---|
 | Some swaps paused for about 470 ms. We suspected etcd's 500 ms retry | Not the store: `warm=1s start=470ms`. The successor read the log more slowly than it grew, gave up after a second, sealed, and replayed the rest in the pause | It fetches the writers' table just before the seal. Reads also spare the sequencer's link. Four such pauses in 20 swaps became none in 25 |
 | One takeover spent 981 ms after the chain was written | Probably a standby that had fallen a segment behind. It was not seen again in 20 tries | A standby that is 16 MiB behind fetches the table |
-| After a cut, the worst wait was about 100 ms more than the pause | Clients scattered over the gateways, so their backlog crossed two links, and again when they moved | A busy writer goes straight to the standby. In ten cuts on the same machines the median went from 284 to 242 and the worst from 790 to 333, together with the next change and a new transport |
-| Silences of 200–300 ms, in runs whose TCP counters showed timeouts | Linux waits 200 ms before it resends a burst's last packet | Sockets ask for 50 ms, which needs Linux 6.15. With 0.2% loss the worst wait in a run was 142 before, and 59 in a trial with 20 ms |
+| After a cut, the worst latency was about 100 ms more than the pause | Clients scattered over the gateways, so their backlog crossed two links, and again when they moved | A busy writer goes straight to the standby. In ten cuts on the same machines the median went from 284 to 242 and the worst from 790 to 333, together with the next change and a new transport |
+| Silences of 200–300 ms, in runs whose TCP counters showed timeouts | Linux waits 200 ms before it resends a burst's last packet | Sockets ask for 50 ms, which needs Linux 6.15. With 0.2% loss the worst latency in a run was 142 before, and 59 in a trial with 20 ms |
 | Most of a cut's pause was noticing it | 120 ms of silence | 100 ms, so the standby is nearly ready when the clients arrive |
 | A swap to a lagging replica answered nothing for about 300 ms | Up to 48 MiB for the sealed segment was queued ahead on the link | At most 16 MiB is out to a replica: about 180 ms |
 
@@ -126,7 +126,7 @@ Calls that hang on the cut machine, hedged reads and the gateway's resend were s
 A swap's usual pause is 10–20 ms. The rest of its wait is a backlog that crosses links with little to spare.
 
 **Unexplained:** a few times a minute, even when calm, some clients wait 100–250 ms while the others go on. The links' own silences
-would look like that. We suspected BBR, which these machines use, but with cubic the worst wait of a run was 174 against 203.
+would look like that. We suspected BBR, which these machines use, but with cubic the worst latency of a run was 174 against 203.
 
 ### Needless handovers
 
@@ -143,7 +143,7 @@ So delay alone does not make the detector flap. A link that is silent for over 1
 
 Four more machines each ran `bench --clients 15000 --skew 0.5`, and read the log back afterwards. One run each.
 
-At 60,000 appends/s (3b58540) p50 was 8 ms, and p99 31 over a run with eight swaps. Their worst waits were 47 to 116 ms, with a median of 79.
+At 60,000 appends/s (3b58540) p50 was 8 ms, and p99 31 over a run with eight swaps. Their worst latencies were 47 to 116 ms, with a median of 79.
 A node used 1.2–1.7 cores and 625–690 MiB, which is about 56 KiB for each connection, all told.
 
 **120,000/s was not carried** (c9655de). About 86,000/s was, waits grew to 50 s, and there were 20 handovers that nobody asked for.

@@ -12,9 +12,9 @@ race-built clusters. On a machine that also ran benchmarks (a load average of 15
 |---|---|---|
 | Two tests of lesser disks: a node never reconnected | The proxy that cuts links. Each new connection queued for a search of `/proc` of its own, and with many sockets on the machine the queue grew without bound | Connections share a search, which parses only the lines it needs |
 | An etcd member did not restart | Its port, picked at random, had gone to another test's cluster | It reserves a range like the others |
-| A rolling restart ended with other metadata members | A node was away for 17 s, and lost its seat after 15 as designed | The test sets `--repair-after` |
+| A rolling restart ended with other metadata members | A node was away for 17 s, and lost its membership after 15 as designed | The test sets `--repair-after` |
 | A click in the dashboard had no effect | Probably a redraw between aiming and clicking | One step does both |
-| A TLS handshake, an HTTP follower and the etcd loglet gave up | Stalls of over 5 s, which is their patience | Fewer clusters at once |
+| A TLS handshake, an HTTP follower and the etcd loglet gave up | Stalls of over 5 s, which is their timeout | Fewer clusters at once |
 | An overloaded node answered nothing in a minute | Too little processor to deliver the flood | Fewer clusters at once |
 
 The first looked like a bug in vouching. With 114,000 idle sockets in the network namespace, both tests failed with the same

@@ -22,7 +22,7 @@ seed 6, long holds from seed 10, `cut-metadata` from seed 12.
 | 10 | 5 | quorum | 150,000 of 1 KB | 120 | 15.2 million appends; the disk held 22 GB |
 
 So only 4.5 of the minutes were at the peak rate, and at 1 KB the cluster did not keep up: it averaged 127,000 a second, with seconds
-of backlog. The machine was shared and overloaded throughout, and all traffic between nodes crosses the proxy, so the waits in these
+of backlog. The machine was shared and overloaded throughout, and all traffic between nodes crosses the proxy, so the latencies in these
 runs say nothing about the product's speed.
 
 ## A second pair of eyes
@@ -96,7 +96,7 @@ for health here was a repair under way, and a repeat of that run had none, so sl
 | `TestTheLastMemberIsBackedUpAfterARestart` | Asks for less, rightly: one member may lack the latest change | The limit is in the guarantees |
 | `TestARollingRestartUnderLoad` | Rules out a lost seat, which it had assumed | Kept; `verify` covers lost seats |
 | A request of 4,097 batches | Another answer, but as exact: the batches before the limit land, as before any bad one | Kept |
-| `awaitMembers`, bad requests, `TestDamageIsRepaired`, waiting for health before a story begins | As strict, or more | Kept |
+| `awaitMembers`, bad requests, `TestDamageIsRepaired`, waiting for health before a scenario test begins | As strict, or more | Kept |
 
 ## The check after the work on latency
 
@@ -152,7 +152,7 @@ The simulator found a way to lose an acknowledged batch, which is fixed. Two of 
 | A full disk kept a sidecar from being written, and the file was closed. Damage to its last write then passed for a tear, with no crash, and a seal missed a committed batch | Seed 3006927 | Fixed |
 | A keeper that saw no node up sent a message to the empty name | Seeds 3246699, 4432989, 4447329 | Fixed |
 | `migrate` got `INVALID`, "the cluster has 4", while one of five nodes was down | The recorder | Fixed, with a test of its own |
-| A read that names no end takes the tail anew at each reconnection. Two that began at position 1.5 million were at 3.0 and 5.2 million when patience ran out | The recorder | Fixed in the clients, in `470fdfe`: see [below](#after-the-last-fix) |
+| A read that names no end takes the tail anew at each reconnection. Two that began at position 1.5 million were at 3.0 and 5.2 million when the time ran out | The recorder | Fixed in the clients, in `470fdfe`: see [below](#after-the-last-fix) |
 
 ### `verify` and the simulator
 
@@ -196,7 +196,7 @@ The machines for `9880863` were slower: the recorder took about 400 MB/s from th
 in 20 s from `929951a`, and 7.6 and 8.5 from `9880863`. So its readers fell behind the log, which exposed the read without an end. In the other failure its trims were 6.3 million entries behind,
 and two of five readers had about a sixth left when their 180 s were up. That range then read the same through both nodes and a third. Neither run was repeated on that commit.
 
-The secured cluster was made from [the documents](../../docs/production.md) and `install.sh`, run on each machine with stand-ins for ssh and systemd. No command needed changing. Through the runbooks the worst wait of an append
+The secured cluster was made from [the documents](../../docs/production.md) and `install.sh`, run on each machine with stand-ins for ssh and systemd. No command needed changing. Through the runbooks the worst latency of an append
 was 1.2 s, and 1.9 s on the slower machines, with the recorder's own link full.
 
 ### After the last fix
@@ -204,7 +204,7 @@ was 1.2 s, and 1.9 s on the slower machines, with the recorder's own link full.
 Another reader repeated the two failed runs on `470fdfe`, once each, with the faults rebuilt from the first ones' logs. Both passed: 14.6 million appends, and 456 GiB compared.
 But these machines were twice as fast, and `929951a` had passed at that speed too. So the evidence for the fix is its test, which hangs without it.
 
-The suite then found that a story about slow links had been failing since `24f3430`, which only changed what the dice gave it. The gap was real, and is closed in `af338c0`:
+The suite then found that a scenario test about slow links had been failing since `24f3430`, which only changed what the dice gave it. The gap was real, and is closed in `af338c0`:
 see [slow machines](../slow-machines.md#short-chokes).
 
 A third reader checked that commit. Four runs of `verify` passed, with 23 million appends and 355 faults, and so did one sweep of 15,000 seeds. **The other sweep failed:**
@@ -256,5 +256,5 @@ a sector from the same place in another copy passes for a tear, so does damage t
 - 150,000/s of 1 KB for more than a minute or so, or on separate machines. Nor how long any pause is, 60,000 connections, or more than seven nodes.
 - A missing sync of a copy: these machines keep direct writes through a cut of power. Only the simulator shows that, or tears a write.
 - Real ssh and systemd, and so the unit's restrictions. An archive in S3, or in a folder that machines share. An upgrade of the etcd loglet's members in turn.
-- Restores, accepted losses, attacks on access control, the config database, HTTP and Python: they have stories in the suite, and were not run here.
+- Restores, accepted losses, attacks on access control, the config database, HTTP and Python: they have scenario tests in the suite, and were not run here.
 - Clocks that leap, which the check before had; an operator's own etcd; and, outside the simulator, more writers than a log remembers.
