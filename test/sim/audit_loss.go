@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -85,8 +86,8 @@ func (a *auditor) surviving(p loglet.Placement) (batches []batch.Batch, commit l
 		var highest loglet.Offset
 		for _, member := range stripe.Members {
 			m := a.w.machine(member.Node)
-			if m.absent || m.lossy {
-				continue
+			if n, _ := a.truth.Node(m.name); m.absent || m.lossy || n.State == metastore.Retired {
+				continue // An operator who retires a node before it has answered gives up its disk.
 			}
 			reports, err := disk.CheckFS(m.fs.Crash(nil), disk.CheckOptions{Only: member.Copy, Visit: func(at loglet.Offset, raw []byte) {
 				found[at*width+loglet.Offset(i)] = bytes.Clone(raw)
@@ -137,7 +138,7 @@ func (a *auditor) checkLoss(name string, remnants []*remnant) {
 			}
 			kept = cmp.Or(s.End, s.Forfeit).Position
 		}
-		kept = max(kept, trim)
+		kept = max(kept, trim, r.segment.Start) // A missing stretch has the ID of its last segment, and an earlier start.
 		if r.proven > 0 && kept < r.ends[r.proven-1].Position {
 			w.violate("log %s has given up positions from %d on, and the disks prove segment %d up to %d", name, kept, r.segment.Number, r.ends[r.proven-1].Position)
 		}
