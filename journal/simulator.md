@@ -99,3 +99,8 @@ Of its live heap of 0.9 GB at the end of the faults, 0.4 were the clients' own e
 - A disk that has once lost data counts in the audit as holding everything.
 - The slowest recoveries, 11.5 s, are a follower whose question was lost with no reset of its connection, and so waits out the
   10 s hold. TCP does not lose frames that way.
+
+## Failures that were the check's own
+
+A few seeds in 100,000 reported an outage that was none, so nobody could tell which mattered. The test of live majorities now counts the successor, which excuses an outage only if its writer is gone too. A probe that a full
+deduplication table refuses counts as served only if other appends have landed since it began. The last read goes on where a refusal stopped it, as a client's does. In return, a probe whose writer expires no longer counts as served.

@@ -2,9 +2,11 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -22,7 +24,8 @@ const (
 // combine checks the sixth promise. A whole cluster loses a machine, which stays away, while one or two
 // others crash or are deployed to. Every majority is then intact, so the logs must serve. It draws none
 // of the cases that docs/guarantees.md leaves to an operator: on fewer than five nodes the restarts
-// wait until the machine has been removed, and so does the loss of a second on five.
+// wait until the machine has been removed, and so does the loss of a second on five. That also waits
+// for a third voter, since the members that restarted may have been removed meanwhile, and two voters need both.
 func (n *nemesis) combine(rng *rand.Rand) (string, func()) {
 	if n.inForce > 0 || n.guest != nil || !n.workload.settle(fork(rng)) || !n.workload.awaitRedundancy() {
 		return "", nil
@@ -61,7 +64,7 @@ func (n *nemesis) combine(rng *rand.Rand) (string, func()) {
 	for _, start := range starts {
 		start()
 	}
-	if !n.workload.requireService("with "+what) || few || oneIn(rng, 2) || !n.awaitRemoval(lost) {
+	if !n.workload.requireService("with "+what) || few || oneIn(rng, 2) || !n.awaitRemoval(lost) || !n.awaitThirdVoter() {
 		return what, undo
 	}
 	second := oneOf(rng, slices.DeleteFunc(n.cluster.Nodes(), func(p *localcluster.Process) bool { return p == lost }))
@@ -106,6 +109,21 @@ func (n *nemesis) awaitRemoval(lost *localcluster.Process) bool {
 				}
 				if p != lost && (len(all[p.Name].GetNodes()) == 0 || slices.ContainsFunc(all[p.Name].GetNodes(), isMember)) {
 					return fmt.Errorf("%s reports %q", p.Name, all[p.Name].GetProblems())
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// awaitThirdVoter waits until no member says that the metadata store or the etcd protocol has only two voters.
+func (n *nemesis) awaitThirdVoter() bool {
+	return n.workload.patiently(checker.NoOutage, "the restarted nodes did not vote again", func(ctx context.Context) error {
+		return retry(ctx, func() error {
+			for name, status := range n.workload.status(5 * time.Second) {
+				if i := slices.IndexFunc(status.GetProblems(), func(p string) bool { return strings.Contains(p, "members, 2 vote") }); i >= 0 {
+					n.sayf("  %s reports that %s", name, status.Problems[i])
+					return errors.New(status.Problems[i])
 				}
 			}
 			return nil
