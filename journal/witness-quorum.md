@@ -46,3 +46,24 @@ which never combine a cut of just the right nodes with a rollback.
 ## What it does not do
 
 Four nodes have three voters, so two of them may be all the majorities and must serve alone. They get no quorum of witnesses.
+
+## Two outages that `verify` found
+
+Both came from `--faults combination` at 150,000 appends a second, where `--repair-after` is 1 s. The question for each was whether any protocol could have ruled out a rollback.
+
+**Seed 30017: one node was cut off, two restarted, and nobody could vouch for one of them. One could have.** With two nodes away the store shrinks to three voters, and those give up their witnesses.
+From then on such a node could have acknowledged appends together with the node that is cut off, in any open segment that the two still shared. After its restart only that node could say otherwise.
+The run's evidence was not kept, so this is inferred. But `TestAReplicaThatRestartsAfterTheStoreHasShrunkNeedsNoOperator` gives the same message and the same endless wait.
+
+Two guesses at a reproduction passed on the old code. With one stripe, a replica that went down first attests for the one that restarts, and a segment that keeps its majority is replaced before the store has shrunk.
+It takes a segment that cannot be replaced while one of its groups still has a replica that ran all along, which a striped one whose sequencer is lost provides. Under load a slow handover would do as well.
+
+| Option | Why not, or why |
+|---|---|
+| Keep four voters until no open segment names an absent node | One stuck log would keep the store from shrinking and from taking in a spare, and a third loss would then need a restore |
+| Begin a new run on giving up the witnesses | All three remaining nodes would restart at once |
+| Seal those copies first, and record that with the count (chosen) | A disk from after the record has all that was acknowledged in them, and one from before it still names the witnesses. A segment that still works pays with a handover that was due anyway |
+
+**Seeds 31016 and 51031: the `etcd` protocol had no majority after a second loss.** This needs no doubt about any disk. With one node lost and two away for over a second, the protocol shrinks to two voters, and the two that return
+are learners until they have caught up with a busy log. `verify` took the second node after 4 s, whoever voted by then. Two voters need both, as the guarantees said of the store and now say of this protocol too.
+`verify` now waits for a third voter, and fails if none comes. This too is inferred from the code, since the runs' evidence is gone.

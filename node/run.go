@@ -50,6 +50,7 @@ type run struct {
 	kv      gatedKV
 	engine  *engine.Engine
 	witness *vouch.Witness
+	replica *quorum.Replica
 	members *members.Host // nil if the metadata store is an operator's own
 	server  *grpcapi.Server
 	grpc    *grpc.Server
@@ -190,8 +191,8 @@ func (r *run) startEngine() error {
 			Offload: func(work, done func()) { r.loop.Offload(func(context.Context) { work() }, done) },
 			Upkeep:  repair.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
-				replica := &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched, Writing: r.writing, Appending: r.appending}
-				replica.Serve(e.Endpoint)
+				r.replica = &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched, Writing: r.writing, Appending: r.appending}
+				r.replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
 				protocols := virtuallog.Protocols{
 					"quorum": fast, "striped": striped.New(t.Loop, "quorum", fast), "etcd": etcdLoglet, api.ArchiveProtocol: archive.New(t.Loop, self.Cluster),

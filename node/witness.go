@@ -32,6 +32,7 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 			}
 			return r.engine.Witnesses()
 		},
+		SealExposed: func() []uint64 { return r.replica.SealOwn(r.engine.ExposedCopies()) },
 		Stranded: func() {
 			r.config.Logger.Warn("most of this node's witnesses were replaced while it was out of touch, so it starts again")
 			r.cancel(errRenewed)
@@ -69,8 +70,8 @@ func (r *run) startWitness(t *loop.Task, store *disk.Store) (err error) {
 	return nil
 }
 
-func (r *run) vouched(run uint64, nodes []string, majority int) bool {
-	return r.witness != nil && r.witness.Vouched(run, nodes, majority)
+func (r *run) vouched(run, copyID uint64, nodes []string, majority int) bool {
+	return r.witness != nil && r.witness.Vouched(run, copyID, nodes, majority)
 }
 
 // Compared and Intact implement [recovery.Witness]. The engine starts before the witness does.

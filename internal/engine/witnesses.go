@@ -6,6 +6,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/control/zones"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
 )
 
 // manyNodes is the size from which no two nodes are a majority, so that two need never serve alone.
@@ -52,4 +53,21 @@ func lopsided(nodes []metastore.Node) bool {
 		all = append(all, n.Zone)
 	}
 	return zones.Count(all) >= 3 && zones.Survivors(all) < 3
+}
+
+// ExposedCopies lists the copies to which this run may still append together with a node that does not answer.
+func (e *Engine) ExposedCopies() (own []loglet.Member) {
+	absent := func(m loglet.Member) bool { return m.Run != 0 && m.Node != e.Name && !e.Peers.Get(m.Node).Up }
+	for _, c := range e.Store.Chains() {
+		placements := []loglet.Placement{c.Open().Placement}
+		if c.Successor != nil {
+			placements = append(placements, c.Successor.Placement)
+		}
+		for _, p := range placements {
+			if slices.ContainsFunc(p.AllMembers(), absent) {
+				own = append(own, p.Filter(func(m loglet.Member) bool { return m.Run == e.Run }).AllMembers()...)
+			}
+		}
+	}
+	return own
 }

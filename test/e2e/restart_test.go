@@ -253,3 +253,22 @@ func TestWaitingCannotHelpALogWithOneCopy(t *testing.T) {
 	require.NoError(t, c.client.CreateLog(bounded(t), "scratch", &api.Layout{Replicas: 1, Nodes: []string{"n2"}}, client.Confirmed))
 	require.Contains(t, c.command(t).fails("status", "--wait", "--timeout", "1h"), `log "scratch" would not survive the loss of n2`)
 }
+
+// The sequencer and another node go down, which leaves some stripe without a majority. The metadata store shrinks to three voters, who
+// give up their witnesses. One of those restarts. Its other stripes had the sequencer, and a replica that cannot say what those two did.
+func TestAReplicaThatRestartsAfterTheStoreHasShrunkNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 5, NodeArgs: []string{"--repair-after", "2s"}})
+	c.awaitAllHealthy(t)
+	log := c.createLog(t, "orders", &api.Layout{Protocol: "striped", Stripes: 16, Nodes: []string{"n1"}}, "before")
+	lost, first, second := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	freeze(t, lost, first)
+	lost.Kill()
+	first.Kill()
+	await(t, "the store does without both", func() bool {
+		return len(metadataMembers(must(at(t, second).Status(bounded(t)))(t))) == 3
+	})
+	second.Kill()
+	c.restart(t, first, second)
+	requireService(t, log, 1)
+}

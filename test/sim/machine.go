@@ -61,6 +61,7 @@ type node struct {
 	*process
 	engine  *engine.Engine
 	witness *vouch.Witness
+	replica *quorum.Replica
 	// ready is set once it serves clients.
 	ready bool
 	// diskFailed is set if a write or a sync has, after which the node needs a restart.
@@ -126,8 +127,8 @@ func (m *machine) start() {
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
 		Notes: m.notesFile(), SaveUnproven: w.saveUnproven, Witness: n,
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			replica := &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
-			replica.Serve(e.Endpoint)
+			n.replica = &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
+			n.replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			if w.plan.Relaying {
 				fast.RelayAbove = 0
@@ -165,8 +166,9 @@ func (m *machine) start() {
 func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	witness, err := vouch.Start(t, n.engine.Endpoint, vouch.Config{
 		Disk: m.disk, Run: n.engine.Run, Found: m.counter, Timer: n.engine.TimeFsync,
-		Writes:    func() uint64 { return store.Writes() + uint64(m.etcd.applied) },
-		Witnesses: n.engine.Witnesses,
+		Writes:      func() uint64 { return store.Writes() + uint64(m.etcd.applied) },
+		Witnesses:   n.engine.Witnesses,
+		SealExposed: func() []uint64 { return n.replica.SealOwn(n.engine.ExposedCopies()) },
 		Stranded: func() {
 			m.w.tracef(Story, m.name, "has lost its witnesses")
 			n.After(m.w.around(m.w.plan.DiskLatency), func() {
@@ -218,8 +220,8 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 	n.engine.Store.OnNodes(meet)
 }
 
-func (n *node) vouched(run uint64, nodes []string, majority int) bool {
-	return n.witness != nil && n.witness.Vouched(run, nodes, majority)
+func (n *node) vouched(run, copyID uint64, nodes []string, majority int) bool {
+	return n.witness != nil && n.witness.Vouched(run, copyID, nodes, majority)
 }
 
 func (n *node) Intact(nodes []string) bool { return n.witness != nil && n.witness.Intact(nodes) }

@@ -82,7 +82,7 @@ func (w *Witness) tickGate() (needed bool) {
 	w.tickBefore, w.lastTick = w.lastTick, w.ledger.NextCount()
 	w.appendsBefore, w.appends = w.appends, 0
 	chosen := w.chooseWitnesses()
-	w.ledger.SetWitnesses(chosen)
+	w.changeWitnesses(chosen)
 
 	// A node that was cut off while most of its witnesses were replaced can never finish the change.
 	// A new run can begin afresh, as no older disk is vouched for in the segments that name it.

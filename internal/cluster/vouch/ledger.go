@@ -24,6 +24,8 @@ type Record struct {
 	// Witnesses has those of each run for which they have not yet vouched, and Proven the other runs that had any.
 	Witnesses map[uint64]Witnesses `cbor:",omitempty"`
 	Proven    []uint64             `cbor:",omitempty"`
+	// Sealed has the copies that each run sealed before it gave up its witnesses: see sealed.go.
+	Sealed map[uint64][]uint64 `cbor:",omitempty"`
 	// Parts says how far each part of the data directory had been synced.
 	Parts map[string]Extents `cbor:",omitempty"`
 }
@@ -97,7 +99,7 @@ func NewLedger(name string, disk, run uint64, found Record) *Ledger {
 	l := &Ledger{
 		name: name, heard: map[string]hearsay{}, peers: map[string]*peer{},
 		sighted: map[pair]int{}, inherited: map[pair]bool{},
-		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}},
+		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}, sealed: map[uint64][]uint64{}},
 	}
 	mark := Mark{Disk: disk, Run: run}
 	if own := history(found.Own); len(own) > 0 && own.current().Disk == disk {

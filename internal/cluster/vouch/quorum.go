@@ -35,6 +35,8 @@ type quorum struct {
 	// run cannot choose others for it, or it might leave out the very two who know better.
 	unproven map[uint64]Witnesses
 	proven   []uint64
+	// sealed is [Record.Sealed].
+	sealed map[uint64][]uint64
 }
 
 type keptCount struct{ disk, count uint64 }
@@ -45,6 +47,9 @@ func (q *quorum) inherit(found Record, own history) {
 		if witnesses := found.Witnesses[m.Run]; witnesses != nil {
 			q.unproven[m.Run] = witnesses
 		}
+		if copies := found.Sealed[m.Run]; copies != nil {
+			q.sealed[m.Run] = copies
+		}
 		if slices.Contains(found.Proven, m.Run) {
 			q.proven = append(q.proven, m.Run)
 		}
@@ -52,7 +57,7 @@ func (q *quorum) inherit(found Record, own history) {
 }
 
 func (q *quorum) record(r *Record) {
-	r.Witnesses, r.Proven = maps.Clone(q.unproven), slices.Clone(q.proven)
+	r.Witnesses, r.Proven, r.Sealed = maps.Clone(q.unproven), slices.Clone(q.proven), maps.Clone(q.sealed)
 	if len(q.witnesses) > 0 {
 		r.Witnesses[history(r.Own).current().Run] = q.witnesses
 	}

@@ -78,3 +78,21 @@ func TestFormerWitnessesStayInForceUntilTwoKeepALaterCount(t *testing.T) {
 	w.keep("e")
 	require.True(t, a.Witnessed(w.keep()))
 }
+
+func TestOnlyADiskFromAfterASealAnswersForTheCopyAlone(t *testing.T) {
+	w, run := fiveNodes()
+	a := w.nodes["a"]
+	before := a.disk
+	a.ledger.NoteSealed([]uint64{7})
+	a.ledger.SetWitnesses(nil)
+	w.keep("b", "c")
+	w.kill("b", "c", "d", "e")
+	for range 2 {
+		w.start("a")
+		require.True(t, w.nodes["a"].ledger.HadSealed(run, 7))
+		require.False(t, w.nodes["a"].ledger.HadSealed(run, 8), "the run may have gone on with another copy")
+	}
+
+	w.restartFrom("a", before)
+	require.False(t, w.nodes["a"].ledger.HadSealed(run, 7))
+}

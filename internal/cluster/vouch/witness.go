@@ -40,6 +40,9 @@ type Config struct {
 	Writes func() uint64
 	// Witnesses, if set, says at each tick who should keep this node's count: see quorum.go.
 	Witnesses func() Witnesses
+	// SealExposed, if set, is called before the run gives up its witnesses. It seals each open copy that
+	// the node shares with one that is down, and returns their IDs: see sealed.go.
+	SealExposed func() []uint64
 	// Stranded is called if too few of those that it named before are left. The node must then begin a new run.
 	Stranded func()
 	// Refuted is called once, on the loop, if the disk is refuted. The node must then
@@ -127,9 +130,9 @@ func (w *Witness) SetNodes(names []string) {
 // Verdict judges this node's disk, for its part in a group.
 func (w *Witness) Verdict(g Group) Verdict { return w.ledger.Verdict(g) }
 
-// Vouched reports whether the disk holds all that an earlier run acknowledged in a group.
-func (w *Witness) Vouched(run uint64, members []string, majority int) bool {
-	return w.ledger.Ran(run) && w.Verdict(Group{members, majority}).Vouched || w.ledger.Proven(run)
+// Vouched reports whether the disk holds all that an earlier run acknowledged in a copy, as one of a group.
+func (w *Witness) Vouched(run, copyID uint64, members []string, majority int) bool {
+	return w.ledger.Ran(run) && w.Verdict(Group{members, majority}).Vouched || w.ledger.Proven(run) || w.ledger.HadSealed(run, copyID)
 }
 
 // Compared is [Ledger.Compared].

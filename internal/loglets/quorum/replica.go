@@ -30,8 +30,8 @@ type Replica struct {
 	Run, Disk uint64
 	Store     *disk.Store
 	// Vouched, if set, says whether the disk is known to hold all that an earlier run
-	// acknowledged as one of a majority of those nodes.
-	Vouched func(run uint64, nodes []string, majority int) bool
+	// acknowledged in a copy, as one of a majority of those nodes.
+	Vouched func(run, copyID uint64, nodes []string, majority int) bool
 	// Writing, if set, is called before each repair, and when a copy is prepared for appends.
 	Writing func()
 	// Appending, if set, is called before each append is written. What it returns holds back the
@@ -174,6 +174,14 @@ func (r *Replica) check(_ string, req *memberRequest, reply func(*openReply, err
 	reply(&openReply{Sealed: r.state(req.Member).sealed}, nil)
 }
 
+// SealOwn makes sure that this node acknowledges no more appends to some of its copies, and returns their IDs.
+func (r *Replica) SealOwn(members []loglet.Member) (copies []uint64) {
+	for _, m := range members {
+		r.state(m).sealed, copies = true, append(copies, m.Copy)
+	}
+	return copies
+}
+
 func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error)) {
 	m := req.Member
 	c := r.state(m)
@@ -202,7 +210,7 @@ func (r *Replica) vouched(m loglet.Member, members []loglet.Member) bool {
 	p := loglet.Placement{Members: members}
 	writers := p.Filter(func(m loglet.Member) bool { return m.Run != 0 }).Nodes()
 	return r.Vouched != nil && len(members) > 0 &&
-		(r.Vouched(m.Run, writers, majority(p)) || r.Vouched(m.Run, p.Nodes(), majority(p)))
+		(r.Vouched(m.Run, m.Copy, writers, majority(p)) || r.Vouched(m.Run, m.Copy, p.Nodes(), majority(p)))
 }
 
 // repair seals first, so that what it writes can never count towards an append.
