@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -121,9 +120,10 @@ func (n *nemesis) awaitThirdVoter() bool {
 	return n.workload.patiently(checker.NoOutage, "the restarted nodes did not vote again", func(ctx context.Context) error {
 		return retry(ctx, func() error {
 			for name, status := range n.workload.status(5 * time.Second) {
-				if i := slices.IndexFunc(status.GetProblems(), func(p string) bool { return strings.Contains(p, "members, 2 vote") }); i >= 0 {
-					n.sayf("  %s reports that %s", name, status.Problems[i])
-					return errors.New(status.Problems[i])
+				for _, finding := range slices.Concat(status.GetProblems(), status.GetConsequences()) {
+					if strings.Contains(finding, "members, 2 vote") {
+						return fmt.Errorf("%s reports that %s", name, finding)
+					}
 				}
 			}
 			return nil
