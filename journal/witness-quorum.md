@@ -66,4 +66,4 @@ It takes a segment that cannot be replaced while one of its groups still has a r
 
 **Seeds 31016 and 51031: the `etcd` protocol had no majority after a second loss.** This needs no doubt about any disk. With one node lost and two away for over a second, the protocol shrinks to two voters, and the two that return
 are learners until they have caught up with a busy log. `verify` took the second node after 4 s, whoever voted by then. Two voters need both, as the guarantees said of the store and now say of this protocol too.
-`verify` now waits for a third voter, and fails if none comes. This too is inferred from the code, since the runs' evidence is gone.
+`verify` now waits for a third voter, and fails if none comes. This too is inferred from the code, since the runs' evidence is gone. Two and a half minutes of that fault on `etcd` at 20,000 appends a second did not bring it back.

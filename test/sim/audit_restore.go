@@ -129,8 +129,10 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 		w.violate("log %s had been deleted, and a restore has enabled it", c.Name)
 	}
 	decided := c.Hold == nil || c.Hold.Doubt == ""
-	if i := slices.IndexFunc(a.older, func(m *machine) bool { return !m.leaving }); i >= 0 && decided && (open.Restored != nil || len(a.older) > 1) {
-		w.violate("log %s goes on by the word of %s, whose disk is an older copy", c.Name, a.older[i].name)
+	// One older disk may be the missing machine, and then a seal ends the last segment.
+	older := slices.DeleteFunc(slices.Clone(a.older), func(m *machine) bool { return m.leaving })
+	if decided && (len(older) > 1 || len(older) == 1 && open.Restored != nil) {
+		w.violate("log %s goes on by the word of %s, whose disk is an older copy", c.Name, older[0].name)
 	}
 	for s := range c.Segments.All() {
 		if d := a.bySegment[s.ID]; d != nil && (decided || d.filled > 0) {
