@@ -2,12 +2,13 @@
 
 **Question.** The metadata store is lost together with one machine. Must a log give up its last entries?
 **Answer.** No. A committed successor is on two machines, so one cannot hide it. The last segment is left open, and an ordinary seal ends it.
-**Commits.** `recovery: a restore does without one machine`; `chain, metastore: a revision cannot seal an open segment`
+**Status.** Current.
+**Commits.** `190eabf` has the rule, and `c483245` the bug that was found on the way.
 
 ## The problem
 
 [The rebuild](rebuild.md) wanted every node to answer. With the store and one node of five lost under load, and all three replicas intact, 20 of 20 restores needed `accept-loss`, and 7 gave
-up acknowledged entries. The simulator did not object, because it let the restore say what was lost. A planted bug that forgot the last segment's commit points failed none of 541 seeds.
+up acknowledged entries. The simulator did not object, because it let the restore say what was lost. A planted bug that forgot the last segment's commit points failed none of 541 seeds. It now fails seeds 1, 2, 4 and 5.
 
 ## Making the argument true
 

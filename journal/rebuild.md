@@ -23,7 +23,7 @@ A description links to the last predecessor that is not empty, since an empty se
 
 Descriptions alone left four questions open, and each wrong answer loses data or gives a position twice.
 
-| Question | Answer, in each node's `notes.json` |
+| Question | Answer, in each node's notes, which are now called its recovery manifest, in `manifest.json` |
 |---|---|
 | Who else might have a later segment? | The nodes, and whether this disk still has all that was placed on it |
 | Were the oldest segments trimmed, or are they lost? | The trim point. A node saves its notes before it deletes a copy, and has the others save theirs if the copy is on no node |

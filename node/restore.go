@@ -26,8 +26,8 @@ import (
 
 const (
 	backupFile = "restore.json.gz"
-	// notesFile is what the node remembers of the metadata store, for a restore. It outlives one.
-	notesFile = "notes.json"
+	// manifestFile is what the node remembers of the metadata store, for a restore. It outlives one.
+	manifestFile = "manifest.json"
 	// unprovenDir has the intact entries that were given up with an accepted loss. Only an operator removes them.
 	unprovenDir = "given-up"
 	// formerMetadataDir keeps the data of the member that a restore has set aside.
@@ -113,16 +113,16 @@ func (f *folder) servedBeyond(b *metastore.Backup) bool {
 // foreignTo reports whether the folder and the backup are of unrelated clusters. A restore gives a cluster
 // a new ID, and its earlier backups stay good. So the two must also have logs, and none in common.
 func (f *folder) foreignTo(b *metastore.Backup) bool {
-	file, _ := f.notes()
-	notes, _ := recovery.ReadNotes(file.Found) // A folder that remembers nothing takes any backup.
+	file, _ := f.manifest()
+	manifest, _ := recovery.ReadManifest(file.Found) // A folder that remembers nothing takes any backup.
 	known := map[uint64]bool{}
-	for _, log := range notes.Logs {
+	for _, log := range manifest.Logs {
 		known[log.ID] = true
 	}
-	for _, deletion := range notes.Deletions {
+	for _, deletion := range manifest.Deletions {
 		known[deletion.Log] = true
 	}
-	return f.get().Cluster != b.Cluster && len(notes.Logs) > 0 && len(b.Logs) > 0 &&
+	return f.get().Cluster != b.Cluster && len(manifest.Logs) > 0 && len(b.Logs) > 0 &&
 		!slices.ContainsFunc(b.Logs, func(log metastore.BackedUpLog) bool { return known[log.Chain.ID] })
 }
 
@@ -207,14 +207,14 @@ func (r *run) finishRestore() error {
 	return os.RemoveAll(r.folder.path(backupFile))
 }
 
-// notes returns what a run's notebook starts from, and how it saves. Runs do not overlap.
-func (f *folder) notes() (recovery.File, error) {
-	found, err := os.ReadFile(f.path(notesFile))
+// manifest returns what a run's recorder starts from, and how it saves. Runs do not overlap.
+func (f *folder) manifest() (recovery.File, error) {
+	found, err := os.ReadFile(f.path(manifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return recovery.File{Found: found, Save: func(notes []byte) error {
-		return errors.Join(renameio.WriteFile(f.path(notesFile), notes, 0o600), disk.SyncDir(f.dir))
+	return recovery.File{Found: found, Save: func(manifest []byte) error {
+		return errors.Join(renameio.WriteFile(f.path(manifestFile), manifest, 0o600), disk.SyncDir(f.dir))
 	}}, err
 }
 

@@ -167,7 +167,7 @@ func (r *run) startEngine() error {
 		return err
 	}
 
-	notes, err := r.folder.notes()
+	manifest, err := r.folder.manifest()
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (r *run) startEngine() error {
 				Name: c.Name, Address: c.Advertise, Zone: c.Zone, Version: c.Version, Disk: self.Disk, Metadata: self.Members.Founding,
 			},
 			Endpoint: rpc.NewEndpoint(t.Loop, c.Name, transport),
-			KV:       &r.kv, Disk: store, Notes: notes, SaveUnproven: r.folder.saveUnproven, Witness: r, Limits: dedup.DefaultLimits, Logger: c.Logger,
+			KV:       &r.kv, Disk: store, Manifest: manifest, SaveUnproven: r.folder.saveUnproven, Witness: r, Limits: dedup.DefaultLimits, Logger: c.Logger,
 			Offload: func(work, done func()) { r.loop.Offload(func(context.Context) { work() }, done) },
 			Upkeep:  repair.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {

@@ -81,7 +81,7 @@ func (r *run) Intact(nodes []string) bool { return r.witness != nil && r.witness
 
 func (r *run) writing() {
 	if r.witness != nil {
-		r.witness.Rouse()
+		r.witness.Wake()
 	}
 }
 

@@ -41,8 +41,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Offload, if set, takes the work on cursors and access tokens off the loop.
 	Offload func(work, done func())
-	// Notes is where the node keeps what it must know if the metadata store is lost.
-	Notes recovery.File
+	// Manifest is where the node keeps what it must know if the metadata store is lost.
+	Manifest recovery.File
 	// SaveUnproven is for [repair.Keeper].
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// Witness, if set, tells a restore whether the disk may be an older copy.
@@ -66,7 +66,7 @@ type Engine struct {
 	Placer     *placement.Placer
 	Controller *controller.Controller
 	Keeper     *repair.Keeper
-	Notebook   *recovery.Notebook
+	Recorder   *recovery.Recorder
 
 	// OnFsync, if set, is told how long each fsync for the node's count took.
 	OnFsync func(took time.Duration)
@@ -101,13 +101,13 @@ func New(config Config) *Engine {
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Placer, e.Sequencers, config.Logger)
 	e.Controller.Witnesses = func() int { return min(len(e.Witnesses()), vouch.Holders) }
 	e.Keeper = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Placer, e.Controller.Handovers, config.Disk, config.Upkeep, config.Logger)
-	e.Notebook = recovery.OpenNotebook(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Notes, config.Logger)
-	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Notebook.AnnounceDeletion, e.Notebook.Flush
-	e.Keeper.BeforeSharedDelete, e.Keeper.SaveUnproven = e.Notebook.FlushEverywhere, config.SaveUnproven
+	e.Recorder = recovery.OpenRecorder(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Manifest, config.Logger)
+	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Recorder.AnnounceDeletion, e.Recorder.Flush
+	e.Keeper.BeforeSharedDelete, e.Keeper.SaveUnproven = e.Recorder.FlushEverywhere, config.SaveUnproven
 	e.sweepCursors()
 	e.sweepAccessTokens()
 	e.AddWarnings(e.Keeper.Warnings)
-	e.AddProblems(Fault, recovery.Start(e.Notebook, config.Disk, config.Witness).Problems)
+	e.AddProblems(Fault, recovery.Start(e.Recorder, config.Disk, config.Witness).Problems)
 
 	e.Store.OnNodes(func() {
 		var names []string
@@ -155,7 +155,7 @@ func (e *Engine) Join(t *loop.Task) (err error) {
 		return nil
 	})
 	if err == nil {
-		e.Notebook.Admit(t)
+		e.Recorder.Admit(t)
 	}
 	return err
 }
@@ -176,7 +176,7 @@ func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
 		t.Sleep(10 * time.Millisecond)
 	}
 	// If the metadata store is lost, the logs could not move, and their commit points are worth keeping.
-	_ = t.Within(patience/4, func(t *loop.Task) error { e.Notebook.Flush(t); return nil })
+	_ = t.Within(patience/4, func(t *loop.Task) error { e.Recorder.Flush(t); return nil })
 }
 
 // sharesWith reports whether this node and one that is absent may have acknowledged appends to an

@@ -9,13 +9,13 @@ import (
 )
 
 // A node joins, takes a copy of the next segment, and the store is lost before any other node has written its name down.
-// A restore would not wait for it. So a node's record says that it is joining until a majority's notes name it, and until then it takes no copy.
+// A restore would not wait for it. So a node's record says that it is joining until a majority's manifests name it, and until then it takes no copy.
 //
 // Only the nodes that have been admitted count, or several newcomers could be a majority that knows only of each other.
 
-// Admit has this node noted, unless it has been, and then takes that mark off its record. If a few attempts fail it
+// Admit has this node recorded, unless it has been, and then takes that flag off its record. If a few attempts fail it
 // returns and goes on in the background, since an operator may need this node in order to retire the ones that are down.
-func (b *Notebook) Admit(t *loop.Task) {
+func (b *Recorder) Admit(t *loop.Task) {
 	const attempts = 5
 	backoff := loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	for range attempts {
@@ -31,13 +31,13 @@ func (b *Notebook) Admit(t *loop.Task) {
 	})
 }
 
-func (b *Notebook) joining() bool {
+func (b *Recorder) joining() bool {
 	self, _ := b.logs.Store.Node(b.Name)
 	return self.Joining
 }
 
-func (b *Notebook) tryAdmission(t *loop.Task) (admitted bool) {
-	if b.joining() && b.notedByMajority(t, b.admitters()) {
+func (b *Recorder) tryAdmission(t *loop.Task) (admitted bool) {
+	if b.joining() && b.recordedByMajority(t, b.admitters()) {
 		_ = b.logs.Store.UpdateNode(t, b.Name, func(n *metastore.Node) error { // The record says whether it worked.
 			n.Joining = false
 			return nil
@@ -46,9 +46,9 @@ func (b *Notebook) tryAdmission(t *loop.Task) (admitted bool) {
 	return !b.joining()
 }
 
-// admitters names the nodes of which a majority must note a new one. It leaves out those that an operator has
+// admitters names the nodes of which a majority must record a new one. It leaves out those that an operator has
 // given up, so that they can be replaced. While a cluster has fewer than three admitted nodes, the newcomers count too.
-func (b *Notebook) admitters() []string {
+func (b *Recorder) admitters() []string {
 	var admitted, all []string
 	for _, n := range b.logs.Store.Nodes() {
 		if n.Swept == 0 || n.State != metastore.Serving && !b.peers.Get(n.Name).Up {
@@ -64,14 +64,14 @@ func (b *Notebook) admitters() []string {
 	return admitted
 }
 
-// notedByMajority has some nodes save their notes, and reports whether more than half of them have.
-func (b *Notebook) notedByMajority(t *loop.Task, nodes []string) bool {
+// recordedByMajority has some nodes save their manifests, and reports whether more than half of them have.
+func (b *Recorder) recordedByMajority(t *loop.Task, nodes []string) bool {
 	var (
 		saved, failed int
 		answered      loop.Signal
 	)
 	for _, name := range nodes {
-		flushMethod.Go(b.Endpoint, name, &rpc.Nothing{}, announcePatience, func(_ *rpc.Nothing, err error) {
+		flushMethod.Go(b.Endpoint, name, &rpc.Nothing{}, announceTimeout, func(_ *rpc.Nothing, err error) {
 			if err == nil {
 				saved++
 			} else {

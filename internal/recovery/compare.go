@@ -10,7 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A disk is put back from a snapshot. It lacks the log's latest segment, and its notes say that it is intact. The one
+// A disk is put back from a snapshot. It lacks the log's latest segment, and its manifest says that it is intact. The one
 // node that heard a later count from it comes late to the restore. When that node answers, every node has, and a
 // round could decide before the older disk has learned that it is refuted.
 //
@@ -58,7 +58,7 @@ func (r *Rebuilder) compareDisks(t *loop.Task) {
 		if err == nil {
 			found.comparedWith = answering
 		}
-		return err // The logs stay in doubt, which says why.
+		return err // The logs stay unresolved, and say why.
 	})
 }
 

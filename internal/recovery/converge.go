@@ -55,7 +55,7 @@ func (w *walk) yields(next *chain.Chain, view uint64) bool {
 // view is a digest of what this node has been told about the log. It does not depend on the chain in the store.
 func (w *walk) view() uint64 {
 	digest := fnv.New64a()
-	fmt.Fprintln(digest, slices.Sorted(maps.Keys(w.e.answered)), w.e.silent, w.e.bereft, w.e.uncompared, w.e.blind, w.e.unvouched, w.deleted())
+	fmt.Fprintln(digest, slices.Sorted(maps.Keys(w.e.answered)), w.e.silent, w.e.diskLost, w.e.uncompared, w.e.blind, w.e.unvouched, w.deleted())
 	for i, s := range w.described {
 		w.t.Breathe(i)
 		for _, c := range s.copies {

@@ -20,10 +20,10 @@ type evidence struct {
 	answered map[string]*inventory
 	spares   []string
 	// The roster is the nodes of the old cluster. Of those, the silent have not answered, and
-	// the bereft have answered from a disk that may lack what they had.
-	roster         []NodeNote
-	retired        map[string]bool
-	silent, bereft []string
+	// those in diskLost have answered from a disk that may lack what they had.
+	roster           []NodeRecord
+	retired          map[string]bool
+	silent, diskLost []string
 	// uncompared names those whose disks some node that has answered could still refute.
 	uncompared []string
 	// remembers is set if some node that has answered knows which nodes the old cluster had.
@@ -55,9 +55,9 @@ type logEvidence struct {
 	described []*traces
 	// archives are the places that only this log is known to have used.
 	archives []chain.Destination
-	// notes are oldest first.
-	notes []LogNote
-	// deletedAt is the highest [Deletion.Number] in anyone's notes.
+	// records are oldest first.
+	records []LogRecord
+	// deletedAt is the highest [Deletion.Number] in any manifest.
 	deletedAt *uint64
 	// ours is set if it has left a trace outside the archives, which clusters can share.
 	ours bool
@@ -105,7 +105,7 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		answered: map[string]*inventory{}, retired: map[string]bool{}, listed: map[chain.Destination]bool{},
 		logs: map[uint64]*logEvidence{}, segments: map[uint64]*traces{},
 	}
-	roster := map[string]NodeNote{}
+	roster := map[string]NodeRecord{}
 	answering := r.answering()
 	for _, name := range answering {
 		found := r.nodes[name].answer
@@ -113,19 +113,19 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		if n, _ := store.Node(name); n.State == metastore.Serving && !n.Joining {
 			e.spares = append(e.spares, name)
 		}
-		for _, n := range found.notes.Nodes {
+		for _, n := range found.manifest.Nodes {
 			if n.Since != store.Restoration().ID {
-				roster[n.Name], e.remembers = n, e.remembers || found.notes.Complete
+				roster[n.Name], e.remembers = n, e.remembers || found.manifest.Complete
 			}
 		}
-		e.addNotes(found.notes)
+		e.addManifest(found.manifest)
 		e.addCopies(t, name, found.copies)
 	}
 	for _, n := range store.Nodes() {
 		// A node that has not joined is there by a backup's word, or an earlier round's. And
 		// while nobody who has answered remembers the old cluster, any other node may be of it.
 		if n.Swept == 0 || !e.remembers && e.answered[n.Name] == nil {
-			roster[n.Name] = NodeNote{Name: n.Name, Address: n.Address}
+			roster[n.Name] = NodeRecord{Name: n.Name, Address: n.Address}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(roster)) {
@@ -136,7 +136,7 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		if found := e.answered[name]; found == nil {
 			e.silent = append(e.silent, name)
 		} else if !found.intact() {
-			e.bereft = append(e.bereft, name)
+			e.diskLost = append(e.diskLost, name)
 		} else if !found.comparedWithAll(answering) {
 			e.uncompared = append(e.uncompared, name)
 		}
@@ -146,7 +146,7 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		e.anyLog = append(e.anyLog, chain.Destination{Protocol: api.ArchiveProtocol, Location: url})
 	}
 	for _, l := range e.logs {
-		slices.SortStableFunc(l.notes, LogNote.compare)
+		slices.SortStableFunc(l.records, LogRecord.compare)
 	}
 	slices.SortStableFunc(e.spares, func(a, b string) int { return compareBools(r.peers.Get(a).Sick != "", r.peers.Get(b).Sick != "") })
 	return e
@@ -183,15 +183,15 @@ func (e *evidence) unasked(t *loop.Task, store *metastore.Store) []chain.Destina
 	})
 }
 
-func (e *evidence) addNotes(notes Notes) {
-	for _, name := range notes.Retired {
+func (e *evidence) addManifest(manifest Manifest) {
+	for _, name := range manifest.Retired {
 		e.retired[name] = true
 	}
-	for _, note := range notes.Logs {
-		l := e.log(note.ID)
-		l.name, l.notes, l.ours = note.Name, append(l.notes, note), true
+	for _, record := range manifest.Logs {
+		l := e.log(record.ID)
+		l.name, l.records, l.ours = record.Name, append(l.records, record), true
 	}
-	for _, d := range notes.Deletions {
+	for _, d := range manifest.Deletions {
 		if l := e.log(d.Log); l.deletedAt == nil || *l.deletedAt < d.Number {
 			l.deletedAt = &d.Number
 		}
@@ -218,7 +218,7 @@ func (e *evidence) addPlace(place chain.Destination, all []stored, complete bool
 	}
 }
 
-// findArchives lists the archives that the log is known to have used. The newest note has them all, if it
+// findArchives lists the archives that the log is known to have used. The newest record has them all, if it
 // is newer than the chain or the description. An older list may name one that has since been emptied and closed.
 func (l *logEvidence) findArchives(t *loop.Task) (places []chain.Destination) {
 	var newest *chain.Description
@@ -227,13 +227,13 @@ func (l *logEvidence) findArchives(t *loop.Task) (places []chain.Destination) {
 			newest = s.description
 		}
 	}
-	if len(l.notes) > 0 {
-		places = l.notes[len(l.notes)-1].Archives
+	if len(l.records) > 0 {
+		places = l.records[len(l.records)-1].Archives
 	}
-	if newest != nil && (len(l.notes) == 0 || l.notes[len(l.notes)-1].Open.Number < newest.Segment.Number) {
+	if newest != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number < newest.Segment.Number) {
 		places = withArchive(withArchive(places, newest.Policy.Archive), newest.Goal.Destination)
 	}
-	if l.known != nil && (len(l.notes) == 0 || l.notes[len(l.notes)-1].Open.Number < l.known.Open().Number) {
+	if l.known != nil && (len(l.records) == 0 || l.records[len(l.records)-1].Open.Number < l.known.Open().Number) {
 		for _, place := range archivesOf(t, l.known) {
 			places = withArchive(places, place)
 		}
@@ -269,8 +269,8 @@ func (l *logEvidence) lastSeen() (last time.Time) {
 
 // reached is a position up to which the log is known to have been committed, by others than its copies.
 func (l *logEvidence) reached() (p batch.Position) {
-	for _, note := range l.notes {
-		p = max(p, note.Open.End.Position, note.Trim)
+	for _, record := range l.records {
+		p = max(p, record.Open.End.Position, record.Trim)
 	}
 	if l.known != nil {
 		p = max(p, l.known.Open().Restored.Position, l.known.Trim)
@@ -289,7 +289,7 @@ func (e *evidence) candidates(store *metastore.Store) []*logEvidence {
 		invited := slices.ContainsFunc(l.described, func(s *traces) bool {
 			return slices.ContainsFunc(s.stored, func(p stored) bool { return slices.Contains(store.Restoration().Archives, p.Location) })
 		})
-		vanished := len(l.described) == 0 && l.known == nil && (len(l.notes) == 0 || l.deleted() && len(e.silent) == 0)
+		vanished := len(l.described) == 0 && l.known == nil && (len(l.records) == 0 || l.deleted() && len(e.silent) == 0)
 		if l.wanted(store) && (l.ours || invited) && !vanished {
 			byName[l.name] = append(byName[l.name], l)
 		}
@@ -311,7 +311,7 @@ func (l *logEvidence) confirmed() bool { return l.known != nil && l.known.Hold.C
 // findBlindSpots looks for damaged copies that may be all that is left of some log's last segment.
 func (e *evidence) findBlindSpots() {
 	named := map[uint64]bool{} // IDs of segments and of copies
-	note := func(s *chain.Segment) {
+	record := func(s *chain.Segment) {
 		named[s.ID] = true
 		for _, m := range s.Placement.AllMembers() {
 			named[m.Copy] = true
@@ -319,7 +319,7 @@ func (e *evidence) findBlindSpots() {
 	}
 	for _, l := range e.logs {
 		for _, s := range l.described {
-			if note(&s.description.Segment); s.description.Previous != nil {
+			if record(&s.description.Segment); s.description.Previous != nil {
 				named[s.description.Previous.ID] = true
 			}
 		}

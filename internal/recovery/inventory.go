@@ -17,8 +17,8 @@ import (
 
 const (
 	// A node lists pageCopies in one answer, for each of which it opens a file and reads two batches.
-	pageCopies   = 16
-	pagePatience = 10 * time.Second
+	pageCopies  = 16
+	pageTimeout = 10 * time.Second
 	// widest is far more stripes than any layout has.
 	widest = 1 << 10
 )
@@ -28,7 +28,7 @@ var (
 	copiesMethod  = rpc.Method[pageRequest, page]{Name: "rebuild.copies"}
 )
 
-// An account is what a node says besides its copies. Its one blob is the node's [Notes].
+// An account is what a node says besides its copies. Its one blob is the node's [Manifest].
 type account struct {
 	Disk uint64
 	// Places are where the node knows protocols without members to keep data.
@@ -68,19 +68,19 @@ type copyReport struct {
 
 // An inventory is all that one run of a node has said.
 type inventory struct {
-	disk   uint64
-	notes  Notes
-	places []chain.Destination
-	copies []copyReport
+	disk     uint64
+	manifest Manifest
+	places   []chain.Destination
+	copies   []copyReport
 	// comparedWith names the nodes that have had their chance to refute the disk. See compare.go.
 	comparedWith []string
 }
 
 // intact reports whether the node still holds all that the lost chains had placed on it.
-func (i *inventory) intact() bool { return i.notes.Disk == i.disk }
+func (i *inventory) intact() bool { return i.manifest.Disk == i.disk }
 
 func (r *Rebuilder) serveAccount(*loop.Task, string, *rpc.Nothing) (*account, error) {
-	a := &account{Disk: r.Notebook.disk, Payload: rpc.Payload{Blobs: [][]byte{r.notes.encode()}}}
+	a := &account{Disk: r.Recorder.disk, Payload: rpc.Payload{Blobs: [][]byte{r.manifest.encode()}}}
 	for _, protocol := range slices.Sorted(maps.Keys(r.logs.Protocols)) {
 		locations := []string{""} // One that cannot be listed is a place that never answers.
 		if lister, ok := r.logs.Protocols[protocol].(loglet.Lister); ok {
@@ -161,16 +161,16 @@ func (r *Rebuilder) readCopy(t *loop.Task, id uint64, at loglet.Offset) (batch.B
 
 // takeInventory asks one run of a node for all that it has.
 func (r *Rebuilder) takeInventory(t *loop.Task, node string, run uint64) (*inventory, error) {
-	a, err := accountMethod.Call(t, r.Endpoint, node, &rpc.Nothing{}, pagePatience)
+	a, err := accountMethod.Call(t, r.Endpoint, node, &rpc.Nothing{}, pageTimeout)
 	if err != nil {
 		return nil, err
 	}
 	found := &inventory{disk: a.Disk, places: a.Places}
-	if found.notes, err = ReadNotes(slices.Concat(a.Blobs...)); err != nil {
+	if found.manifest, err = ReadManifest(slices.Concat(a.Blobs...)); err != nil {
 		return nil, err
 	}
 	for more, after := true, uint64(0); more; {
-		p, err := copiesMethod.Call(t, r.Endpoint, node, &pageRequest{run, after}, pagePatience)
+		p, err := copiesMethod.Call(t, r.Endpoint, node, &pageRequest{run, after}, pageTimeout)
 		if err != nil {
 			return nil, err
 		}

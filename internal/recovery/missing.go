@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,9 +15,9 @@ import (
 // log's last segment, as far as the others show, is L. Could M be hiding a later segment that acknowledged something?
 //
 // The first batch of such a segment was on two machines, because a log that has had three replicas never has fewer. Both are
-// in the roster, because a node takes no copy until a majority's notes name it (admit.go). One of the two is not M, and has answered
+// in the roster, because a node takes no copy until a majority's manifests name it (admit.go). One of the two is not M, and has answered
 // from a disk that is vouched for. It has not deleted that batch, because a segment goes only after a later one has committed,
-// or with its log, whose deletion two nodes have noted. So it would have shown the batch, and there is no such segment.
+// or with its log, whose deletion two nodes have recorded. So it would have shown the batch, and there is no such segment.
 //
 // The log is then as the lost store had it, with L open, and an ordinary seal and handover end L. Unlike a rebuild that
 // has heard from everyone, this one decides no end for L itself, and shows nothing beyond L's commit point.
@@ -34,7 +35,7 @@ const (
 
 var epochMethod = rpc.Method[epochRequest, epochReply]{Name: "rebuild.epoch"}
 
-// An epochRequest asks a node to note an epoch, if its disk is vouched for.
+// An epochRequest asks a node to record an epoch, if its disk is vouched for.
 type epochRequest struct {
 	// Run is the process that gave the inventory.
 	Run    uint64
@@ -46,7 +47,7 @@ type epochReply struct{ Unvouched bool }
 
 // oneMissing names the machine that may have a copy which no inventory shows, if there is exactly one and the rest are a majority.
 func (e *evidence) oneMissing() (name string, ok bool) {
-	missing := slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.silent, e.bereft, e.uncompared, e.blind))))
+	missing := slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.silent, e.diskLost, e.uncompared, e.blind))))
 	if len(missing) != 1 || len(e.roster) < 3 || !e.remembers {
 		return "", false
 	}
@@ -59,24 +60,24 @@ func (r *Rebuilder) awaitsLateNode(e *evidence) bool {
 	return one && len(e.silent)+len(e.uncompared) > 0 && r.Since(r.lastAnswer) < lateNodeTimeout
 }
 
-// notedEpoch is the highest epoch in which a restore may have let a log go on. Each was noted by all the
+// recordedEpoch is the highest epoch in which a restore may have let a log go on. Each was recorded by all the
 // nodes but one, so any two restores that miss one machine each have a node in common.
-func (e *evidence) notedEpoch() (epoch uint64) {
+func (e *evidence) recordedEpoch() (epoch uint64) {
 	for _, found := range e.answered {
-		epoch = max(epoch, found.notes.Epoch)
+		epoch = max(epoch, found.manifest.Epoch)
 	}
 	return epoch
 }
 
-// openEpoch sets [evidence.epoch] if one machine is missing, and each of the others is vouched for and has noted that epoch.
+// openEpoch sets [evidence.epoch] if one machine is missing, and each of the others is vouched for and has recorded that epoch.
 func (r *Rebuilder) openEpoch(t *loop.Task, e *evidence) {
 	missing, one := e.oneMissing()
 	if !one {
 		return
 	}
-	request := epochRequest{Epoch: e.notedEpoch() + 1}
+	request := epochRequest{Epoch: e.recordedEpoch() + 1}
 	for _, s := range e.segments {
-		if s.description != nil { // The nodes that noted its epoch may all have been replaced since.
+		if s.description != nil { // The nodes that recorded its epoch may all have been replaced since.
 			request.Epoch = max(request.Epoch, s.description.Segment.Attempt>>epochShift+1)
 		}
 	}
@@ -106,7 +107,7 @@ func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epoc
 	if r.witness != nil && !r.witness.Intact(req.Roster) {
 		return &epochReply{Unvouched: true}, nil
 	}
-	r.notes.Epoch = max(r.notes.Epoch, req.Epoch)
+	r.manifest.Epoch = max(r.manifest.Epoch, req.Epoch)
 	r.Flush(t)
 	return &epochReply{}, r.err
 }
@@ -114,7 +115,7 @@ func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epoc
 // replicated reports whether the log is known to have had more than one replica, so that each later segment has too.
 // A description alone would not show that: it may be that of a swap to three replicas which never took effect.
 func (w *walk) replicated(last *chain.Description) bool {
-	return last.Layout.Replicas > 1 && slices.ContainsFunc(w.notes, func(note LogNote) bool { return note.Layout.Replicas > 1 })
+	return last.Layout.Replicas > 1 && slices.ContainsFunc(w.records, func(record LogRecord) bool { return record.Layout.Replicas > 1 })
 }
 
 // canReopen reports whether the argument above holds of a log, and an ordinary seal can end its last segment.
@@ -129,6 +130,9 @@ func (w *walk) canReopen(last *traces) bool {
 // reopen leaves the last segment as it was opened, with the runs that wrote it, for a seal to end.
 func (w *walk) reopen() {
 	last := w.segments[0]
+	if w.e.epoch <= last.Attempt>>epochShift {
+		panic(fmt.Sprintf("recovery: log %q would go on in epoch %d, which is not above that of its attempt %#x", w.name, w.e.epoch, last.Attempt))
+	}
 	last.Placement, last.Whole, last.Restored = w.e.segment(last.ID).description.Segment.Placement, false, nil
 	w.head.Successor, w.head.Attempts = nil, max(w.head.Attempts, w.e.epoch<<epochShift)
 }
@@ -140,5 +144,5 @@ func (w *walk) mayHaveBeenPassedOver(last *chain.Segment) bool {
 		other := &s.description.Segment
 		return other.ID != last.ID && other.Number == last.Number && other.Era() == last.Era() && other.Start != last.Start
 	}
-	return last.Attempt>>epochShift < w.e.notedEpoch() && !w.tookOver(last) && slices.ContainsFunc(w.described, rival)
+	return last.Attempt>>epochShift < w.e.recordedEpoch() && !w.tookOver(last) && slices.ContainsFunc(w.described, rival)
 }

@@ -4,20 +4,24 @@
 // which the chain ended that. So a chain can be walked backwards from its last segment,
 // wherever the copies are by now. A backup is one more source of the same facts.
 //
-//	notes.go, notebook.go  what each node writes down beforehand, which no copy would show
-//	inventory.go           what a node's disk, an archive or the etcd protocol holds
-//	compare.go             whether an inventory may be that of an older copy of a disk
-//	evidence.go            all the answers, sorted by log and by segment
-//	assemble.go            the best placement for a segment, from the copies that were found
-//	walk.go                the chain
-//	tail.go                where its last segment ends, and whether the log may go on from there
-//	missing.go, admit.go   why a log can go on without one machine
-//	unproven.go            what is intact, and would be given up with an accepted loss
-//	converge.go            whether it replaces the chain that another node has stored
+//	manifest.go, recorder.go  what each node writes down beforehand, which no copy would show
+//	inventory.go              what a node's disk, an archive or the etcd protocol holds
+//	compare.go                whether an inventory may be that of an older copy of a disk
+//	evidence.go               all the answers, sorted by log and by segment
+//	assemble.go               the best placement for a segment, from the copies that were found
+//	walk.go                   the chain
+//	tail.go                   where its last segment ends, and whether the log may go on from there
+//	missing.go, admit.go      why a log can go on without one machine
+//	unproven.go               what is intact, and would be given up with an accepted loss
+//	converge.go               whether it replaces the chain that another node has stored
 //
 // Two rules keep ghosts out. A segment ends where its successor says, never where its
 // bytes stop. And the last segment found is taken to be the last only if a later
 // one could not have been missed. Until then the log is held: see [chain.Hold].
+//
+// So a rebuild keeps three invariants. A log whose tail is unresolved shows no entry that is not known to have committed.
+// Each intact batch that its chain leaves out for that reason is in some segment's [chain.Unproven]. And the rebuild
+// condemns no copy of a log until everything that may have one has answered.
 //
 // Any node may rebuild, and may stop at any line. Each round starts from the chain that
 // the last one stored, and replaces it by compare-and-swap, so a node that answers late
@@ -48,7 +52,7 @@ const (
 
 // A Rebuilder is one node's part in a restore. In a store that was never restored it only answers questions.
 type Rebuilder struct {
-	*Notebook
+	*Recorder
 	copies *disk.Store
 	// witness is nil for a node whose disk is taken on trust.
 	witness Witness
@@ -89,9 +93,9 @@ type Witness interface {
 }
 
 // Start starts a node's rebuilder, on the store that holds the node's copies.
-func Start(notebook *Notebook, copies *disk.Store, witness Witness) *Rebuilder {
+func Start(recorder *Recorder, copies *disk.Store, witness Witness) *Rebuilder {
 	r := &Rebuilder{
-		Notebook: notebook, copies: copies, witness: witness,
+		Recorder: recorder, copies: copies, witness: witness,
 		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[[]stored]{}, weighed: map[uint64]uint64{},
 	}
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
@@ -250,8 +254,8 @@ func (r *Rebuilder) askPlaces(t *loop.Task, e *evidence) {
 // status names those that are away, and repair replaces them. Those that had retired stay retired.
 func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
 	var records []metastore.Node
-	for _, note := range e.roster {
-		records = append(records, metastore.Node{Name: note.Name, Address: note.Address})
+	for _, record := range e.roster {
+		records = append(records, metastore.Node{Name: record.Name, Address: record.Address})
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.retired)) {
 		records = append(records, metastore.Node{Name: name, State: metastore.Retired})
@@ -278,18 +282,18 @@ func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
 	return nil
 }
 
-// Problems says what keeps this node's notes or its rebuild from getting on.
+// Problems says what keeps this node's manifest or its rebuild from getting on.
 func (r *Rebuilder) Problems() []string {
 	var problems []string
-	if r.notes.Disk != r.disk {
+	if r.manifest.Disk != r.disk {
 		r.ask() // An operator who finds the repair done may rely on that at once.
 	}
 	if r.joining() {
-		problems = append(problems, fmt.Sprintf("%s takes no copies until a majority of %s have noted it: start or retire those that are down",
+		problems = append(problems, fmt.Sprintf("%s takes no copies until a majority of %s have recorded it: start or retire those that are down",
 			r.Name, strings.Join(r.admitters(), ", ")))
 	}
 	if r.err != nil {
-		problems = append(problems, fmt.Sprintf("%s cannot save the notes that a restore would need: %v", r.Name, r.err))
+		problems = append(problems, fmt.Sprintf("%s cannot save the manifest that a restore would need: %v", r.Name, r.err))
 	}
 	if r.failure != nil && !errors.Is(r.failure, metastore.ErrChanged) {
 		problems = append(problems, fmt.Sprintf("%s cannot rebuild the logs: %v", r.Name, r.failure))

@@ -97,10 +97,10 @@ func (a *archive) Delete(_ *loop.Task, p loglet.Placement) error {
 
 type scenario struct {
 	*loop.Task
-	t       *testing.T
-	archive archive
-	notes   recovery.Notes
-	engine  *engine.Engine
+	t        *testing.T
+	archive  archive
+	manifest recovery.Manifest
+	engine   *engine.Engine
 	// unheard is set while the node's witnesses have not answered.
 	unheard bool
 }
@@ -118,9 +118,9 @@ type segment struct {
 func tell(t *testing.T, script func(*scenario)) {
 	t.Parallel()
 	looptest.Run(t, func(task *loop.Task) {
-		script(&scenario{Task: task, t: t, archive: archive{shelves: map[uint64][]*shelf{}}, notes: recovery.Notes{
-			Format: 1, Disk: 1, Complete: true, Nodes: []recovery.NodeNote{{Name: "a"}},
-			Logs: []recovery.LogNote{{ID: 1, Name: "log", Archives: []chain.Destination{{Protocol: api.ArchiveProtocol, Location: here}}}},
+		script(&scenario{Task: task, t: t, archive: archive{shelves: map[uint64][]*shelf{}}, manifest: recovery.Manifest{
+			Format: 1, Disk: 1, Complete: true, Nodes: []recovery.NodeRecord{{Name: "a"}},
+			Logs: []recovery.LogRecord{{ID: 1, Name: "log", Archives: []chain.Destination{{Protocol: api.ArchiveProtocol, Location: here}}}},
 		}})
 	})
 }
@@ -154,11 +154,11 @@ func (s *scenario) restore() {
 	require.NoError(s.t, metastore.Restore(s.Task, kv, "none", metastore.NoBackup()))
 	copies, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
 	require.NoError(s.t, err)
-	notes, err := json.Marshal(s.notes)
+	manifest, err := json.Marshal(s.manifest)
 	require.NoError(s.t, err)
 	s.engine = engine.New(engine.Config{
 		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
-		Limits: dedup.DefaultLimits, Notes: recovery.File{Found: notes}, Logger: slog.New(slog.DiscardHandler),
+		Limits: dedup.DefaultLimits, Manifest: recovery.File{Found: manifest}, Logger: slog.New(slog.DiscardHandler),
 		Witness: s,
 		Protocols: func(*engine.Engine) virtuallog.Protocols {
 			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
@@ -220,6 +220,22 @@ func TestASuccessorThatWasDroppedIsIgnored(t *testing.T) {
 	})
 }
 
+// An earlier restore missed the machine with the later begin, and may have shown the other's boundary.
+func TestABeginThatAnEarlierRestoreMayHavePassedOverDecidesNothing(t *testing.T) {
+	tell(t, func(s *scenario) {
+		s.manifest.Epoch = 1
+		first := s.write(chain.Description{}, 9)
+		first.commit = 4
+		for attempt, entries := range []int{9, 6} {
+			next := first.next(entries)
+			next.Segment.Attempt = uint64(attempt + 1)
+			s.write(next, 0)
+		}
+		s.restore()
+		s.expect("0-3", "two segments claim")
+	})
+}
+
 func TestTwoSuccessorsOfWhichNeitherDropsTheOtherDecideNothing(t *testing.T) {
 	tell(t, func(s *scenario) {
 		first := s.write(chain.Description{}, 9)
@@ -232,8 +248,8 @@ func TestTwoSuccessorsOfWhichNeitherDropsTheOtherDecideNothing(t *testing.T) {
 
 func TestWhileANodeIsSilentTheLogEndsAtItsCommitPointAndNothingIsCollected(t *testing.T) {
 	tell(t, func(s *scenario) {
-		s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
-		s.notes.Logs[0].Trim = 4
+		s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"})
+		s.manifest.Logs[0].Trim = 4
 		s.write(s.write(chain.Description{}, 4).next(4), 5)
 		s.restore()
 		s.expect("4-8", "b may hold a later part")
@@ -258,21 +274,21 @@ func TestADiskIsNoAnswerUntilItsWitnessesHaveHadTheirSay(t *testing.T) {
 
 func TestWhileANodeIsSilentABeginThatMayNotHaveCommittedEndsNothing(t *testing.T) {
 	for name, c := range map[string]struct {
-		entries int
-		noted   bool
-		ranges  string
+		entries  int
+		recorded bool
+		ranges   string
 	}{
 		"it may have been dropped":   {ranges: "0-3"},
 		"it has committed":           {entries: 1, ranges: "0-8 8-8"},
-		"a node saw it in the chain": {noted: true, ranges: "0-8 8-8"},
+		"a node saw it in the chain": {recorded: true, ranges: "0-8 8-8"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *scenario) {
-				s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+				s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"})
 				first := s.write(chain.Description{}, 9)
 				first.commit = 4
-				if last := s.write(first.next(8), c.entries).description.Segment; c.noted {
-					s.notes.Logs[0].Open = chain.Link{Number: last.Number, ID: last.ID, End: last.Beginning()}
+				if last := s.write(first.next(8), c.entries).description.Segment; c.recorded {
+					s.manifest.Logs[0].Open = chain.Link{Number: last.Number, ID: last.ID, End: last.Beginning()}
 				}
 				s.restore()
 				s.expect(c.ranges, "b may hold a later part")
@@ -283,7 +299,7 @@ func TestWhileANodeIsSilentABeginThatMayNotHaveCommittedEndsNothing(t *testing.T
 
 func TestAnEarlierRoundsGuessDoesNotProveABegin(t *testing.T) {
 	tell(t, func(s *scenario) {
-		s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+		s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"})
 		first := s.write(chain.Description{}, 9)
 		first.commit, first.location = 4, "not mounted"
 		s.write(first.next(8), 0)
@@ -297,7 +313,7 @@ func TestAnEarlierRoundsGuessDoesNotProveABegin(t *testing.T) {
 
 func TestALogGoesOnBeyondABeginThatWasSetAside(t *testing.T) {
 	tell(t, func(s *scenario) {
-		s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+		s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"})
 		first := s.write(chain.Description{}, 9)
 		first.commit = 4
 		resumed := first.next(8)
@@ -311,7 +327,7 @@ func TestALogGoesOnBeyondABeginThatWasSetAside(t *testing.T) {
 
 func TestADiskThatWasReplacedIsNoAnswer(t *testing.T) {
 	tell(t, func(s *scenario) {
-		s.notes.Disk = 2
+		s.manifest.Disk = 2
 		s.write(chain.Description{}, 5)
 		s.restore()
 		s.expect("0-4", "on a disk that was lost")
@@ -321,7 +337,7 @@ func TestADiskThatWasReplacedIsNoAnswer(t *testing.T) {
 func TestALogDoesNotGoOnBelowWhatANodeSawCommitted(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.write(chain.Description{}, 5)
-		s.notes.Logs[0].Open = chain.Link{Number: 1, ID: 77, End: batch.Edge{Offset: 3, Position: 7}}
+		s.manifest.Logs[0].Open = chain.Link{Number: 1, ID: 77, End: batch.Edge{Offset: 3, Position: 7}}
 		s.restore()
 		s.expect("0-4", "it had reached position 7")
 	})
@@ -344,7 +360,7 @@ func TestMissingSegmentsAreNotTakenForTrimmedOnesAndAreFoundLater(t *testing.T) 
 
 func TestACommitPointIsNotTakenForAnEndAfterARoundThatSawLess(t *testing.T) {
 	tell(t, func(s *scenario) {
-		s.notes.Nodes = append(s.notes.Nodes, recovery.NodeNote{Name: "b"})
+		s.manifest.Nodes = append(s.manifest.Nodes, recovery.NodeRecord{Name: "b"})
 		first := s.write(chain.Description{}, 2) // While it is missing, the archive is listed again.
 		second := s.write(first.next(2), 2)
 		second.commit = 3 // Beyond that it has one batch, with no entries.
@@ -395,8 +411,8 @@ func TestACutBringsBackNoTrimmedSegmentThatCannotBeRead(t *testing.T) {
 		last := s.write(second.next(2), 0)
 		last.batches[0], last.commit = unfinished(last), 1
 		// The archive is gone. Another has the later segments, and the start of the first, which is trimmed.
-		s.notes.Logs[0].Trim, s.archive.down, second.location, last.location = 4, here, there, there
-		s.notes.Logs[0].Archives = append(s.notes.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+		s.manifest.Logs[0].Trim, s.archive.down, second.location, last.location = 4, here, there, there
+		s.manifest.Logs[0].Archives = append(s.manifest.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
 		s.archive.shelves[s.NewID()], first.location = []*shelf{{there, first.batches[:2], 1}}, "gone"
 		s.restore()
 		s.expect("4-5 5-5", "may hold a later part")
@@ -414,8 +430,8 @@ func TestATrimmedSegmentThatWasGivenUpStaysSo(t *testing.T) {
 		last := s.write(first.next(4), 0)
 		begin := last.description.Segment // Its checkpoint is unfinished, so the next sequencer needs the first segment's.
 		last.batches[0], last.commit = batch.Checkpoint(begin.ID, begin.Beginning(), s.Now(), last.description.Encode(), nil, false), 1
-		s.notes.Logs[0].Trim, s.archive.down, last.location = 4, here, there
-		s.notes.Logs[0].Archives = append(s.notes.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
+		s.manifest.Logs[0].Trim, s.archive.down, last.location = 4, here, there
+		s.manifest.Logs[0].Archives = append(s.manifest.Logs[0].Archives, chain.Destination{Protocol: api.ArchiveProtocol, Location: there})
 		s.archive.shelves[s.NewID()], first.location = []*shelf{{there, first.batches[:2], 1}}, "gone"
 		s.restore()
 		s.expect("0-4 4-4", "may hold a later part")
@@ -440,7 +456,7 @@ func TestSegmentsThatWereGivenUpDoNotComeBackAsTheTail(t *testing.T) {
 
 func TestAMirrorAnswersForAnArchiveThatIsDown(t *testing.T) {
 	tell(t, func(s *scenario) {
-		s.notes.Logs[0].Archives[0].Mirror, s.archive.down = there, here
+		s.manifest.Logs[0].Archives[0].Mirror, s.archive.down = there, here
 		first := s.write(chain.Description{}, 6)
 		second := s.write(first.next(6), 1)
 		first.location, second.location = there, there
@@ -466,7 +482,7 @@ func TestADeletionCountsUnlessTheLogWentOn(t *testing.T) {
 		t.Run(fmt.Sprint("at segment ", number), func(t *testing.T) {
 			tell(t, func(s *scenario) {
 				s.write(s.write(chain.Description{}, 3).next(3), 0).commit = 1
-				s.notes.Deletions = []recovery.Deletion{{Log: 1, Number: number}}
+				s.manifest.Deletions = []recovery.Deletion{{Log: 1, Number: number}}
 				s.restore()
 				s.expect("0-3 3-3", hold)
 			})

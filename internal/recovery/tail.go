@@ -26,8 +26,8 @@ import (
 // highest recorded commit point may be a ghost, at a position that the successor gave to another entry.
 // That goes for the segment's own begin too: see [walk.setAsideUnproven].
 
-// doubt keeps the tail from being decided. The first reason stands.
-func (w *walk) doubt(format string, args ...any) {
+// leaveUnresolved keeps the tail from being decided. The first reason stands.
+func (w *walk) leaveUnresolved(format string, args ...any) {
 	w.hold.Doubt = cmp.Or(w.hold.Doubt, fmt.Sprintf(format, args...))
 }
 
@@ -46,30 +46,30 @@ func (w *walk) silentPlaces() (names []string) {
 	return names
 }
 
-// ruleOutSuccessor raises a doubt unless everything that could hold a later segment has answered.
+// ruleOutSuccessor leaves the log unresolved unless everything that could hold a later segment has answered.
 func (w *walk) ruleOutSuccessor() {
 	if missing, one := w.e.oneMissing(); one && len(w.e.unvouched) > 0 {
-		w.doubt("%s may hold a later part of it, and without that node the disk of %s cannot be told from an older copy "+
+		w.leaveUnresolved("%s may hold a later part of it, and without that node the disk of %s cannot be told from an older copy "+
 			"(if you are sure that it is none, run 'switchyard node vouch %[2]s')", missing, w.e.unvouched[0])
 	}
 	if names := w.unanswered(); len(names) > 0 {
 		w.hold.Unanswered = names
-		w.doubt("%s may hold a later part of it, and has not answered (a node must be restored and started)", strings.Join(names, " or "))
+		w.leaveUnresolved("%s may hold a later part of it, and has not answered (a node must be restored and started)", strings.Join(names, " or "))
 	}
 	if !w.e.remembers {
-		w.doubt("no node remembers the old cluster")
+		w.leaveUnresolved("no node remembers the old cluster")
 	}
-	if len(w.e.bereft) > 0 {
-		w.doubt("%s may have held a later part of it, on a disk that was lost", strings.Join(w.e.bereft, " or "))
+	if len(w.e.diskLost) > 0 {
+		w.leaveUnresolved("%s may have held a later part of it, on a disk that was lost", strings.Join(w.e.diskLost, " or "))
 	}
 	if len(w.e.uncompared) > 0 {
-		w.doubt("%s may be on an older copy of its disk, and has not yet heard from every node that could tell", strings.Join(w.e.uncompared, " or "))
+		w.leaveUnresolved("%s may be on an older copy of its disk, and has not yet heard from every node that could tell", strings.Join(w.e.uncompared, " or "))
 	}
 	if len(w.e.blind) > 0 {
-		w.doubt("%s has a damaged copy that may be a later part of it", strings.Join(w.e.blind, " or "))
+		w.leaveUnresolved("%s has a damaged copy that may be a later part of it", strings.Join(w.e.blind, " or "))
 	}
 	if w.deleted() {
-		w.doubt("its deletion may have removed a later part of it")
+		w.leaveUnresolved("its deletion may have removed a later part of it")
 	}
 }
 
@@ -99,20 +99,20 @@ func (w *walk) endLast(last *chain.Segment) {
 		w.ruleOutSuccessor()
 	}
 	if w.mayHaveBeenPassedOver(last) || slices.ContainsFunc(w.described, func(s *traces) bool { return s != found && !later(last, &s.description.Segment) }) {
-		w.doubt("two segments claim to be its last")
+		w.leaveUnresolved("two segments claim to be its last")
 	}
 	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !w.e.sound(original, end.Offset > 0 && !w.reopening) {
-		w.doubt("too few copies of its last segment were found")
+		w.leaveUnresolved("too few copies of its last segment were found")
 	}
-	if len(w.notes) == 0 && a.stored != nil && a.stored.Protocol == api.ArchiveProtocol {
-		w.doubt("its last segment is in an archive, so it must have had a later one")
+	if len(w.records) == 0 && a.stored != nil && a.stored.Protocol == api.ArchiveProtocol {
+		w.leaveUnresolved("its last segment is in an archive, so it must have had a later one")
 	}
 	if w.hold.Doubt != "" {
 		return
 	}
 	tail, err := w.edgeAt(last, a.tail(1))
 	if err == nil && tail.Position < max(w.reached(), w.head.Trim) {
-		w.doubt("it had reached position %d, and its copies end at %d", max(w.reached(), w.head.Trim), tail.Position)
+		w.leaveUnresolved("it had reached position %d, and its copies end at %d", max(w.reached(), w.head.Trim), tail.Position)
 		return
 	}
 	if w.reopening {
@@ -123,14 +123,14 @@ func (w *walk) endLast(last *chain.Segment) {
 	}
 	if err != nil {
 		w.logger.Warn("cannot settle the last segment of a restored log", "log", w.name, "error", err)
-		w.doubt("the end of its last segment cannot be read, or cannot be copied to a majority")
+		w.leaveUnresolved("the end of its last segment cannot be read, or cannot be copied to a majority")
 		w.forget(last.Placement)
 		return
 	}
 	last.Restored = &tail
 }
 
-// setAsideUnproven ends a log that is in doubt one segment earlier, unless the last is known to have taken over.
+// setAsideUnproven ends a log that is unresolved one segment earlier, unless the last is known to have taken over.
 //
 // A successor seals the open segment, finds a batch that is on one replica, and writes its begin, which reaches
 // one replica too. Another node seals both, finds neither batch, and drops the successor. Its own successor, on
@@ -161,9 +161,9 @@ func (w *walk) setAsideUnproven() {
 	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(last.Start, w.Since(cmp.Or(last.Origin.Time, w.Now()))))
 }
 
-// tookOver reports whether a commit point or a node's notes show that the last segment's begin has committed.
+// tookOver reports whether a commit point or a node's manifest shows that the last segment's begin has committed.
 func (w *walk) tookOver(last *chain.Segment) bool {
-	return last.Restored.Offset > 0 || slices.ContainsFunc(w.notes, func(note LogNote) bool { return note.Open.ID == last.ID })
+	return last.Restored.Offset > 0 || slices.ContainsFunc(w.records, func(record LogRecord) bool { return record.Open.ID == last.ID })
 }
 
 // moved reports whether a segment has a copy outside its first placement. Only a sealed
@@ -206,9 +206,9 @@ func (w *walk) committed(s *chain.Segment) batch.Edge {
 		raise(known.End)
 		raise(known.Restored)
 	}
-	for _, note := range w.notes {
-		if note.Open.ID == s.ID {
-			raise(&note.Open.End)
+	for _, record := range w.records {
+		if record.Open.ID == s.ID {
+			raise(&record.Open.End)
 		}
 	}
 	for _, a := range w.e.segment(s.ID).assemblies(endless, s.Placement) {
@@ -298,12 +298,12 @@ func (w *walk) judge() {
 		w.hold.Disabled = onlyArchived
 	case len(w.described) == 0 && len(w.unanswered()) == 0:
 		w.hold.Disabled = "no copy of it was found, so it may have been deleted"
-	case len(w.notes) == 0 && heardEnough && w.e.remembers:
-		// Every node notes a log as soon as it hears of it. The notes of its deletion may have gone with nodes that were replaced since.
+	case len(w.records) == 0 && heardEnough && w.e.remembers:
+		// Every node records a log as soon as it hears of it. The records of its deletion may have gone with nodes that were replaced since.
 		w.hold.Disabled = "no node remembers it, so it may have been deleted"
 	}
 	if len(w.described) == 0 && last.Restored != nil {
-		w.doubt("no copy of it was found")
+		w.leaveUnresolved("no copy of it was found")
 	}
 	if last.Restored == nil {
 		w.hold = chain.Hold{} // What is missing of it stays so, as it would have without the restore.
@@ -318,8 +318,8 @@ func (w *walk) judge() {
 	}
 	opened := cmp.Or(last.Origin.Time, w.Now())
 	w.hold.Beyond = max(w.hold.Beyond, chain.Beyond(max(last.Restored.Position, w.reached()), w.Since(opened)))
-	for _, note := range w.notes {
-		w.hold.Beyond = max(w.hold.Beyond, note.Resumes)
+	for _, record := range w.records {
+		w.hold.Beyond = max(w.hold.Beyond, record.Resumes)
 	}
 }
 

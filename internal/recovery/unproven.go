@@ -8,9 +8,9 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// noteUnproven records the batches that were found, and that the chain does not show because a missing successor may have given
-// their positions to other entries. Each is noted with the segment whose loss would give it up: the open one, or a missing stretch.
-func (w *walk) noteUnproven() {
+// recordUnproven records the batches that were found, and that the chain does not show because a missing successor may have given
+// their positions to other entries. Each is recorded with the segment whose loss would give it up: the open one, or a missing stretch.
+func (w *walk) recordUnproven() {
 	segments := slices.DeleteFunc(slices.Clone(w.segments), (*chain.Segment).Empty)
 	slices.Reverse(segments)
 	for _, s := range segments {

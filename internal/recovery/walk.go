@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening
 	w.setAsideUnproven()
 	w.walkBack()
 	w.judge()
-	w.noteUnproven()
+	w.recordUnproven()
 	return w
 }
 
@@ -43,7 +44,7 @@ func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening
 func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	w := r.walkLog(t, e, l, true)
 	if w.reopening {
-		// A log that is held for another reason stays in doubt too, since the missing machine may return meanwhile.
+		// A log that is held for another reason stays unresolved too, since the missing machine may return meanwhile.
 		if _, err := w.chain(); err != nil || w.held() {
 			w = r.walkLog(t, e, l, false)
 		} else {
@@ -58,6 +59,9 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	}
 	if err != nil {
 		return err
+	}
+	if open := next.Open(); next.Hold != nil && open.Restored == nil {
+		panic(fmt.Sprintf("recovery: log %q is held, and nothing limits how far its last segment is read", l.name))
 	}
 	view := w.view()
 	if l.old != nil {
@@ -109,9 +113,9 @@ func (w *walk) findLast() *chain.Segment {
 	case last == nil && w.known != nil:
 		last = w.known.Open()
 	case last == nil:
-		last = &chain.Segment{ID: w.NewID(), Number: w.notes[len(w.notes)-1].Open.Number, Sequencer: w.Name}
-		for _, note := range w.notes {
-			last.Start, last.StartTime = max(last.Start, note.Trim), max(last.StartTime, note.Open.End.Time)
+		last = &chain.Segment{ID: w.NewID(), Number: w.records[len(w.records)-1].Open.Number, Sequencer: w.Name}
+		for _, record := range w.records {
+			last.Start, last.StartTime = max(last.Start, record.Trim), max(last.StartTime, record.Open.End.Time)
 		}
 	case w.inKnown(last.Number, last.ID) != nil:
 		last = w.inKnown(last.Number, last.ID)
@@ -148,16 +152,16 @@ func (w *walk) makeHead(last *chain.Segment) {
 	if d != nil && !current {
 		h.Layout, h.Policy, h.Goal = d.Layout, d.Policy, d.Goal
 	}
-	if len(w.notes) > 0 && !(current && w.known.Hold.Surveyed) {
-		if note := w.notes[len(w.notes)-1]; note.Open.Number >= last.Number {
-			h.Layout, h.Policy, h.Goal = note.Layout, note.Policy, note.Goal
+	if len(w.records) > 0 && !(current && w.known.Hold.Surveyed) {
+		if record := w.records[len(w.records)-1]; record.Open.Number >= last.Number {
+			h.Layout, h.Policy, h.Goal = record.Layout, record.Policy, record.Goal
 		}
 	}
 	if d != nil {
 		h.Trim, h.LostTo = max(h.Trim, d.Trim), max(h.LostTo, d.LostTo)
 	}
-	for _, note := range w.notes {
-		h.Trim, h.LostTo = max(h.Trim, note.Trim), max(h.LostTo, note.LostTo)
+	for _, record := range w.records {
+		h.Trim, h.LostTo = max(h.Trim, record.Trim), max(h.LostTo, record.LostTo)
 	}
 	h.ID, h.TrimWish, h.TrimAsked, h.Overrule = w.id, h.Trim, 0, 0
 	if w.known == nil || !w.known.Hold.Surveyed {
@@ -186,7 +190,7 @@ func (w *walk) walkBack() {
 			whole = whole && w.found(s)
 		}
 		if needed && !whole {
-			w.doubt("the segment before its last one was not found")
+			w.leaveUnresolved("the segment before its last one was not found")
 		}
 		if link.End.Position <= w.head.Trim && (!needed || !whole) {
 			return

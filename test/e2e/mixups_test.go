@@ -156,7 +156,7 @@ func TestAnotherClustersBackupIsRefused(t *testing.T) {
 	staging.command(t).ok("metadata", "backup", file)
 	staging.Kill()
 	c.createLog(t, "orders", nil, "first")
-	c.awaitNotes(t, `"orders"`)
+	c.awaitManifests(t, `"orders"`)
 
 	c.Kill()
 	require.Contains(t, c.command(t).fails("metadata", "restore", file, "--name", "n1", "--dir", c.Node("n1").Dir), "another cluster")

@@ -81,7 +81,7 @@ func TestARestoreWithoutTwoMachinesSavesTheIntactEntriesThatItGivesUp(t *testing
 	c := start(t, five())
 	c.awaitAllHealthy(t)
 	log := c.createLog(t, "orders", on("n1", "n2", "n3"), "first")
-	c.awaitNotes(t, `"orders"`)
+	c.awaitManifests(t, `"orders"`)
 	requireAppend(t, log, "last", 1) // No later write has taken its commit point to a disk.
 	freeze(t, c.Nodes()...)
 
@@ -92,7 +92,7 @@ func TestARestoreWithoutTwoMachinesSavesTheIntactEntriesThatItGivesUp(t *testing
 	_, file, saved := strings.Cut(cmd.ok(strings.Fields(advice)...), "could not be proven final, and are in ")
 
 	kept, _ := readUntilGap(t, dial(t, cmd.endpoints).Log("orders"), 0)
-	if saved { // Or else a node's notes were saved in that very moment, with the commit point.
+	if saved { // Or else a node's manifest was saved in that very moment, with the commit point.
 		_, path, _ := strings.Cut(strings.TrimSpace(file), ":")
 		for line := range bytes.Lines(must(os.ReadFile(path))(t)) {
 			var entry struct {

@@ -126,7 +126,7 @@ func TestWritersOutlastARebuildThatWaitsForLateNodes(t *testing.T) {
 		swap(t, log, protocol)
 		load.advance()
 	}
-	c.awaitNotes(t, `"retain"`)
+	c.awaitManifests(t, `"retain"`)
 
 	c.Kill()
 	c.prepareRestore(t, c.Nodes())
@@ -148,13 +148,13 @@ func TestWritersOutlastARebuildThatWaitsForLateNodes(t *testing.T) {
 	c.awaitAllHealthy(t)
 }
 
-// awaitNotes waits until every node has written some things down for a restore.
-func (c *cluster) awaitNotes(t *testing.T, texts ...string) {
+// awaitManifests waits until every node has written some things down for a restore.
+func (c *cluster) awaitManifests(t *testing.T, texts ...string) {
 	t.Helper()
 	for _, p := range c.Nodes() {
-		await(t, p.Name+" has saved its notes", func() bool {
-			notes, _ := os.ReadFile(filepath.Join(p.Dir, "notes.json"))
-			return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(string(notes), text) })
+		await(t, p.Name+" has saved its manifest", func() bool {
+			manifest, _ := os.ReadFile(filepath.Join(p.Dir, "manifest.json"))
+			return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(string(manifest), text) })
 		})
 	}
 }
@@ -171,7 +171,7 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 	cmd.ok("metadata", "backup", file)
 	must(log.Swap(bounded(t), &api.Layout{Replicas: 1, Nodes: []string{"n5"}}, client.Confirmed))(t)
 	requireAppend(t, log, "in a segment that only n5 has", 2)
-	c.awaitNotes(t, `"n4"`, `"n5"`)
+	c.awaitManifests(t, `"n4"`, `"n5"`)
 
 	highest, kept := uint64(2), c.Nodes()[:4]
 	var want []string
@@ -215,7 +215,7 @@ func TestARestoreDoesNotGoOnByTheWordOfAnOlderDisk(t *testing.T) {
 	c.awaitAllHealthy(t)
 	alone := &api.Layout{Replicas: 1, Nodes: []string{"n4"}}
 	log, n5 := c.createLog(t, "orders", alone, "first"), c.Node("n5")
-	c.awaitNotes(t, `"orders"`, `"n5"`)
+	c.awaitManifests(t, `"orders"`, `"n5"`)
 	rollBack := must(n5.Snapshot())(t)
 	alone.Nodes = []string{"n5"}
 	must(log.Swap(bounded(t), alone, client.Confirmed))(t)
@@ -299,7 +299,7 @@ func TestARestoreReadsTheLastMemberOfTheEtcdProtocol(t *testing.T) {
 	for i := range 5 { // The member's disk says that a batch is committed only once a later one is synced.
 		requireAppend(t, log, "later", 2+i)
 	}
-	c.awaitNotes(t, `"orders"`)
+	c.awaitManifests(t, `"orders"`)
 
 	c.Kill()
 	for _, p := range c.Nodes()[1:] {

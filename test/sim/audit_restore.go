@@ -27,17 +27,17 @@ func (a *auditor) loseStore() {
 // findOlderDisks holds each disk against what the others have on theirs, while all the machines are down.
 // The witnesses that count are those that will answer the restore from the disks that they have now.
 func (a *auditor) findOlderDisks() {
-	ledger := func(m *machine, other string) *vouch.Ledger {
+	state := func(m *machine, other string) *vouch.State {
 		record, err := vouch.Parse(m.counter)
 		must(err)
-		l := vouch.NewLedger(m.name, m.disk, 1, record)
+		l := vouch.NewState(m.name, m.disk, 1, record)
 		l.SetNodes([]string{other})
 		return l
 	}
 	for _, m := range a.w.machines[:a.w.plan.minority()] {
 		if slices.ContainsFunc(a.w.machines[a.w.plan.minority():], func(witness *machine) bool {
-			own := ledger(m, witness.name)
-			own.Hear(witness.name, ledger(witness, m.name).Answer(m.name, own.Ask(witness.name)))
+			own := state(m, witness.name)
+			own.Hear(witness.name, state(witness, m.name).Answer(m.name, own.Ask(witness.name)))
 			return !witness.leaving && own.Verdict(vouch.Group{}).Refuted
 		}) {
 			a.w.reach(OlderDiskRestored)

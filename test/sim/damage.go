@@ -53,7 +53,7 @@ func (m *machine) wipe() {
 
 // backUp returns the folder as a power cut would leave it now.
 func (m *machine) backUp() folder {
-	return folder{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd, m.notes}
+	return folder{m.fs.Crash(m.w.Rand), m.disk, m.counter, m.etcd, m.manifest}
 }
 
 // restore gives a machine that is down its disk as it once was.
@@ -89,7 +89,7 @@ func (m *machine) restoreAndRestart(earlier folder) {
 		}
 		found, err := vouch.Parse(m.counter)
 		must(err)
-		record := vouch.NewLedger(m.name, m.disk, m.w.Uint64(), found).Record()
+		record := vouch.NewState(m.name, m.disk, m.w.Uint64(), found).Record()
 		record.Parts = found.Parts
 		m.counter = record.Encode()
 	}
@@ -105,11 +105,11 @@ func (m *machine) restorePart(earlier folder) {
 }
 
 func (m *machine) restoreSegments(earlier folder) {
-	m.restore(folder{earlier.fs, m.disk, m.counter, m.etcd, m.notes})
+	m.restore(folder{earlier.fs, m.disk, m.counter, m.etcd, m.manifest})
 }
 
 func (m *machine) restoreCounter(earlier folder) {
-	m.restore(folder{m.fs, m.disk, earlier.counter, m.etcd, m.notes})
+	m.restore(folder{m.fs, m.disk, earlier.counter, m.etcd, m.manifest})
 }
 
 // restoreCopy puts back all the files of one copy, or removes them if it had none then.
@@ -132,7 +132,7 @@ func (m *machine) restoreCopy(earlier folder) {
 			fs.CopyFrom(earlier.fs, f.Name)
 		}
 	}
-	m.restore(folder{fs, m.disk, m.counter, m.etcd, m.notes})
+	m.restore(folder{fs, m.disk, m.counter, m.etcd, m.manifest})
 }
 
 func must(err error) {

@@ -50,8 +50,8 @@ type folder struct {
 	// counter is its witness's record.
 	counter []byte
 	etcd    etcdFolder
-	// notes are what it remembers of the metadata store.
-	notes []byte
+	// manifest is what it remembers of the metadata store.
+	manifest []byte
 }
 
 func (w *world) newFolder() folder { return folder{fs: memfs.New(), disk: w.Uint64() | 1} }
@@ -125,7 +125,7 @@ func (m *machine) start() {
 		Self:     metastore.Node{Name: m.name, Address: m.name, Zone: m.zone, Disk: m.disk},
 		Endpoint: rpc.NewEndpoint(n.loop, m.name, n),
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
-		Notes: m.notesFile(), SaveUnproven: w.saveUnproven, Witness: n,
+		Manifest: m.manifestFile(), SaveUnproven: w.saveUnproven, Witness: n,
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			n.replica = &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
 			n.replica.Serve(e.Endpoint)
@@ -232,7 +232,7 @@ func (n *node) Compared(nodes []string) bool {
 
 func (n *node) writing() {
 	if n.witness != nil {
-		n.witness.Rouse()
+		n.witness.Wake()
 	}
 }
 

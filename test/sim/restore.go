@@ -28,9 +28,9 @@ const (
 	excusedLimit = 10 * time.Second
 )
 
-func (m *machine) notesFile() recovery.File {
-	return recovery.File{Found: m.notes, Save: func(notes []byte) error {
-		m.notes = notes
+func (m *machine) manifestFile() recovery.File {
+	return recovery.File{Found: m.manifest, Save: func(manifest []byte) error {
+		m.manifest = manifest
 		return nil
 	}}
 }
@@ -274,21 +274,21 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 
 // mayBeMissing reports whether a machine is absent from a restore, or may lack what it had.
 func (w *world) mayBeMissing(m *machine) bool {
-	notes, _ := recovery.ReadNotes(m.notes)
+	manifest, _ := recovery.ReadManifest(m.manifest)
 	if !m.absent {
-		return m.lossy || notes.Disk != m.disk && (m.node == nil || w.listed(m.name))
+		return m.lossy || manifest.Disk != m.disk && (m.node == nil || w.listed(m.name))
 	}
 	return !slices.ContainsFunc(w.machines, func(other *machine) bool {
-		notes, _ := recovery.ReadNotes(other.notes)
-		return !other.absent && slices.Contains(notes.Retired, m.name)
+		manifest, _ := recovery.ReadManifest(other.manifest)
+		return !other.absent && slices.Contains(manifest.Retired, m.name)
 	})
 }
 
-// listed reports whether some machine's notes have one with a name from before the last restore.
+// listed reports whether some machine's manifest has one with a name from before the last restore.
 func (w *world) listed(name string) bool {
 	return slices.ContainsFunc(w.machines, func(other *machine) bool {
-		notes, _ := recovery.ReadNotes(other.notes)
-		return slices.ContainsFunc(notes.Nodes, func(n recovery.NodeNote) bool { return n.Name == name && n.Since != w.audit.truth.Restoration().ID })
+		manifest, _ := recovery.ReadManifest(other.manifest)
+		return slices.ContainsFunc(manifest.Nodes, func(n recovery.NodeRecord) bool { return n.Name == name && n.Since != w.audit.truth.Restoration().ID })
 	})
 }
 

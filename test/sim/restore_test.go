@@ -250,7 +250,7 @@ func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T
 		earlier := s.n1.backUp()
 		s.n2.kill() // It hears no more of n1's disk.
 		s.swapToOnly(s.n1)
-		s.wait(time.Second) // The notes have the swap, and will not have the entry.
+		s.wait(time.Second) // The manifests have the swap, and will not have the entry.
 		s.write(s.n1)
 		s.wait(3 * vouch.Tick)
 		s.n1.cutPower()
@@ -338,7 +338,7 @@ func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
 			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
 		})
 		s.wait(time.Second)
-		s.n3.kill() // Its notes still have the log.
+		s.n3.kill() // Its manifest still has the log.
 		s.drop(messages("central.delete", "", ""))
 		s.operate(func(t *loop.Task, e *engine.Engine) error { return e.DeleteLog(t, "scratch", t.NewID()) })
 		s.restore(nil)

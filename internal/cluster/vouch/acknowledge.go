@@ -12,8 +12,8 @@ import (
 const (
 	// A replica is busy if it has been given more than quietAppends in this tick or the last.
 	quietAppends = 8
-	// hurried is how many witnesses are asked to save a count at once. The rest hear at the next tick.
-	hurried = 4
+	// urgentFanout is how many witnesses are asked to save a count at once. The rest hear at the next tick.
+	urgentFanout = 4
 )
 
 // A gate holds back a replica's acknowledgements until its witnesses keep a count: see quorum.go.
@@ -29,10 +29,10 @@ type gate struct {
 
 	// held is in the order of the acknowledgements, each of which stands for those before it.
 	held []heldAcknowledgement
-	// wanted are the counts that appends need and that the witnesses have not been hurried for.
-	// All up to hurriedFor have been.
+	// wanted are the counts that appends need and that the witnesses have not been urged to keep.
+	// All up to urgentUpTo have been.
 	wanted     []uint64
-	hurriedFor uint64
+	urgentUpTo uint64
 
 	// stranded counts the ticks for which only former witnesses have been missing.
 	stranded int
@@ -47,21 +47,21 @@ type heldAcknowledgement struct {
 // Appending is called when a replica is given an append. Once that is synced, the replica
 // passes its acknowledgement to the function that is returned, which sends it in due course.
 func (w *Witness) Appending() (whenWitnessed func(acknowledge func())) {
-	if w.appends == 0 && len(w.ledger.witnesses) == 0 {
-		w.ledger.SetWitnesses(w.chooseWitnesses()) // A run that has just begun does not wait for a tick.
+	if w.appends == 0 && len(w.state.witnesses) == 0 {
+		w.state.SetWitnesses(w.chooseWitnesses()) // A run that has just begun does not wait for a tick.
 	}
-	count := w.ledger.NextCount()
+	count := w.state.NextCount()
 	if w.appends++; max(w.appends, w.appendsBefore) > quietAppends {
 		count = w.tickBefore
 	}
-	if count > w.hurriedFor && !slices.Contains(w.wanted, count) && !w.ledger.Witnessed(count) {
+	if count > w.urgentUpTo && !slices.Contains(w.wanted, count) && !w.state.Witnessed(count) {
 		w.wanted = append(w.wanted, count)
-		w.ledger.news = w.ledger.news || count == w.ledger.NextCount()
+		w.state.news = w.state.news || count == w.state.NextCount()
 		w.settle()
 	}
-	w.Rouse()
+	w.Wake()
 	return func(acknowledge func()) {
-		if len(w.held) == 0 && w.ledger.Witnessed(count) {
+		if len(w.held) == 0 && w.state.Witnessed(count) {
 			acknowledge()
 			return
 		}
@@ -79,19 +79,19 @@ func (w *Witness) Unwitnessed() time.Duration {
 
 // tickGate starts a tick, and reports whether the gate needs the witnesses to be told of it.
 func (w *Witness) tickGate() (needed bool) {
-	w.tickBefore, w.lastTick = w.lastTick, w.ledger.NextCount()
+	w.tickBefore, w.lastTick = w.lastTick, w.state.NextCount()
 	w.appendsBefore, w.appends = w.appends, 0
 	chosen := w.chooseWitnesses()
 	w.changeWitnesses(chosen)
 
 	// A node that was cut off while most of its witnesses were replaced can never finish the change.
 	// A new run can begin afresh, as no older disk is vouched for in the segments that name it.
-	if w.stranded++; len(w.ledger.former) == 0 || len(chosen) == 0 || !w.ledger.keep(chosen, w.ledger.changedAt) {
+	if w.stranded++; len(w.state.former) == 0 || len(chosen) == 0 || !w.state.keep(chosen, w.state.changedAt) {
 		w.stranded = 0
-	} else if w.stranded == patience {
+	} else if w.stranded == timeoutTicks {
 		w.config.Stranded()
 	}
-	return len(w.held) > 0 || len(w.ledger.former) > 0
+	return len(w.held) > 0 || len(w.state.former) > 0
 }
 
 func (w *Witness) chooseWitnesses() Witnesses {
@@ -103,8 +103,8 @@ func (w *Witness) chooseWitnesses() Witnesses {
 
 // AwaitAlone returns once this node acknowledges without witnesses. [Config.Witnesses] must name none by now.
 func (w *Witness) AwaitAlone(t *loop.Task) error {
-	for began := w.ledger.now; len(w.ledger.witnesses)+len(w.ledger.former) > 0; w.Changed.WaitFor(t, w.tick()) {
-		if w.ledger.now-began > patience {
+	for began := w.state.now; len(w.state.witnesses)+len(w.state.former) > 0; w.Changed.WaitFor(t, w.tick()) {
+		if w.state.now-began > timeoutTicks {
 			return errors.New("too few witnesses answer")
 		}
 	}
@@ -114,17 +114,17 @@ func (w *Witness) AwaitAlone(t *loop.Task) error {
 // Settled reports whether this node's witnesses are those that it would choose now, and the former ones are
 // no longer needed. Until then it could be stranded by a cut that would otherwise leave it enough of them.
 func (w *Witness) Settled() bool {
-	return len(w.ledger.former) == 0 && maps.Equal(w.ledger.witnesses, w.chooseWitnesses())
+	return len(w.state.former) == 0 && maps.Equal(w.state.witnesses, w.chooseWitnesses())
 }
 
-// settleGate hurries some witnesses once a count that is wanted has been saved, and sends what may be sent.
+// settleGate urges some witnesses once a count that is wanted has been saved, and sends what may be sent.
 func (w *Witness) settleGate() {
-	saved := w.ledger.own.current().Count
+	saved := w.state.own.current().Count
 	if ready := func(count uint64) bool { return count <= saved }; slices.ContainsFunc(w.wanted, ready) {
-		w.wanted, w.hurriedFor = slices.DeleteFunc(w.wanted, ready), saved
+		w.wanted, w.urgentUpTo = slices.DeleteFunc(w.wanted, ready), saved
 		w.tell(w.nearestWitnesses(), true)
 	}
-	for len(w.held) > 0 && w.ledger.Witnessed(w.held[0].count) {
+	for len(w.held) > 0 && w.state.Witnessed(w.held[0].count) {
 		send := w.held[0].send
 		w.held[0], w.held = heldAcknowledgement{}, w.held[1:]
 		send()
@@ -133,11 +133,11 @@ func (w *Witness) settleGate() {
 
 // nearestWitnesses picks those that answer and whose names follow this node's, so that a large cluster shares the work.
 func (w *Witness) nearestWitnesses() []string {
-	names := slices.Sorted(maps.Keys(w.ledger.witnesses))
+	names := slices.Sorted(maps.Keys(w.state.witnesses))
 	i, _ := slices.BinarySearch(names, w.Name)
 	names = slices.Concat(names[i:], names[:i])
-	if len(names) > hurried {
-		names = slices.DeleteFunc(names, func(name string) bool { return !w.ledger.inTouch(name) })
+	if len(names) > urgentFanout {
+		names = slices.DeleteFunc(names, func(name string) bool { return !w.state.inTouch(name) })
 	}
-	return names[:min(len(names), hurried)]
+	return names[:min(len(names), urgentFanout)]
 }

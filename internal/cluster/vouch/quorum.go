@@ -20,7 +20,7 @@ const Holders = 2
 // what it kept, and is not that witness. With none, a run acknowledges alone and only its group vouches.
 type Witnesses map[string]uint64
 
-// A quorum is a ledger's state as the subject of a quorum of witnesses.
+// A quorum is the part of a [State] that makes its node the subject of a quorum of witnesses.
 type quorum struct {
 	// witnesses are this run's. Each record names them, and a disk is judged by those that it names.
 	witnesses Witnesses
@@ -64,7 +64,7 @@ func (q *quorum) record(r *Record) {
 }
 
 // SetWitnesses changes this run's witnesses, unless the last change is unfinished.
-func (l *Ledger) SetWitnesses(witnesses Witnesses) {
+func (l *State) SetWitnesses(witnesses Witnesses) {
 	if len(l.former) == 0 && !maps.Equal(witnesses, l.witnesses) {
 		l.former, l.witnesses, l.changedAt = l.witnesses, witnesses, l.NextCount()
 		l.news = true
@@ -72,10 +72,10 @@ func (l *Ledger) SetWitnesses(witnesses Witnesses) {
 }
 
 // NextCount is the first count that no copy of the disk made so far can have.
-func (l *Ledger) NextCount() uint64 { return l.recorded + 1 }
+func (l *State) NextCount() uint64 { return l.recorded + 1 }
 
 // Kept notes that a node has one of this run's counts on its disk.
-func (l *Ledger) Kept(name string, disk, count uint64) {
+func (l *State) Kept(name string, disk, count uint64) {
 	if known := l.kept[name]; known.disk != disk || known.count < count {
 		l.kept[name] = keptCount{disk, count}
 	}
@@ -85,7 +85,7 @@ func (l *Ledger) Kept(name string, disk, count uint64) {
 }
 
 // Witnessed reports whether no quorum would vouch for a copy of the disk from before a count.
-func (l *Ledger) Witnessed(count uint64) bool {
+func (l *State) Witnessed(count uint64) bool {
 	return l.keep(l.witnesses, count) && l.keep(l.former, count)
 }
 
@@ -100,10 +100,10 @@ func (q *quorum) keep(witnesses Witnesses, count uint64) bool {
 }
 
 // Proven reports whether a quorum has vouched that the disk holds all that an earlier run acknowledged.
-func (l *Ledger) Proven(run uint64) bool { return l.refutedBy == "" && slices.Contains(l.proven, run) }
+func (l *State) Proven(run uint64) bool { return l.refutedBy == "" && slices.Contains(l.proven, run) }
 
 // prove looks for such quorums. It waits until every node has been tried, since any may yet refute the disk.
-func (l *Ledger) prove() {
+func (l *State) prove() {
 	if len(l.unproven) == 0 || l.refutedBy != "" || l.untried() != "" {
 		return
 	}

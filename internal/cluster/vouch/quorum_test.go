@@ -18,20 +18,20 @@ func (w *world) witnesses(names ...string) Witnesses {
 func (w *world) keep(names ...string) uint64 {
 	a := w.nodes["a"]
 	a.save()
-	mark := a.ledger.own.current()
+	counter := a.state.own.current()
 	for _, name := range names {
 		m := w.nodes[name]
-		m.ledger.absorb("a", map[string]hearsay{"a": {mark}})
+		m.state.absorb("a", map[string]reports{"a": {counter}})
 		m.save()
-		a.ledger.Kept(name, m.ledger.identity(), mark.Count)
+		a.state.Kept(name, m.state.identity(), counter.Count)
 	}
-	return mark.Count
+	return counter.Count
 }
 
 // fiveNodes returns a world in which a has the others for witnesses, and a's run.
 func fiveNodes() (*world, uint64) {
 	w := newWorld("a", "b", "c", "d", "e")
-	a := w.nodes["a"].ledger
+	a := w.nodes["a"].state
 	a.SetWitnesses(w.witnesses("b", "c", "d", "e"))
 	w.run(1)
 	return w, a.own.current().Run
@@ -42,31 +42,31 @@ func TestAllButOneWitnessProveARun(t *testing.T) {
 	w.kill("b", "c")
 	w.start("a")
 	w.run(1)
-	require.False(t, w.nodes["a"].ledger.Proven(run), "b and c may know better")
+	require.False(t, w.nodes["a"].state.Proven(run), "b and c may know better")
 
 	// The next run cannot choose others to speak for that one.
-	w.nodes["a"].ledger.SetWitnesses(w.witnesses("b", "d", "e"))
+	w.nodes["a"].state.SetWitnesses(w.witnesses("b", "d", "e"))
 	w.run(1)
 	w.start("a")
 	w.run(1)
-	require.False(t, w.nodes["a"].ledger.Proven(run))
+	require.False(t, w.nodes["a"].state.Proven(run))
 
 	intact := w.nodes["c"].disk
 	w.restartFrom("c", image{id: w.newID()})
 	w.run(1)
-	require.False(t, w.nodes["a"].ledger.Proven(run), "c has forgotten")
+	require.False(t, w.nodes["a"].state.Proven(run), "c has forgotten")
 
 	w.restartFrom("c", intact)
 	w.run(2)
-	require.True(t, w.nodes["a"].ledger.Proven(run))
+	require.True(t, w.nodes["a"].state.Proven(run))
 	w.kill("c", "d", "e")
 	w.start("a")
-	require.True(t, w.nodes["a"].ledger.Proven(run), "what has been proven stays so")
+	require.True(t, w.nodes["a"].state.Proven(run), "what has been proven stays so")
 }
 
 func TestFormerWitnessesStayInForceUntilTwoKeepALaterCount(t *testing.T) {
 	w, _ := fiveNodes()
-	a := w.nodes["a"].ledger
+	a := w.nodes["a"].state
 	require.False(t, a.Witnessed(w.keep("b")))
 	require.True(t, a.Witnessed(w.keep("b", "c")))
 
@@ -83,16 +83,16 @@ func TestOnlyADiskFromAfterASealAnswersForTheCopyAlone(t *testing.T) {
 	w, run := fiveNodes()
 	a := w.nodes["a"]
 	before := a.disk
-	a.ledger.NoteSealed([]uint64{7})
-	a.ledger.SetWitnesses(nil)
+	a.state.NoteSealed([]uint64{7})
+	a.state.SetWitnesses(nil)
 	w.keep("b", "c")
 	w.kill("b", "c", "d", "e")
 	for range 2 {
 		w.start("a")
-		require.True(t, w.nodes["a"].ledger.HadSealed(run, 7))
-		require.False(t, w.nodes["a"].ledger.HadSealed(run, 8), "the run may have gone on with another copy")
+		require.True(t, w.nodes["a"].state.HadSealed(run, 7))
+		require.False(t, w.nodes["a"].state.HadSealed(run, 8), "the run may have gone on with another copy")
 	}
 
 	w.restartFrom("a", before)
-	require.False(t, w.nodes["a"].ledger.HadSealed(run, 7))
+	require.False(t, w.nodes["a"].state.HadSealed(run, 7))
 }

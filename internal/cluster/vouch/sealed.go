@@ -12,7 +12,7 @@ import "slices"
 // the segments (parts.go). A disk from before it still names the witnesses, and they keep a later count.
 
 // NoteSealed takes the word of this run that it will acknowledge nothing more in some copies.
-func (l *Ledger) NoteSealed(copies []uint64) {
+func (l *State) NoteSealed(copies []uint64) {
 	if len(copies) > 0 {
 		run := l.own.current().Run
 		l.sealed[run] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.sealed[run], copies))))
@@ -20,15 +20,15 @@ func (l *Ledger) NoteSealed(copies []uint64) {
 }
 
 // HadSealed reports whether a run's own record shows that the disk holds all that the run acknowledged in a copy.
-func (l *Ledger) HadSealed(run, copyID uint64) bool {
+func (l *State) HadSealed(run, copyID uint64) bool {
 	return l.refutedBy == "" && slices.Contains(l.sealed[run], copyID)
 }
 
-// changeWitnesses has the ledger take the witnesses that the node would choose now.
+// changeWitnesses has the state take the witnesses that the node would choose now.
 func (w *Witness) changeWitnesses(chosen Witnesses) {
-	givingUp := len(chosen) == 0 && len(w.ledger.witnesses) > 0 && len(w.ledger.former) == 0
+	givingUp := len(chosen) == 0 && len(w.state.witnesses) > 0 && len(w.state.former) == 0
 	if givingUp && w.config.SealExposed != nil {
-		w.ledger.NoteSealed(w.config.SealExposed())
+		w.state.NoteSealed(w.config.SealExposed())
 	}
-	w.ledger.SetWitnesses(chosen)
+	w.state.SetWitnesses(chosen)
 }

@@ -22,7 +22,7 @@ type Verdict struct {
 }
 
 // Verdict judges this node's disk, for its part in a group.
-func (l *Ledger) Verdict(g Group) Verdict {
+func (l *State) Verdict(g Group) Verdict {
 	if l.refutedBy != "" {
 		return Verdict{Refuted: true, Why: l.refutedBy + " has heard more from this disk than it holds"}
 	}
@@ -38,8 +38,8 @@ func (l *Ledger) Verdict(g Group) Verdict {
 		return Verdict{Vouched: true}
 	}
 
-	// The absent could have made a majority with this node. Those present may stand
-	// in for them, but only all together: one that was down knows no better than
+	// The absent could have made a majority with this node. Those present may attest
+	// for them, but only all together: one that was down knows no better than
 	// one that was running and lost sight.
 	unaccounted := slices.DeleteFunc(slices.Clone(absent), func(name string) bool {
 		return len(present) > 0 && !slices.ContainsFunc(present, func(witness string) bool { return !l.accounts(witness, name) })
@@ -60,32 +60,32 @@ func (l *Ledger) Verdict(g Group) Verdict {
 
 // VouchByHand takes an operator's word for the disk, in every group, for this run.
 // It does not outweigh a refutation.
-func (l *Ledger) VouchByHand() { l.byHand = true }
+func (l *State) VouchByHand() { l.byHand = true }
 
 // Compared reports whether all those nodes have answered this run, and nobody has refuted the disk.
-func (l *Ledger) Compared(names []string) bool {
+func (l *State) Compared(names []string) bool {
 	return l.refutedBy == "" && !slices.ContainsFunc(names, func(name string) bool { return name != l.name && !l.answered(name) })
 }
 
 // Intact reports whether the disk holds all that it acknowledged together with any one of some nodes. Either
 // those nodes vouch for it as a group, or a quorum of witnesses has found no count beyond that of its last run.
-func (l *Ledger) Intact(names []string) bool {
+func (l *State) Intact(names []string) bool {
 	return l.Verdict(Group{Members: names, Majority: 2}).Vouched || len(l.own) > 1 && l.Proven(l.own[len(l.own)-2].Run)
 }
 
 // Ran reports whether the disk remembers a run.
-func (l *Ledger) Ran(run uint64) bool {
-	return slices.ContainsFunc(l.own, func(m Mark) bool { return m.Run == run })
+func (l *State) Ran(run uint64) bool {
+	return slices.ContainsFunc(l.own, func(m Counter) bool { return m.Run == run })
 }
 
-func (l *Ledger) answered(name string) bool { return l.peers[name] != nil && l.peers[name].answered }
+func (l *State) answered(name string) bool { return l.peers[name] != nil && l.peers[name].answered }
 
-func (l *Ledger) inTouch(name string) bool {
+func (l *State) inTouch(name string) bool {
 	return l.answered(name) && l.now-l.peers[name].heard <= restTicks
 }
 
 // untried names a node to which no question of this run has ended yet, if there is one.
-func (l *Ledger) untried() string {
+func (l *State) untried() string {
 	for _, name := range l.nodes {
 		if !l.peers[name].tried {
 			return name
@@ -95,6 +95,6 @@ func (l *Ledger) untried() string {
 }
 
 // accounts reports whether, with a witness's help, this run needs no more from a node.
-func (l *Ledger) accounts(witness, name string) bool {
-	return l.byHand || l.answered(name) || l.answered(witness) && slices.Contains(l.peers[witness].standsIn, name)
+func (l *State) accounts(witness, name string) bool {
+	return l.byHand || l.answered(name) || l.answered(witness) && slices.Contains(l.peers[witness].attests, name)
 }

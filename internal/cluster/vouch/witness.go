@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	askMethod  = rpc.Method[Word, Word]{Name: "vouch.ask"}
+	askMethod  = rpc.Method[Message, Message]{Name: "vouch.ask"}
 	handMethod = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "vouch.byhand"}
 )
 
@@ -50,14 +50,14 @@ type Config struct {
 	Refuted func(why string)
 }
 
-// A Witness keeps a node's [Ledger] on its disk, and in touch with the other nodes.
+// A Witness keeps a node's [State] on its disk, and in touch with the other nodes.
 type Witness struct {
 	*rpc.Endpoint
 	// Changed says when a verdict may have.
 	Changed loop.Signal
 
 	config  Config
-	ledger  *Ledger
+	state   *State
 	asking  map[string]bool
 	saving  bool
 	saved   loop.Signal
@@ -101,7 +101,7 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		return nil, err
 	}
 	w := &Witness{
-		Endpoint: e, config: config, ledger: NewLedger(e.Name, config.Disk, config.Run, found), asking: map[string]bool{},
+		Endpoint: e, config: config, state: NewState(e.Name, config.Disk, config.Run, found), asking: map[string]bool{},
 		found: found.Parts, parts: map[string]func() Extents{},
 	}
 	for w.save(); w.saving; {
@@ -119,27 +119,27 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 
 // SetNodes says which nodes there are. It must not wait for the metadata store.
 func (w *Witness) SetNodes(names []string) {
-	w.ledger.SetNodes(names)
-	for _, name := range w.ledger.nodes {
-		if !w.ledger.peers[name].tried {
+	w.state.SetNodes(names)
+	for _, name := range w.state.nodes {
+		if !w.state.peers[name].tried {
 			w.ask(name)
 		}
 	}
 }
 
 // Verdict judges this node's disk, for its part in a group.
-func (w *Witness) Verdict(g Group) Verdict { return w.ledger.Verdict(g) }
+func (w *Witness) Verdict(g Group) Verdict { return w.state.Verdict(g) }
 
 // Vouched reports whether the disk holds all that an earlier run acknowledged in a copy, as one of a group.
 func (w *Witness) Vouched(run, copyID uint64, members []string, majority int) bool {
-	return w.ledger.Ran(run) && w.Verdict(Group{members, majority}).Vouched || w.ledger.Proven(run) || w.ledger.HadSealed(run, copyID)
+	return w.state.Ran(run) && w.Verdict(Group{members, majority}).Vouched || w.state.Proven(run) || w.state.HadSealed(run, copyID)
 }
 
-// Compared is [Ledger.Compared].
-func (w *Witness) Compared(names []string) bool { return w.ledger.Compared(names) }
+// Compared is [State.Compared].
+func (w *Witness) Compared(names []string) bool { return w.state.Compared(names) }
 
-// Intact is [Ledger.Intact].
-func (w *Witness) Intact(names []string) bool { return w.ledger.Intact(names) }
+// Intact is [State.Intact].
+func (w *Witness) Intact(names []string) bool { return w.state.Intact(names) }
 
 // Err says why the count is not advancing, if it is not.
 func (w *Witness) Err() error { return w.err }
@@ -151,18 +151,18 @@ func ByHand(t *loop.Task, e *rpc.Endpoint, node string) error {
 }
 
 func (w *Witness) takeWord(_ string, _ *rpc.Nothing, reply func(*rpc.Nothing, error)) {
-	w.ledger.VouchByHand()
+	w.state.VouchByHand()
 	w.settle()
 	reply(&rpc.Nothing{}, nil)
 }
 
 func (w *Witness) tick() time.Duration {
-	return max(Tick, time.Duration(len(w.ledger.nodes))*tickPerNode)
+	return max(Tick, time.Duration(len(w.state.nodes))*tickPerNode)
 }
 
-// Rouse says that the node is about to write. If the count has been resting it goes on
+// Wake says that the node is about to write. If the count has been resting it goes on
 // at once, since until then every copy of the disk from that rest would pass for the disk.
-func (w *Witness) Rouse() {
+func (w *Witness) Wake() {
 	if w.resting {
 		w.resting = false
 		w.Go(w.advance)
@@ -174,7 +174,7 @@ func (w *Witness) count(t *loop.Task) {
 	for counted := 0; ; {
 		began, tick := t.Now(), w.tick()
 		t.Sleep(t.UntilBeat(tick))
-		w.ledger.Tick(max(1, int(t.Since(began)/tick)))
+		w.state.Tick(max(1, int(t.Since(began)/tick)))
 		if w.config.Writes != nil {
 			before := writes
 			writes = w.config.Writes()
@@ -183,8 +183,8 @@ func (w *Witness) count(t *loop.Task) {
 		if w.tickGate() {
 			w.resting = false
 		}
-		if !w.resting || w.ledger.now-counted >= restTicks {
-			counted = w.ledger.now
+		if !w.resting || w.state.now-counted >= restTicks {
+			counted = w.state.now
 			w.advance(t)
 		}
 	}
@@ -193,16 +193,16 @@ func (w *Witness) count(t *loop.Task) {
 // advance tells the others of the next count as soon as it is saved. A disk that stalls
 // holds up the count, but not the questions.
 func (w *Witness) advance(t *loop.Task) {
-	w.ledger.news = true // A save that is under way may be on the disk already, so another must follow.
+	w.state.news = true // A save that is under way may be on the disk already, so another must follow.
 	w.save()
 	for began := t.Now(); w.saving && t.Since(began) < w.tick(); {
 		w.saved.WaitFor(t, w.tick()-t.Since(began))
 	}
-	for _, name := range w.ledger.nodes {
+	for _, name := range w.state.nodes {
 		w.ask(name)
 	}
 	if !w.resting {
-		w.tell(w.ledger.nodes, false)
+		w.tell(w.state.nodes, false)
 	}
 }
 
@@ -211,7 +211,7 @@ func (w *Witness) save() {
 		return
 	}
 	w.saving = true
-	record, owed := w.ledger.Record(), w.owed
+	record, owed := w.state.Record(), w.owed
 	record.Parts, w.owed = w.measure(), nil
 	timed := func(time.Duration, error) {}
 	if w.config.Timer != nil {
@@ -231,10 +231,10 @@ func (w *Witness) save() {
 		if err != nil {
 			w.err = fmt.Errorf("writing the disk's counter: %w", err)
 		} else {
-			w.ledger.Saved(record)
+			w.state.Saved(record)
 		}
 		for _, reply := range owed {
-			reply(&receipt{w.ledger.identity()}, w.err)
+			reply(&receipt{w.state.identity()}, w.err)
 		}
 		w.saved.Broadcast()
 		w.settle()
@@ -244,36 +244,36 @@ func (w *Witness) save() {
 func (w *Witness) ask(name string) {
 	asked, timeout := w.Now(), restTicks*w.tick()
 	w.asking[name] = true
-	askMethod.Go(w.Endpoint, name, w.ledger.Ask(name), timeout, func(answer *Word, err error) {
+	askMethod.Go(w.Endpoint, name, w.state.Ask(name), timeout, func(answer *Message, err error) {
 		delete(w.asking, name)
 		// An answer that lay waiting while this process was frozen says nothing of the present.
 		if err != nil || w.Since(asked) > timeout {
-			w.ledger.Unanswered(name)
+			w.state.Unanswered(name)
 			if w.Since(asked) >= timeout {
-				w.ledger.Silent(name)
+				w.state.Silent(name)
 			}
 		} else {
-			w.ledger.Hear(name, answer)
+			w.state.Hear(name, answer)
 		}
 		w.settle()
 	})
 }
 
-func (w *Witness) answer(from string, question *Word, reply func(*Word, error)) {
-	reply(w.ledger.Answer(from, question), nil)
-	if p := w.ledger.peers[from]; p != nil && !p.answered && !w.asking[from] {
+func (w *Witness) answer(from string, question *Message, reply func(*Message, error)) {
+	reply(w.state.Answer(from, question), nil)
+	if p := w.state.peers[from]; p != nil && !p.answered && !w.asking[from] {
 		w.ask(from)
 	}
 	w.settle()
 }
 
-// settle acts on whatever the ledger has learnt.
+// settle acts on whatever the state has learned.
 func (w *Witness) settle() {
-	if w.ledger.news {
+	if w.state.news {
 		w.save()
 	}
 	w.settleGate()
-	if w.ledger.refutedBy != "" && !w.refuted {
+	if w.state.refutedBy != "" && !w.refuted {
 		w.refuted = true
 		w.config.Refuted(w.Verdict(Group{}).Why)
 	}

@@ -152,7 +152,7 @@ func (n *nemesis) mixWith(spares *localcluster.Cluster, namesake *localcluster.P
 	p := n.cluster.Node(namesake.Name)
 	defer n.kill([]*localcluster.Process{p})()
 	// A node that has only just been wiped remembers nothing, and takes any backup.
-	if notes, _ := os.ReadFile(filepath.Join(p.Dir, "notes.json")); bytes.Contains(notes, []byte(`"logs"`)) &&
+	if manifest, _ := os.ReadFile(filepath.Join(p.Dir, "manifest.json")); bytes.Contains(manifest, []byte(`"logs"`)) &&
 		n.command("metadata", "restore", backup, "--name", p.Name, "--dir", p.Dir) == nil {
 		n.violate(checker.StaysReadable, "%s has been restored from another cluster's backup", p.Name)
 	}

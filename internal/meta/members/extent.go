@@ -23,7 +23,7 @@ func (h *Host) measureLog(t *loop.Task) {
 		}
 		if index, err := loop.Block(t, changeTimeout, member.Synced); err == nil && member == h.member {
 			h.synced = vouch.Extents{member.ID(): index}
-			h.Witness.Rouse()
+			h.Witness.Wake()
 		}
 	}
 }

@@ -23,7 +23,7 @@ type Node struct {
 	// EtcdMember is set if it embeds a member of the etcd protocol's cluster.
 	EtcdMember bool      `json:"etcd_member,omitempty"`
 	State      NodeState `json:"state,omitempty"`
-	// Joining is set until the notes of a majority name the node, so that a restore would wait for it. It takes no copy meanwhile.
+	// Joining is set until the recovery manifests of a majority name the node, so that a restore would wait for it. It takes no copy meanwhile.
 	Joining bool `json:"joining,omitempty"`
 	// Swept is the last identity under which the folder was cleared of copies that no chain names.
 	// It is zero until the node has joined this store, which cannot answer for what came before.

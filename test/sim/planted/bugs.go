@@ -102,12 +102,12 @@ var bugs = []bug{
 		{"internal/control/repair/scrub.go", "k.suspect(h.copy) // Its files", "if !unnamed[h.copy] { k.suspect(h.copy) } // Its files"},
 	}},
 	{"restarts-hide-a-rollback", "", []edit{
-		{"internal/cluster/vouch/mark.go", "&& h[0].Boot < compared", ""},
+		{"internal/cluster/vouch/counter.go", "&& h[0].Boot < compared", ""},
 	}},
 
 	// A death during a restart.
 	{"only-the-group-vouches", "", []edit{
-		{"internal/cluster/vouch/witness.go", " || w.ledger.Proven(run)", ""},
+		{"internal/cluster/vouch/witness.go", " || w.state.Proven(run)", ""},
 	}},
 	{"dead-replica-stays-in-the-segment", "", []edit{
 		{"internal/control/controller/assess.go", "len(absent) > 0 &&", "false &&"},
@@ -451,7 +451,7 @@ var bugs = []bug{
 		{"internal/recovery/tail.go", "	end := w.committed(last)\n", "end := last.Beginning()\n"},
 	}},
 	{"intact-entries-are-given-up-unsaved", "", []edit{
-		{"internal/recovery/walk.go", "	w.noteUnproven()\n", ""},
+		{"internal/recovery/walk.go", "	w.recordUnproven()\n", ""},
 	}},
 	{"restore-does-without-two-machines", "", []edit{
 		{"internal/recovery/missing.go", "len(missing) != 1", "len(missing) == 0 || len(missing) > 2"},
@@ -503,7 +503,7 @@ var bugs = []bug{
 		{"internal/recovery/assemble.go", "first <= c.Lone &&", "false &&"},
 	}},
 	{"unfinished-restore-passes-for-a-cluster", "", []edit{
-		{"internal/recovery/evidence.go", "e.remembers || found.notes.Complete", "true"},
+		{"internal/recovery/evidence.go", "e.remembers || found.manifest.Complete", "true"},
 	}},
 	{"restored-log-is-trimmed-unconfirmed", "", []edit{
 		{"internal/engine/logs.go", " && !log.Chain.TrimPaused", ""},
@@ -518,7 +518,7 @@ var bugs = []bug{
 		{"internal/engine/cursors.go", "case c.Held():", "case false:"},
 	}},
 	{"log-that-nobody-remembers-goes-on", "", []edit{
-		{"internal/recovery/tail.go", "case len(w.notes) == 0 &&", "case false &&"},
+		{"internal/recovery/tail.go", "case len(w.records) == 0 &&", "case false &&"},
 	}},
 	{"rebuild-believes-an-older-disk", "", []edit{
 		{"internal/recovery/tail.go", "len(w.e.uncompared) > 0", "false"},

@@ -11,7 +11,7 @@
 // a group, once every majority that it could have worked with is accounted for.
 // On five nodes or more, a quorum of witnesses can vouch for a replica too (quorum.go).
 //
-// [Ledger] makes the decisions, and [Witness] runs it on a node's loop.
+// [State] makes the decisions, and [Witness] runs it on a node's loop.
 package vouch
 
 import (
@@ -22,9 +22,9 @@ import (
 // keptRuns is the least number of its own runs that a disk remembers.
 const keptRuns = 64
 
-// A Mark says that a run counted so far on a disk. The count starts again in each
+// A Counter says that a run counted so far on a disk. The count starts again in each
 // run, so an older disk cannot hide by counting past what it has lost.
-type Mark struct {
+type Counter struct {
 	_ struct{} `cbor:",toarray"`
 
 	Disk uint64
@@ -34,16 +34,16 @@ type Mark struct {
 	Count uint64
 }
 
-// A history is a disk's own record: the last mark of each run, oldest first.
-type history []Mark
+// A history is a disk's own record: the last counter of each run, oldest first.
+type history []Counter
 
-func (h history) current() Mark { return h[len(h)-1] }
+func (h history) current() Counter { return h[len(h)-1] }
 
 // lacks reports whether m proves that the disk has gone back.
-func (h history) lacks(m Mark) bool { return m.Disk == h.current().Disk && !h.holds(m) }
+func (h history) lacks(m Counter) bool { return m.Disk == h.current().Disk && !h.holds(m) }
 
 // holds reports whether the disk has all that it had at m.
-func (h history) holds(m Mark) bool {
+func (h history) holds(m Counter) bool {
 	if m.Disk != h.current().Disk || m.Boot > h.current().Boot {
 		return false
 	}
@@ -64,19 +64,19 @@ func (h history) since(compared uint64) history {
 	return slices.Clone(h)
 }
 
-// hearsay is what has been heard of one node: the highest mark of each run, in order.
+// reports are what has been heard of one node: the highest counter of each run, in order.
 //
-// A witness cannot tell which of two runs followed a rollback, so it never drops a mark
-// for its age. It drops one when the disk itself says that it holds that mark, and gives
-// a later one. That normally leaves one mark for each identity that the node has had.
-type hearsay []Mark
+// A witness cannot tell which of two runs followed a rollback, so it never drops a counter
+// for its age. It drops one when the disk itself says that it holds that counter, and gives
+// a later one. That normally leaves one counter for each identity that the node has had.
+type reports []Counter
 
-func byRun(a, b Mark) int {
+func byRun(a, b Counter) int {
 	return cmp.Or(cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Run, b.Run))
 }
 
 // with returns h with m in it, and leaves h as it was.
-func (h hearsay) with(m Mark) hearsay {
+func (h reports) with(m Counter) reports {
 	i, found := slices.BinarySearchFunc(h, m, byRun)
 	if !found {
 		return slices.Insert(slices.Clone(h), i, m)
@@ -88,8 +88,8 @@ func (h hearsay) with(m Mark) hearsay {
 	return h
 }
 
-// without returns h without the marks that match, and leaves h as it was.
-func (h hearsay) without(match func(Mark) bool) hearsay {
+// without returns h without the counters that match, and leaves h as it was.
+func (h reports) without(match func(Counter) bool) reports {
 	if !slices.ContainsFunc(h, match) {
 		return h
 	}

@@ -21,8 +21,8 @@ type world struct {
 }
 
 type machine struct {
-	disk   image
-	ledger *Ledger // nil while it is down
+	disk  image
+	state *State // nil while it is down
 }
 
 // An image is a disk at one moment.
@@ -49,15 +49,15 @@ func (w *world) newID() uint64 { w.ids++; return w.ids }
 func (w *world) start(names ...string) {
 	for _, name := range names {
 		m := w.nodes[name]
-		m.ledger = NewLedger(name, m.disk.id, w.newID(), m.disk.record)
-		m.ledger.SetNodes(w.names)
+		m.state = NewState(name, m.disk.id, w.newID(), m.disk.record)
+		m.state.SetNodes(w.names)
 		m.save()
 	}
 }
 
 func (w *world) kill(names ...string) {
 	for _, name := range names {
-		w.nodes[name].ledger = nil
+		w.nodes[name].state = nil
 	}
 }
 
@@ -67,11 +67,11 @@ func (w *world) restartFrom(name string, old image) {
 }
 
 func (m *machine) save() {
-	m.disk.record = m.ledger.Record()
-	m.ledger.Saved(m.disk.record)
+	m.disk.record = m.state.Record()
+	m.state.Saved(m.disk.record)
 }
 
-func (w *world) up(name string) bool { return w.nodes[name].ledger != nil }
+func (w *world) up(name string) bool { return w.nodes[name].state != nil }
 
 func (w *world) linked(a, b string) bool { return w.up(a) && w.up(b) && !w.cut[a] && !w.cut[b] }
 
@@ -79,14 +79,14 @@ func (w *world) run(ticks int) {
 	for range ticks {
 		running := slices.DeleteFunc(slices.Clone(w.names), func(name string) bool { return !w.up(name) })
 		for _, name := range running {
-			w.nodes[name].ledger.Tick(1)
+			w.nodes[name].state.Tick(1)
 			w.nodes[name].save()
 		}
 		for _, from := range running {
-			l := w.nodes[from].ledger
+			l := w.nodes[from].state
 			for _, to := range l.nodes {
 				if w.linked(from, to) {
-					l.Hear(to, w.nodes[to].ledger.Answer(from, l.Ask(to)))
+					l.Hear(to, w.nodes[to].state.Answer(from, l.Ask(to)))
 				} else {
 					l.Unanswered(to)
 				}
@@ -95,10 +95,10 @@ func (w *world) run(ticks int) {
 	}
 }
 
-func (w *world) verdict(name string) Verdict { return w.nodes[name].ledger.Verdict(abc) }
+func (w *world) verdict(name string) Verdict { return w.nodes[name].state.Verdict(abc) }
 
-// long outlasts a witness's patience.
-const long = patience + 2
+// long outlasts a witness's timeout.
+const long = timeoutTicks + 2
 
 var vouched = Verdict{Vouched: true}
 
@@ -182,19 +182,19 @@ func TestRunningWitnessSaysWaitHoweverShortTheCut(t *testing.T) {
 	w.run(1)
 	waits(t, w.verdict("a"))
 
-	w.nodes["a"].ledger.VouchByHand()
+	w.nodes["a"].state.VouchByHand()
 	require.Equal(t, vouched, w.verdict("a"))
 }
 
 func TestWitnessPassesOnWhatItHeardFromTheLostMachine(t *testing.T) {
 	w := newWorld("a", "b", "c")
 	old := w.nodes["a"].disk
-	a, b, c := w.nodes["a"], w.nodes["b"].ledger, w.nodes["c"]
+	a, b, c := w.nodes["a"], w.nodes["b"].state, w.nodes["c"]
 	for range long { // Only a and c cannot hear each other.
 		a.save()
-		b.Answer("a", a.ledger.Ask("b"))
-		c.ledger.Tick(1)
-		c.ledger.Hear("b", b.Answer("c", c.ledger.Ask("b")))
+		b.Answer("a", a.state.Ask("b"))
+		c.state.Tick(1)
+		c.state.Hear("b", b.Answer("c", c.state.Ask("b")))
 		c.save()
 	}
 	w.kill("b")
@@ -211,7 +211,7 @@ func TestNodeThatStaysAwayHoldsUpOnlyItsOwnGroups(t *testing.T) {
 	w.start("a")
 	w.run(1)
 	require.Equal(t, vouched, w.verdict("a"))
-	waits(t, w.nodes["a"].ledger.Verdict(Group{Members: []string{"a", "b", "d"}, Majority: 2}))
+	waits(t, w.nodes["a"].state.Verdict(Group{Members: []string{"a", "b", "d"}, Majority: 2}))
 }
 
 func TestOutsiderRefutesWhatTheGroupMissed(t *testing.T) {
@@ -222,8 +222,8 @@ func TestOutsiderRefutesWhatTheGroupMissed(t *testing.T) {
 	w.kill("b")
 	w.start("c")
 	w.restartFrom("a", old)
-	a := w.nodes["a"].ledger
-	a.Hear("c", w.nodes["c"].ledger.Answer("a", a.Ask("c")))
+	a := w.nodes["a"].state
+	a.Hear("c", w.nodes["c"].state.Answer("a", a.Ask("c")))
 	a.Unanswered("b")
 	waits(t, w.verdict("a"))
 	w.run(1)
@@ -267,10 +267,10 @@ func TestHearsayDoesNotCrowdOutTheEvidence(t *testing.T) {
 	old := w.nodes["a"].disk
 	w.run(long)
 	w.restartFrom("a", old)
-	b := w.nodes["b"].ledger
+	b := w.nodes["b"].state
 	for range 5 * keptRuns {
 		w.start("a")
-		b.Answer("a", w.nodes["a"].ledger.Ask("b")) // Its answers are lost.
+		b.Answer("a", w.nodes["a"].state.Ask("b")) // Its answers are lost.
 	}
 	w.run(1)
 	require.True(t, w.verdict("a").Refuted)
@@ -283,7 +283,7 @@ func TestRestartsLeaveNoTraceOnceEveryNodeHasAnswered(t *testing.T) {
 		w.start("a")
 		w.run(1)
 	}
-	require.Len(t, w.nodes["b"].ledger.heard["a"], 1)
+	require.Len(t, w.nodes["b"].state.heard["a"], 1)
 	clear(w.cut)
 	w.run(2)
 	w.start("a")
@@ -308,7 +308,7 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 		awake, blind := map[string]bool{"b": true, "c": true}, map[string]bool{}
 		var (
 			old          *image
-			met          *Ledger // a's last run that reached a witness
+			met          *State // a's last run that reached a witness
 			worked, lost bool
 			story        []string
 			seenBy       = map[string]bool{} // since old was taken
@@ -349,7 +349,7 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 					blind[witness] = blind[witness] || awake[witness]
 				}
 				if w.linked(witness, "a") {
-					met = w.nodes["a"].ledger
+					met = w.nodes["a"].state
 				}
 				if old != nil && old.id == w.nodes["a"].disk.id && !lost && w.linked(witness, "a") && w.verdict("a").Vouched {
 					worked, seenBy[witness], awake[witness], blind[witness] = true, true, true, false
@@ -365,7 +365,7 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 				w.nodes["a"].disk.id, lost = w.newID(), false
 				w.start("a")
 			case lost && v.Vouched:
-				require.True(t, met == w.nodes["a"].ledger, "it vouches for itself: %q", story)
+				require.True(t, met == w.nodes["a"].state, "it vouches for itself: %q", story)
 				for _, witness := range []string{"b", "c"} {
 					if w.linked(witness, "a") {
 						require.False(t, seenBy[witness] || blind[witness], "%s knew better: %q", witness, story)

@@ -19,11 +19,11 @@ import (
 )
 
 const (
-	// saveEvery is how stale a commit point or a trim point may be in the notes. Those change all
+	// saveEvery is how stale a commit point or a trim point may be in the manifest. Those change all
 	// the time, and each save costs two fsyncs. Any other change is saved at once.
 	saveEvery = 10 * time.Second
-	// announcePatience is how long a deletion waits for a node's disk.
-	announcePatience = time.Second
+	// announceTimeout is how long a deletion waits for a node's disk.
+	announceTimeout = time.Second
 )
 
 var (
@@ -31,7 +31,7 @@ var (
 	flushMethod    = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "rebuild.flush"}
 )
 
-// A File is where a node keeps its [Notes].
+// A File is where a node keeps its [Manifest].
 type File struct {
 	// Found is the last that Save was given in an earlier run, if anything.
 	Found []byte
@@ -40,8 +40,8 @@ type File struct {
 	Save func([]byte) error
 }
 
-// A Notebook keeps one node's notes up to date with its mirror of the metadata store.
-type Notebook struct {
+// A Recorder keeps one node's manifest up to date with its mirror of the metadata store.
+type Recorder struct {
 	*rpc.Endpoint
 
 	logs   *virtuallog.Logs
@@ -50,11 +50,11 @@ type Notebook struct {
 	file   File
 	logger *slog.Logger
 
-	// notes are the newest, and saved is the encoding that the disk has.
-	notes Notes
-	saved []byte
-	// noted are the chains that the notes were made from, by name.
-	noted map[string]*chain.Chain
+	// manifest is the newest, and saved is the encoding that the disk has.
+	manifest Manifest
+	saved    []byte
+	// recorded are the chains that the manifest was made from, by name.
+	recorded map[string]*chain.Chain
 	// err says why the last save failed.
 	err error
 
@@ -63,21 +63,21 @@ type Notebook struct {
 	wanted, flushed loop.Signal
 }
 
-// OpenNotebook starts to keep the notes of a node whose disk has that identity.
-func OpenNotebook(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, disk uint64, file File, logger *slog.Logger) *Notebook {
-	b := &Notebook{Endpoint: e, logs: logs, peers: peers, disk: disk, file: file, logger: logger, saved: file.Found, noted: map[string]*chain.Chain{}}
+// OpenRecorder starts to keep the manifest of a node whose disk has that identity.
+func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, disk uint64, file File, logger *slog.Logger) *Recorder {
+	b := &Recorder{Endpoint: e, logs: logs, peers: peers, disk: disk, file: file, logger: logger, saved: file.Found, recorded: map[string]*chain.Chain{}}
 	var err error
-	if b.notes, err = ReadNotes(file.Found); err != nil {
-		logger.Warn("this node's notes are damaged, and are being made again", "error", err)
+	if b.manifest, err = ReadManifest(file.Found); err != nil {
+		logger.Warn("this node's recovery manifest is damaged, and is being made again", "error", err)
 	}
 	logs.Store.OnNodes(b.ask)
 	logs.Store.OnChain(func(name string) {
-		if urgent(b.noted[name], logs.Store.Chain(name)) {
+		if urgent(b.recorded[name], logs.Store.Chain(name)) {
 			b.ask()
 		}
 	})
 	deletionMethod.Serve(e, func(t *loop.Task, _ string, d *Deletion) (*rpc.Nothing, error) {
-		b.notes.Deletions = withDeletion(b.notes.Deletions, *d)
+		b.manifest.Deletions = withDeletion(b.manifest.Deletions, *d)
 		b.Flush(t)
 		return &rpc.Nothing{}, nil
 	})
@@ -96,61 +96,61 @@ func urgent(was, now *chain.Chain) bool {
 		was.Goal.Destination != now.Goal.Destination || was.Layout != now.Layout || (was.Hold == nil) != (now.Hold == nil)
 }
 
-func (b *Notebook) ask() {
+func (b *Recorder) ask() {
 	b.asked++
 	b.wanted.Broadcast()
 }
 
-// Flush waits until the notes on the disk are as new as the mirror. A node calls it before
+// Flush waits until the manifest on the disk is as new as the mirror. A node calls it before
 // it deletes a copy, so that a rebuild can tell what was trimmed or moved from what is lost.
 // A save that fails holds up nothing: a full disk is freed only by deleting.
-func (b *Notebook) Flush(t *loop.Task) {
+func (b *Recorder) Flush(t *loop.Task) {
 	b.ask()
 	for needed := b.asked; b.served < needed; {
 		b.flushed.Wait(t)
 	}
 }
 
-// FlushEverywhere is [Notebook.Flush] on each node that is up. One node deletes a segment of an archive or of the etcd
-// protocol for all. If only its own notes said why, and it then retired or lost its disk, a rebuild would call the segment lost.
-func (b *Notebook) FlushEverywhere(t *loop.Task) {
+// FlushEverywhere is [Recorder.Flush] on each node that is up. One node deletes a segment of an archive or of the etcd
+// protocol for all. If only its own manifest said why, and it then retired or lost its disk, a rebuild would call the segment lost.
+func (b *Recorder) FlushEverywhere(t *loop.Task) {
 	b.Flush(t)
 	others := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *health.Peer) bool { return !p.Up || p.Name == b.Name })
 	_ = loop.Each(t, others, func(t *loop.Task, _ int, p *health.Peer) error {
-		_, err := flushMethod.Call(t, b.Endpoint, p.Name, &rpc.Nothing{}, announcePatience)
+		_, err := flushMethod.Call(t, b.Endpoint, p.Name, &rpc.Nothing{}, announceTimeout)
 		return err // A node that cannot save holds up nothing, as in Flush.
 	})
 }
 
-// AnnounceDeletion has the nodes note that a log is about to be deleted. Its copies outlive
+// AnnounceDeletion has the nodes record that a log is about to be deleted. Its copies outlive
 // it for a while, and a rebuild would otherwise take them for a log that is still wanted.
 //
 // It fails unless two nodes have answered, since a restore may do without either of them.
-func (b *Notebook) AnnounceDeletion(t *loop.Task, log, open uint64) error {
+func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 	up := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *health.Peer) bool { return !p.Up && p.Name != b.Name })
-	noted := 0
+	recorded := 0
 	_ = loop.Each(t, up, func(t *loop.Task, _ int, p *health.Peer) error {
-		_, err := deletionMethod.Call(t, b.Endpoint, p.Name, &Deletion{log, open}, announcePatience)
+		_, err := deletionMethod.Call(t, b.Endpoint, p.Name, &Deletion{log, open}, announceTimeout)
 		if err == nil {
-			noted++
+			recorded++
 		}
 		return err
 	})
-	if noted < 2 && len(b.logs.Store.Nodes()) >= 3 {
-		return fmt.Errorf("two nodes must note a log's deletion, and %s reaches only %d", b.Name, noted)
+	if recorded < 2 && len(b.logs.Store.Nodes()) >= 3 {
+		return fmt.Errorf("two nodes must record a log's deletion, and %s reaches only %d", b.Name, recorded)
 	}
 	return nil
 }
 
-func (b *Notebook) keep(t *loop.Task) {
+func (b *Recorder) keep(t *loop.Task) {
 	for {
 		if b.served == b.asked {
 			b.wanted.WaitFor(t, t.UntilBeat(saveEvery))
 		}
 		serving := b.asked
 		if b.logs.Store.Loaded() {
-			b.noteNodes(t)
-			b.noteLogs(t)
+			b.recordNodes(t)
+			b.recordLogs(t)
 		}
 		b.save(t)
 		b.served = serving
@@ -158,15 +158,15 @@ func (b *Notebook) keep(t *loop.Task) {
 	}
 }
 
-func (b *Notebook) save(t *loop.Task) {
+func (b *Recorder) save(t *loop.Task) {
 	if b.file.Save == nil {
 		return
 	}
-	notes, saved := b.notes, b.saved
+	manifest, saved := b.manifest, b.saved
 	b.saved, b.err = loop.Await(t, func(done func([]byte, error)) {
 		var err error
 		t.Offload(func(context.Context) {
-			if text := notes.encode(); !bytes.Equal(text, saved) {
+			if text := manifest.encode(); !bytes.Equal(text, saved) {
 				if saved, err = text, b.file.Save(text); err != nil {
 					saved = nil
 				}
@@ -175,36 +175,36 @@ func (b *Notebook) save(t *loop.Task) {
 	})
 }
 
-// noteNodes only adds to the notes during a restore, which may have to be repeated: a node that an
+// recordNodes only adds to the manifest during a restore, which may have to be repeated: a node that an
 // operator retires meanwhile may have the only copies of a log that has not yet been found.
-func (b *Notebook) noteNodes(t *loop.Task) {
+func (b *Recorder) recordNodes(t *loop.Task) {
 	store := b.logs.Store
-	if b.notes.Disk != b.disk && !store.Restoring() && !b.lacksCopies(t) {
-		b.notes.Disk = b.disk
+	if b.manifest.Disk != b.disk && !store.Restoring() && !b.lacksCopies(t) {
+		b.manifest.Disk = b.disk
 	}
-	nodes := slices.Clone(b.notes.Nodes)
+	nodes := slices.Clone(b.manifest.Nodes)
 	for _, n := range store.Nodes() {
-		i, found := slices.BinarySearchFunc(nodes, n.Name, func(note NodeNote, name string) int { return cmp.Compare(note.Name, name) })
+		i, found := slices.BinarySearchFunc(nodes, n.Name, func(record NodeRecord, name string) int { return cmp.Compare(record.Name, name) })
 		if !found {
-			nodes = slices.Insert(nodes, i, NodeNote{Name: n.Name, Since: store.Restoration().ID})
+			nodes = slices.Insert(nodes, i, NodeRecord{Name: n.Name, Since: store.Restoration().ID})
 		}
 		nodes[i].Address = n.Address
 	}
-	b.notes.Complete = b.notes.Complete || store.Surveyed() == nil
+	b.manifest.Complete = b.manifest.Complete || store.Surveyed() == nil
 	if !store.Restoring() {
-		retired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.notes.Retired, store.Retired()))))
-		b.notes.Retired = slices.DeleteFunc(retired, func(name string) bool {
+		retired := slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.manifest.Retired, store.Retired()))))
+		b.manifest.Retired = slices.DeleteFunc(retired, func(name string) bool {
 			n, known := store.Node(name)
 			return known && n.State != metastore.Retired // The name is in use again since a restore.
 		})
-		nodes = slices.DeleteFunc(nodes, func(n NodeNote) bool { return slices.Contains(b.notes.Retired, n.Name) })
+		nodes = slices.DeleteFunc(nodes, func(n NodeRecord) bool { return slices.Contains(b.manifest.Retired, n.Name) })
 	}
-	b.notes.Nodes = nodes
+	b.manifest.Nodes = nodes
 }
 
 // lacksCopies reports whether some chain still counts on an earlier disk of this node. A successor
 // counts too, since it may have taken over and acknowledged appends before the store has heard of that.
-func (b *Notebook) lacksCopies(t *loop.Task) bool {
+func (b *Recorder) lacksCopies(t *loop.Task) bool {
 	seen := 0
 	for _, c := range b.logs.Store.Chains() {
 		for s := range c.All() {
@@ -218,59 +218,59 @@ func (b *Notebook) lacksCopies(t *loop.Task) bool {
 	return false
 }
 
-func (b *Notebook) noteLogs(t *loop.Task) {
-	store, old := b.logs.Store, map[uint64]LogNote{}
-	for _, note := range b.notes.Logs {
-		old[note.ID] = note
+func (b *Recorder) recordLogs(t *loop.Task) {
+	store, old := b.logs.Store, map[uint64]LogRecord{}
+	for _, record := range b.manifest.Logs {
+		old[record.ID] = record
 	}
 	var (
-		logs  []LogNote
-		noted = map[string]*chain.Chain{}
-		live  = map[uint64]uint64{} // the number of each log's open segment
+		logs     []LogRecord
+		recorded = map[string]*chain.Chain{}
+		live     = map[uint64]uint64{} // the number of each log's open segment
 	)
 	for i, c := range store.Chains() {
 		t.Breathe(i)
-		if noted[c.Name] = c; c.Hold != nil {
-			continue // The note is evidence for the rebuild, and must not be replaced by its guesses.
+		if recorded[c.Name] = c; c.Hold != nil {
+			continue // The record is evidence for the rebuild, and must not be replaced by its guesses.
 		}
-		logs, live[c.ID] = append(logs, b.noteLog(t, c, old[c.ID])), c.Open().Number
+		logs, live[c.ID] = append(logs, b.recordLog(t, c, old[c.ID])), c.Open().Number
 	}
-	deletions := slices.DeleteFunc(slices.Clone(b.notes.Deletions), func(d Deletion) bool {
+	deletions := slices.DeleteFunc(slices.Clone(b.manifest.Deletions), func(d Deletion) bool {
 		open, ok := live[d.Log]
 		return ok && (d.Number == always || d.Number < open)
 	})
-	for _, note := range b.notes.Logs {
-		if _, ok := live[note.ID]; ok {
+	for _, record := range b.manifest.Logs {
+		if _, ok := live[record.ID]; ok {
 			continue
 		}
-		if store.Restoring() && !store.Deleted(note.Name) {
-			logs = append(logs, note)
+		if store.Restoring() && !store.Deleted(record.Name) {
+			logs = append(logs, record)
 		} else {
-			deletions = withDeletion(deletions, Deletion{note.ID, always})
+			deletions = withDeletion(deletions, Deletion{record.ID, always})
 		}
 	}
-	slices.SortFunc(logs, func(a, b LogNote) int { return cmp.Compare(a.ID, b.ID) })
-	b.notes.Logs, b.notes.Deletions, b.noted = logs, deletions, noted
+	slices.SortFunc(logs, func(a, b LogRecord) int { return cmp.Compare(a.ID, b.ID) })
+	b.manifest.Logs, b.manifest.Deletions, b.recorded = logs, deletions, recorded
 }
 
-func (b *Notebook) noteLog(t *loop.Task, c *chain.Chain, old LogNote) LogNote {
+func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRecord {
 	open := c.Open()
-	note := LogNote{
+	record := LogRecord{
 		ID: c.ID, Name: c.Name, Version: c.Version, Open: chain.Link{Number: open.Number, ID: open.ID, End: open.Beginning()},
 		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Goal: c.Goal,
 	}
 	if log := b.logs.Get(c.Name); log != nil && log.Chain.Open().ID == open.ID {
-		note.Open.End = log.Mark()
+		record.Open.End = log.Mark()
 	}
-	if old.Open.ID == open.ID && old.Open.End.Offset > note.Open.End.Offset {
-		note.Open = old.Open // An earlier run had heard more.
+	if old.Open.ID == open.ID && old.Open.End.Offset > record.Open.End.Offset {
+		record.Open = old.Open // An earlier run had heard more.
 	}
-	if was := b.noted[c.Name]; was == c {
-		note.Archives = old.Archives
+	if was := b.recorded[c.Name]; was == c {
+		record.Archives = old.Archives
 	} else {
-		note.Archives = archivesOf(t, c)
+		record.Archives = archivesOf(t, c)
 	}
-	return note
+	return record
 }
 
 // archivesOf lists the places with an address of their own that a chain uses, or is about to.

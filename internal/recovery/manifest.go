@@ -12,45 +12,45 @@ import (
 )
 
 const (
-	// notesFormat is the version of saved notes.
-	notesFormat = 1
+	// manifestFormat is the version of a saved manifest.
+	manifestFormat = 1
 	// maxDeletions bounds the deletions that a node remembers. The copies of older ones have long been collected.
 	maxDeletions = 1024
 	// always is the number of a deletion that is known to have happened.
 	always = math.MaxUint64
 )
 
-// Notes are what a node remembers of the metadata store on its own disk. They hold what
+// A Manifest is what a node remembers of the metadata store on its own disk. It holds what
 // the copies cannot say: who else may have copies, and why some copies are gone.
-type Notes struct {
+type Manifest struct {
 	Format int `json:"format"`
 	// Disk is the identity under which the node holds all that any chain has placed on it. It stays
 	// behind when the disk is replaced or refuted, until the lost copies have been made elsewhere.
 	Disk uint64 `json:"disk,omitempty"`
 	// Nodes are those that may hold copies, and Retired those that hold none. Both are in order of name.
-	Nodes   []NodeNote `json:"nodes,omitempty"`
-	Retired []string   `json:"retired,omitempty"`
+	Nodes   []NodeRecord `json:"nodes,omitempty"`
+	Retired []string     `json:"retired,omitempty"`
 	// Complete is set once Nodes has been taken from a store that knew the whole cluster. A restored store
-	// begins with only those that have joined it, so a new or wiped node may have noted nobody but itself.
+	// begins with only those that have joined it, so a new or wiped node may have recorded nobody but itself.
 	Complete bool `json:"complete,omitempty"`
 	// Epoch is the highest in which a restore has set out to do without one machine. See missing.go.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Logs are in order of ID, and Deletions oldest first.
-	Logs      []LogNote  `json:"logs,omitempty"`
-	Deletions []Deletion `json:"deletions,omitempty"`
+	Logs      []LogRecord `json:"logs,omitempty"`
+	Deletions []Deletion  `json:"deletions,omitempty"`
 }
 
-// A NodeNote names another node.
-type NodeNote struct {
+// A NodeRecord names another node.
+type NodeRecord struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	// Since is the ID of the last restore before the node was first noted. A
+	// Since is the ID of the last restore before the node was first recorded. A
 	// machine that was brought in for a restore has nothing from before it.
 	Since uint64 `json:"since,omitempty"`
 }
 
-// A LogNote is a log as a node last saw it.
-type LogNote struct {
+// A LogRecord is a log as a node last saw it.
+type LogRecord struct {
 	ID      uint64 `json:"id"`
 	Name    string `json:"name"`
 	Version int64  `json:"version"`
@@ -67,8 +67,8 @@ type LogNote struct {
 	Archives []chain.Destination `json:"archives,omitempty"`
 }
 
-// compare orders two notes of one log by their age, oldest first.
-func (n LogNote) compare(other LogNote) int {
+// compare orders two records of one log by their age, oldest first.
+func (n LogRecord) compare(other LogRecord) int {
 	return cmp.Or(cmp.Compare(n.Open.End.Position, other.Open.End.Position), cmp.Compare(n.Open.Number, other.Open.Number), cmp.Compare(n.Version, other.Version))
 }
 
@@ -79,22 +79,22 @@ type Deletion struct {
 	Number uint64 `json:"number"`
 }
 
-// ReadNotes decodes what a [Notebook] has saved. No bytes are no notes.
-func ReadNotes(saved []byte) (n Notes, _ error) {
+// ReadManifest decodes what a [Recorder] has saved. No bytes are an empty one.
+func ReadManifest(saved []byte) (n Manifest, _ error) {
 	if len(saved) == 0 {
 		return n, nil
 	}
 	if err := json.Unmarshal(saved, &n); err != nil {
-		return Notes{}, err
+		return Manifest{}, err
 	}
-	if n.Format != notesFormat {
-		return Notes{}, fmt.Errorf("the notes have format %d, and this version knows %d", n.Format, notesFormat)
+	if n.Format != manifestFormat {
+		return Manifest{}, fmt.Errorf("the recovery manifest has format %d, and this version knows %d", n.Format, manifestFormat)
 	}
 	return n, nil
 }
 
-func (n Notes) encode() []byte {
-	n.Format = notesFormat
+func (n Manifest) encode() []byte {
+	n.Format = manifestFormat
 	text, err := json.Marshal(n)
 	if err != nil {
 		panic(err)
