@@ -331,6 +331,7 @@ func (n *fakeNode) WatchNode(stream api.Log_WatchNodeServer) error {
 		f       = n.cluster
 		watched atomic.Value
 		sending = make(chan struct{}, 1) // To wait for a mutex would stop virtual time.
+		ended   bool                     // guarded by that
 	)
 	respond := func(node string) {
 		if node != watched.Load() {
@@ -341,9 +342,16 @@ func (n *fakeNode) WatchNode(stream api.Log_WatchNodeServer) error {
 			response.Leave, response.Endpoints, response.SpreadMs = slices.Contains(f.lost, node), f.up, uint32(f.spread.Milliseconds())
 		})
 		sending <- struct{}{}
-		_ = stream.Send(response)
+		if !ended {
+			_ = stream.Send(response)
+		}
 		<-sending
 	}
+	defer func() {
+		sending <- struct{}{}
+		ended = true
+		<-sending
+	}()
 	f.locked(func() { f.watches[&respond] = n })
 	defer f.locked(func() { delete(f.watches, &respond) })
 	for {

@@ -165,7 +165,7 @@ func TestASearchLeavesNoSpareAtTheActiveNode(t *testing.T) {
 		}()
 		appendOne(t, log)
 		f.nodes[1].frozen.open()
-		time.Sleep(2 * forgiveAfter)
+		time.Sleep(forgiveAfter + 32*linger) // The pause doubles while the spare's node is avoided.
 
 		f.nodes[0].frozen.shut()
 		f.declareLost(f.nodes[0])

@@ -215,7 +215,7 @@ def test_a_search_leaves_no_spare_at_the_active_node() -> None:
         stuck.write(b"".join(held))
         assert await appending == 0
         spare.awake.set()
-        await asyncio.sleep(2 * FORGIVE_AFTER)
+        await asyncio.sleep(FORGIVE_AFTER + 32 * LINGER)  # The pause doubles while the spare's node is avoided.
         assert (len(active.watches), len(spare.watches)) == (0, 1)
 
 
