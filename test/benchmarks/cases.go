@@ -106,7 +106,9 @@ var cases = []benchmark{
 	{name: "sequencer-killed", about: "the sequencer's node killed at peak, 20 times", load: withReaders, phases: twenty(sequencer, killed)},
 	{name: "sequencer-frozen", about: "the same frozen", load: withReaders, phases: twenty(sequencer, frozen)},
 	{name: "sequencer-cut-off", about: "the same silently cut off", needs: cuttableLinks, load: withReaders, phases: twenty(sequencer, cutOff)},
-	{name: "quiet-frozen", about: "the sequencer's node frozen at 1,000 appends a second", load: load{rate: 1000}, phases: twenty(sequencer, frozen)},
+	{name: "failovers", about: "the sequencer's node killed, frozen and cut off at peak, 21 times in all", needs: cuttableLinks, load: withReaders, phases: eachWay(false)},
+	{name: "quiet-failovers", about: "the same at 500 appends a second", needs: cuttableLinks, load: load{rate: 500, readers: true}, phases: eachWay(false)},
+	{name: "moved-failovers", about: "the same at peak, a quarter of a second after it moved", needs: cuttableLinks, load: withReaders, phases: eachWay(true)},
 	{name: "leader-killed", about: "the sequencer's node killed while it leads the metadata store", load: withReaders, phases: twenty(leader, killed)},
 	{name: "leader-frozen", about: "the same frozen", load: withReaders, phases: twenty(leader, frozen)},
 	{name: "store-down", about: "the sequencer's node killed while the metadata store is down", needs: outsideStore, load: withReaders, phases: twenty(sequencer, killedWithStore)},
@@ -148,3 +150,5 @@ var cases = []benchmark{
 func steady(d time.Duration) []phase { return []phase{calm("calm", d)} }
 
 func twenty(pick role, harm fault) []phase { return []phase{faults("fault", 20, pick, harm)} }
+
+func eachWay(justMoved bool) []phase { return []phase{failovers("fault", 21, justMoved)} }

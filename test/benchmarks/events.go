@@ -92,6 +92,31 @@ func faults(name string, n int, pick role, harm fault) phase {
 	}}
 }
 
+// failovers kills, freezes and cuts off the sequencer's node in turn, each time for just long enough to be replaced as a replica too.
+func failovers(name string, n int, justMoved bool) phase {
+	return phase{name, func(r *rig) error {
+		for i := range scaled(n) {
+			calm := baseline(r.rest(restBeforeFault))
+			open, err := r.openSegment()
+			victim := open.Sequencer
+			if err == nil && justMoved {
+				victim = r.names(func(n *node) bool { return n.Name != open.Sequencer })[i%(len(r.nodes)-1)]
+				err = r.swap(victim)
+				r.sleep(250*time.Millisecond - bench.SlotLength/2)
+			}
+			if err != nil {
+				return err
+			}
+			harm := []fault{killed, frozen, cutOff}[i%3]
+			harm.hold = 800 * time.Millisecond
+			if err := r.fail(r.node(victim), harm, calm); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}
+
 // fail harms a node and heals it. The event's window is the whole fault, since a quiet client
 // finds out only when it next appends. What the node's return costs is a figure of its own.
 func (r *rig) fail(n *node, harm fault, calm baseline) error {
