@@ -158,6 +158,22 @@ func TestASequencerThatStarvesOneReplicaAfterAnotherIsBlamedItself(t *testing.T)
 	})
 }
 
+// As above, but no more than two of the dropouts are ever within the 8 s for which one counts.
+func TestDropoutsThatAreFarApartAreNotTheSequencersFault(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		dropouts := 0
+		s.drop(func(m *message) bool {
+			return s.handovers(chain.ForFailure) < dropouts && messages("quorum.append", "n1", s.chain().Open().Placement.Members[2].Node)(m)
+		})
+		for dropouts = 1; dropouts <= 3; dropouts++ {
+			s.trickle(s.n2, 5*time.Second)
+		}
+		dropouts = 0
+		s.expect(s.handovers(chain.ForSlow) == 0 && s.handovers(chain.ForFailure) == 3,
+			"%d moves after %d replicas were replaced", s.handovers(chain.ForSlow), s.handovers(chain.ForFailure))
+	})
+}
+
 func TestASlowReplicaIsTriedEverMoreRarely(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *story) {
 		s.drop(messages("quorum.append", "", "n3"))
