@@ -64,3 +64,20 @@ Any of etcd's goroutines can touch a page that the disk fails to supply, and the
 The handler writes one line and exits with status 74, since nothing else is safe outside a goroutine. The node is then a failed machine, which is what its disk had made it already.
 `verify` used to excuse any crash that mentioned SIGBUS. It now allows only that exit status, and any crash is a violation. In 62 dead disks in one run no node stopped,
 so the regression test cuts the database's file short, which faults every time.
+
+## A deletion that never returned
+
+In `verify`'s seed 31014 a disk stayed slow after it had been healed, and then a deletion hung. The first was [a fault of the disk rig](runs/relaxed-checks.md#tests-that-failed-now-and-then), which left the disk slow. The second was the product's:
+**while any node's disk was hung or very slow, no log could be deleted.**
+
+A deletion seals the log, has every node record the deletion, and then swaps the chain for a tombstone. It waited a second for the node with the bad disk. After 250 ms the sealed log's sequencer took that for a handover left half done,
+and opened a new segment. The deletion's compare-and-swap then failed, and it began again. `verify` had never held a bad disk in place until a deletion finished, so it saw this only by the rig's mistake.
+
+| Option | Verdict |
+|---|---|
+| Record the deletion before the seal | A deletion that then failed would leave a working log looking deleted to a restore |
+| Go on once any two nodes have recorded it | A restore would have less evidence after every deletion, not only beside a bad disk |
+| **Wait for a disk that is known to be bad only if fewer than two others have answered** | Kept. The deletion succeeds once the disk has been judged, which takes up to a few seconds |
+
+Only the last was built. `TestALogIsDeletedThoughOneNodesDiskIsBad` failed first in the simulator, and `verify` now requires a deletion while a disk is bad, which fails on the old code.
+A log whose only copy is on a hung disk still cannot be sealed, and so cannot be deleted until its loss is accepted.

@@ -49,6 +49,22 @@ has its buffer made in advance. The swap then took 50 ms against 30. A frozen se
 
 The median append there takes 25 ms, and the p99 47. A write of 2 MB with its fsync took 13.5 ms, and an append waits for one and a half of them. **The aims of 16 and 25 ms are missed**, and so is one added fsync for a swap.
 
+### The standing backlog
+
+One run of three with slow fsyncs had kept a backlog of 1.3 s. Five more runs of 15 swaps, on a machine with a load average near 70, showed it once: appends waited up to 4.4 s, and the backlog began to drain as the swaps ended.
+**The disk rig has almost no room above that load.** The figures below are from three rounds at a load average of about 100, so only their proportions mean anything.
+
+| With 10 ms added to each fsync | MB/s, or thousands of 1 KB appends a second |
+|---|---|
+| A plain program that writes 8 MiB and syncs, on each of three rigs at once | 176 to 288 |
+| An overloaded log, in the seconds before its swaps began, leaving out the first | 103 to 206 |
+| The same, with a swap about every second | 83 to 180 |
+| The benchmark's load | 150 |
+
+A copy writes at most 8 MiB between two fsyncs, so the first row is the ceiling. A log that has a backlog loses about another fifth to a swap each second, probably because each swap drains a full window and then opens it again from 2 MiB.
+What is left is about the offered load, and a backlog that one hiccup has made then stays. Nothing was changed: the window closes there on purpose, since a slow answer may mean a saturated link.
+The run of 1.3 s itself cannot be examined again, so this is its likely cause and no proof.
+
 ## What is left
 
 I had expected waking threads to be the limit. On this machine it was the disk. Of a median of 2.2 ms, a replica took 1.14 from a batch's arrival to its fsync, which is two writes

@@ -121,7 +121,7 @@ A figure is the median/worst, over a run's events, of the worst latency that a c
 
 - **With readers, a swap is no faster than it was**, and its worst is slower. Calm is worse too, which misses its own target: the old build's was 6.6/9.0, 5.0/9.6 and 5.0/7.5. The nodes took 6.3 to 6.5 cores, against 5.2 to 5.6.
 - **In every run a silent cut took 89 ms or more at least once.** The replicas' veto lasts up to 100 ms and may be the cause, but this was not traced.
-- **With slow fsyncs, the first run had a standing backlog of 1.3 s**, and three needless handovers. The cause is not known. In the other two the median 100 ms had a p50 of 32 and 31 ms, and a p99 of 41 and 40.
+- **With slow fsyncs, the first run had a standing backlog of 1.3 s**, and three needless handovers. [The disk rig had too little room](flow-window.md#the-standing-backlog), as far as could be found out. In the other two the median 100 ms had a p50 of 32 and 31 ms, and a p99 of 41 and 40.
 - **False failovers:** none in three calm runs of 40 s, which is far short of the 30 minutes of the target. There was one with slow fsyncs, and none in the other cases; the old build had two. One run with the store down had a needless handover of another kind.
 - **The readers' worst lag** was 67 to 78 ms with the sequencer frozen, against over 1,000 before. It passed the target of 100 in each run of cuts (119, 102, 142), and once with a follower frozen (105).
 - **The pause in the chain is a little less than what clients felt.** Its medians were 5.4 to 6.4 ms for swaps, 3.7 to 4.3 for rolls, and 17 to 26 for failovers. That is 2 to 8 ms less, or about one calm append. It showed the slow cuts (106, 83, 126), but not the standing backlog (160/367).

@@ -125,17 +125,31 @@ func (b *Recorder) FlushEverywhere(t *loop.Task) {
 // AnnounceDeletion has the nodes record that a log is about to be deleted. Its copies outlive
 // it for a while, and a rebuild would otherwise take them for a log that is still wanted.
 //
-// It fails unless two nodes have answered, since a restore may do without either of them.
+// It fails unless two nodes have answered, since a restore may do without either of them. It waits for a bad
+// disk only to make up the two: the log is sealed meanwhile, and a handover would soon undo the deletion's work.
 func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
-	up := slices.DeleteFunc(slices.Clone(b.peers.All()), func(p *health.Peer) bool { return !p.Up && p.Name != b.Name })
+	var sound, degraded []string
+	for _, p := range b.peers.All() {
+		if b.peers.DiskFailedFor(p.Name) > 0 {
+			degraded = append(degraded, p.Name)
+		} else if p.Up || p.Name == b.Name {
+			sound = append(sound, p.Name)
+		}
+	}
 	recorded := 0
-	_ = loop.Each(t, up, func(t *loop.Task, _ int, p *health.Peer) error {
-		_, err := deletionMethod.Call(t, b.Endpoint, p.Name, &Deletion{log, open}, announceTimeout)
+	announce := func(t *loop.Task, _ int, node string) error {
+		_, err := deletionMethod.Call(t, b.Endpoint, node, &Deletion{log, open}, announceTimeout)
 		if err == nil {
 			recorded++
 		}
 		return err
-	})
+	}
+	_ = loop.Each(t, sound, announce)
+	if recorded < 2 {
+		_ = loop.Each(t, degraded, announce)
+	} else {
+		b.Go(func(t *loop.Task) { _ = loop.Each(t, degraded, announce) })
+	}
 	if recorded < 2 && len(b.logs.Store.Nodes()) >= 3 {
 		return fmt.Errorf("two nodes must record a log's deletion, and %s reaches only %d", b.Name, recorded)
 	}

@@ -47,7 +47,7 @@ Someone who had written none of these commits read each diff beside the check as
 | `fd283e4` | After an accepted loss, an append that nobody read may have raised the fence | Sound but wide: it also covers appends that began after the loss. It stands, because it affects only the cross-check by porcupine |
 | `a35c222` | The simulator's spy ignores a seal of a placement that a segment has moved to | Right. Such a placement takes no appends, and any other unknown one still stops the run |
 | `eb7ef7f` | A test of allocations takes the fewest of 100 calls | Right. An allocation for each entry or span would show in every call |
-| `186af8d` | `penalty_test.go` lost its cases of stale dropouts and a stale choke | **Coverage was lost.** The rule is unchanged, and no unit test now pins how long that evidence counts |
+| `186af8d` | `penalty_test.go` lost its cases of stale dropouts and a stale choke | **Coverage was lost.** `TestDropoutsThatAreFarApartAreNotTheSequencersFault` restores it for dropouts, and fails if they count for ever. Nothing pins it for a choke |
 | The test of a promotion behind a witness's back | It waits for a node's clean stop, where it used to kill the node after 5 s | Right. A kill would leave another state than the one that the test is about |
 | `df72fa5`, `781390f`, `7ca9803`, `f4e8f4b`, `b67b978`, `7cf623f`, `394a8dd` | They set the stage again, or in another order | Right: each repeats only what comes before the fault, and asserts what it did before. A needless handover there goes unnoticed, so those must be counted elsewhere |
 

@@ -143,3 +143,11 @@ func TestANodeWhoseDiskFailsUnderEtcdsMemoryMapStopsAndSaysWhy(t *testing.T) {
 	c.awaitHealthy(t)
 	c.requireAgreement(t, "orders", []string{"before", "after"})
 }
+
+func TestALogIsDeletedThoughItsSequencersDiskIsSlow(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 4, DiskRig: localtest.DiskRig(t)})
+	c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n4"}}, "first")
+	require.NoError(t, c.Node("n1").Disk.Slow(800*time.Millisecond))
+	require.NoError(t, at(t, c.Node("n2")).DeleteLog(bounded(t), "orders"))
+}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // uses reports whether any segment that holds something names a node.
@@ -59,7 +61,7 @@ func TestADiskIsSlowOnlyBesideTwoFasterOnes(t *testing.T) {
 	tell(t, setting{nodes: 4}, func(s *story) {
 		var mends []func()
 		for _, m := range s.machines[:3] {
-			mends = append(mends, s.mending(m.slowDisk(100*time.Millisecond)))
+			mends = append(mends, s.mending(m.slowDisk(800*time.Millisecond)))
 		}
 		s.trickle(s.n4, 30*time.Second)
 		s.expect(s.diskState(s.n1) == health.DiskWorking, "with one fast disk, n1 has the state %v", s.diskState(s.n1))
@@ -98,4 +100,23 @@ func TestAPassingFaultMovesNoCopiesAndItsNodeIsPassedOverForAWhile(t *testing.T)
 		s.wait(2 * repair.Defaults.RepairAfter)
 		s.expect(s.uses(s.n3), "the copy on n3 was moved")
 	})
+}
+
+// A deletion seals the log, has the nodes record it, and then swaps the chain for a tombstone. If it waited
+// for a bad disk in between, the log would be handed over meanwhile, and the deletion would begin again for ever.
+func TestALogIsDeletedThoughOneNodesDiskIsBad(t *testing.T) {
+	for name, harm := range map[string]func(*story) func(){
+		"hung": func(s *story) func() { return s.stallDisk(s.n4) },
+		"slow": func(s *story) func() { return s.n4.slowDisk(800 * time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 4}, func(s *story) {
+				s.operate(func(t *loop.Task, e *engine.Engine) error { return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID()}) })
+				s.wait(5 * time.Second)
+				s.mending(harm(s))
+				_, err := ask(s.task, s.n1, 10*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, "scratch", 1) })
+				s.succeed(err)
+			})
+		})
+	}
 }

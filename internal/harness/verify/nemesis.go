@@ -102,7 +102,7 @@ func (n *nemesis) outlast(kind faultKind, rng *rand.Rand) bool {
 	defer n.inject(kind, fork(rng))()
 	works := n.workload.probe(checker.NoOutage, "during one fault, "+kind.name) &&
 		(n.inForce == 0 || n.workload.awaitConfession(kind.name)) &&
-		(n.badDisk == nil || n.workload.awaitRelief(n.badDisk.Name))
+		(n.badDisk == nil || n.workload.awaitRelief(n.badDisk.Name) && n.workload.awaitDeletion(kind.name))
 	// The victim has been replaced by now, and this is its chance to answer as if it had not.
 	time.Sleep(between(rng, 200*time.Millisecond, time.Second))
 	return works

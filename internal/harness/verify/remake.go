@@ -67,8 +67,22 @@ func (w *workload) liveOneLife(rng *rand.Rand) {
 	w.lives.Deleting(w.now(), lastRead)
 	if w.insist(c.DeleteLog(w.waiting, remade), "deleting log %s", remade) {
 		w.lives.Deleted(w.now())
+		w.deletions.Add(1)
 	}
 	sleep.For(w.loading, between(rng, time.Millisecond, 100*time.Millisecond))
+}
+
+// awaitDeletion requires one more of the log's lives to end while a fault lasts.
+func (w *workload) awaitDeletion(fault string) bool {
+	before := w.deletions.Load()
+	return w.patiently(checker.NoOutage, "no log was deleted during "+fault, func(ctx context.Context) error {
+		for w.deletions.Load() == before {
+			if !sleep.For(ctx, 10*time.Millisecond) {
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
 }
 
 // deleteRevived returns once the log, which was deleted before a restore, is known to be absent. If some copy of it had not

@@ -36,6 +36,7 @@ type workload struct {
 	// lives is the record of the log that is deleted and made again.
 	// betweenLives is held to keep that log from being made.
 	lives        checker.Lives
+	deletions    atomic.Int64
 	betweenLives sync.Mutex
 	links        []*partition.Flaky
 	clientLinks  partition.ClientLinks
