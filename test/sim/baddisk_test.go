@@ -111,7 +111,9 @@ func TestALogIsDeletedThoughOneNodesDiskIsBad(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: 4}, func(s *story) {
-				s.operate(func(t *loop.Task, e *engine.Engine) error { return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID()}) })
+				s.operate(func(t *loop.Task, e *engine.Engine) error {
+					return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID()})
+				})
 				s.wait(5 * time.Second)
 				s.mending(harm(s))
 				_, err := ask(s.task, s.n1, 10*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, "scratch", 1) })
