@@ -153,7 +153,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -892,13 +892,8 @@ type ReadRequest struct {
 	Last *uint64 `protobuf:"varint,7,opt,name=last,proto3,oneof" json:"last,omitempty"`
 	// End after this many entries, even when following.
 	Limit *uint64 `protobuf:"varint,8,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
-	// For a follower that one connection is too slow for. It draws a read_id, and once it
-	// has the first response it may open up to 8 more streams to that node with the
-	// same log and read_id, and with join. Each of those begins with an empty response.
-	// The entries then come over any of them, and the client orders them by position.
-	// When one of the streams ends, so do the others.
-	ReadId        uint64 `protobuf:"varint,9,opt,name=read_id,json=readId,proto3" json:"read_id,omitempty"`
-	Join          bool   `protobuf:"varint,10,opt,name=join,proto3" json:"join,omitempty"`
+	// The read is one stripe of a larger one: see Stripes. It must follow, and have from, to and log_id.
+	Stripe        bool `protobuf:"varint,9,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,16 +984,9 @@ func (x *ReadRequest) GetLimit() uint64 {
 	return 0
 }
 
-func (x *ReadRequest) GetReadId() uint64 {
+func (x *ReadRequest) GetStripe() bool {
 	if x != nil {
-		return x.ReadId
-	}
-	return 0
-}
-
-func (x *ReadRequest) GetJoin() bool {
-	if x != nil {
-		return x.Join
+		return x.Stripe
 	}
 	return false
 }
@@ -1017,10 +1005,8 @@ type ReadResponse struct {
 	End *uint64 `protobuf:"varint,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	// They describe all the entries here, in order.
 	Spans []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
-	// Advice to a follower of a busy log: the endpoints of nodes that have more room
-	// for it, best first. A client should resume at the first that it may use. This
-	// stream goes on meanwhile, and for good if the client stays.
-	MoveTo []string `protobuf:"bytes,6,rep,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
+	// Sent now and then to a read that is fast or far behind, and in the first response of a stripe.
+	Stripes *Stripes `protobuf:"bytes,6,opt,name=stripes,proto3" json:"stripes,omitempty"`
 	// Sent when it changes. A read that does not follow has it only while it is kept waiting.
 	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1092,9 +1078,9 @@ func (x *ReadResponse) GetSpans() []*Span {
 	return nil
 }
 
-func (x *ReadResponse) GetMoveTo() []string {
+func (x *ReadResponse) GetStripes() *Stripes {
 	if x != nil {
-		return x.MoveTo
+		return x.Stripes
 	}
 	return nil
 }
@@ -1102,6 +1088,73 @@ func (x *ReadResponse) GetMoveTo() []string {
 func (x *ReadResponse) GetRouting() *Routing {
 	if x != nil {
 		return x.Routing
+	}
+	return nil
+}
+
+// Stripes is advice to a reader that one connection or one node may be too slow for. It may ignore that.
+// Otherwise it cuts the log at the multiples of `entries`, has several stripes out at once, each as a read
+// with `stripe`, and orders the entries by position. Readers that ask the same node for a stripe share its work,
+// so the stripe that holds position p should be asked of feeder p / entries, modulo their number, unless that
+// one is empty or slow. A stripe's status says nothing of the stripes before it.
+type Stripes struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries uint64                 `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The log is committed at least up to this position.
+	Committed uint64 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	// One for each node: its endpoint, or nothing if it is down or the log's appends need its link.
+	Feeders       []string `protobuf:"bytes,3,rep,name=feeders,proto3" json:"feeders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stripes) Reset() {
+	*x = Stripes{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stripes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stripes) ProtoMessage() {}
+
+func (x *Stripes) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stripes.ProtoReflect.Descriptor instead.
+func (*Stripes) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Stripes) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *Stripes) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *Stripes) GetFeeders() []string {
+	if x != nil {
+		return x.Feeders
 	}
 	return nil
 }
@@ -1129,7 +1182,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1194,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1207,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Span) GetCount() uint32 {
@@ -1208,7 +1261,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1273,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1286,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TailRequest) GetLog() string {
@@ -1266,7 +1319,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1331,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1344,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TailResponse) GetTail() uint64 {
@@ -1365,7 +1418,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1430,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1443,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResetFenceRequest) GetLog() string {
@@ -1431,7 +1484,7 @@ type ResetFenceResponse struct {
 
 func (x *ResetFenceResponse) Reset() {
 	*x = ResetFenceResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1496,7 @@ func (x *ResetFenceResponse) String() string {
 func (*ResetFenceResponse) ProtoMessage() {}
 
 func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1509,7 @@ func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
 func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResetFenceResponse) GetGeneration() uint64 {
@@ -1475,7 +1528,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1540,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1553,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -1521,7 +1574,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1586,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1599,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -1570,7 +1623,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1635,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1648,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -1637,7 +1690,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1702,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1715,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -1686,7 +1739,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1751,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1764,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -1750,7 +1803,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1815,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1828,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 type DeleteCursorRequest struct {
@@ -1790,7 +1843,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1855,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1868,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -1847,7 +1900,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1912,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1925,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -1887,7 +1940,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1952,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1965,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1994,7 +2047,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
-	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\xb2\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x9d\x02\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -2003,23 +2056,25 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x120\n" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x17\n" +
 	"\x04last\x18\a \x01(\x04H\x02R\x04last\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\b \x01(\x04H\x03R\x05limit\x88\x01\x01\x12\x17\n" +
-	"\aread_id\x18\t \x01(\x04R\x06readId\x12\x12\n" +
-	"\x04join\x18\n" +
-	" \x01(\bR\x04joinB\a\n" +
+	"\x05limit\x18\b \x01(\x04H\x03R\x05limit\x88\x01\x01\x12\x16\n" +
+	"\x06stripe\x18\t \x01(\bR\x06stripeB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_lastB\b\n" +
-	"\x06_limit\"\xf0\x01\n" +
+	"\x06_limit\"\x89\x02\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x15\n" +
 	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01\x12)\n" +
-	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spans\x12\x17\n" +
-	"\amove_to\x18\x06 \x03(\tR\x06moveTo\x120\n" +
+	"\x05spans\x18\x05 \x03(\v2\x13.switchyard.v1.SpanR\x05spans\x120\n" +
+	"\astripes\x18\x06 \x01(\v2\x16.switchyard.v1.StripesR\astripes\x120\n" +
 	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\aroutingB\x06\n" +
-	"\x04_end\"\xc2\x01\n" +
+	"\x04_end\"[\n" +
+	"\aStripes\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x18\n" +
+	"\afeeders\x18\x03 \x03(\tR\afeeders\"\xc2\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
@@ -2140,7 +2195,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -2155,21 +2210,22 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*Outcome)(nil),               // 10: switchyard.v1.Outcome
 	(*ReadRequest)(nil),           // 11: switchyard.v1.ReadRequest
 	(*ReadResponse)(nil),          // 12: switchyard.v1.ReadResponse
-	(*Span)(nil),                  // 13: switchyard.v1.Span
-	(*TailRequest)(nil),           // 14: switchyard.v1.TailRequest
-	(*TailResponse)(nil),          // 15: switchyard.v1.TailResponse
-	(*ResetFenceRequest)(nil),     // 16: switchyard.v1.ResetFenceRequest
-	(*ResetFenceResponse)(nil),    // 17: switchyard.v1.ResetFenceResponse
-	(*IdentifyRequest)(nil),       // 18: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),      // 19: switchyard.v1.IdentifyResponse
-	(*TrimRequest)(nil),           // 20: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),          // 21: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),      // 22: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),     // 23: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),   // 24: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil),  // 25: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                 // 26: switchyard.v1.Error
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*Stripes)(nil),               // 13: switchyard.v1.Stripes
+	(*Span)(nil),                  // 14: switchyard.v1.Span
+	(*TailRequest)(nil),           // 15: switchyard.v1.TailRequest
+	(*TailResponse)(nil),          // 16: switchyard.v1.TailResponse
+	(*ResetFenceRequest)(nil),     // 17: switchyard.v1.ResetFenceRequest
+	(*ResetFenceResponse)(nil),    // 18: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),       // 19: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 20: switchyard.v1.IdentifyResponse
+	(*TrimRequest)(nil),           // 21: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 22: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 23: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 24: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 25: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 26: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 27: switchyard.v1.Error
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -2178,37 +2234,38 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	10, // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
 	7,  // 5: switchyard.v1.AppendStreamResponse.routing:type_name -> switchyard.v1.Routing
-	26, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	27, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
-	13, // 8: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
-	7,  // 9: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
-	27, // 10: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
-	0,  // 11: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	3,  // 12: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 13: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 14: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
-	11, // 15: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	14, // 16: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	18, // 17: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	16, // 18: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	20, // 19: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	22, // 20: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	24, // 21: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	4,  // 22: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 23: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 24: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
-	12, // 25: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	15, // 26: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	19, // 27: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	17, // 28: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	21, // 29: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	23, // 30: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	25, // 31: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	22, // [22:32] is the sub-list for method output_type
-	12, // [12:22] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	27, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	28, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	14, // 8: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
+	13, // 9: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
+	7,  // 10: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
+	28, // 11: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	0,  // 12: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	3,  // 13: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 14: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 15: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
+	11, // 16: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	15, // 17: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	19, // 18: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	17, // 19: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	21, // 20: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	23, // 21: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	25, // 22: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	4,  // 23: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 24: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 25: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
+	12, // 26: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	16, // 27: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	20, // 28: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	18, // 29: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	22, // 30: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	24, // 31: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	26, // 32: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	23, // [23:33] is the sub-list for method output_type
+	13, // [13:23] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -2227,7 +2284,7 @@ func file_switchyard_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
@@ -41,7 +42,7 @@ const (
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
 	batchEntriesEach, responseSpans                                           = 6, 5
-	responseMoveTo                                                            = 6
+	responseStripes                                                           = 6
 	responseRouting                                                           = 16
 )
 
@@ -118,20 +119,26 @@ func encodeRequest(greeting []byte, batches []*batch, sequence uint64, t terms) 
 // A readResponse is an api.ReadResponse whose entries lie in one buffer.
 type readResponse struct {
 	Chunk
-	routing    *api.Routing // of the last message
-	logID, end uint64       // kept until a message has others
-	moveTo     []string     // kept until the reader has acted on it
-	borrow     bool         // each message overwrites the last
+	routing    *api.Routing   // of the last message
+	logID, end uint64         // kept until a message has others
+	stripes    *stripe.Advice // of the last message
+	borrow     bool           // each message overwrites the last
 	lent       mem.Buffer
+}
+
+// free gives back the memory of borrowed entries.
+func (r *readResponse) free() {
+	if r.lent != nil {
+		r.lent.Free()
+		r.lent = nil
+	}
 }
 
 func (r *readResponse) decode(data mem.BufferSlice) error {
 	var message []byte
-	r.routing = nil
+	r.routing, r.stripes = nil, nil
 	if r.borrow {
-		if r.lent != nil {
-			r.lent.Free()
-		}
+		r.free()
 		r.lent = data.MaterializeToBuffer(direct.Buffers)
 		message, r.Chunk = r.lent.ReadOnlyData(), Chunk{Entries: r.Entries[:0], spans: r.spans[:0]}
 	} else {
@@ -169,10 +176,16 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			r.logID, n = protowire.ConsumeVarint(rest)
 		case field == responseEnd && kind == protowire.VarintType:
 			r.end, n = protowire.ConsumeVarint(rest)
-		case field == responseMoveTo && kind == protowire.BytesType:
-			var endpoint string
-			endpoint, n = protowire.ConsumeString(rest)
-			r.moveTo = append(r.moveTo, endpoint)
+		case field == responseStripes && kind == protowire.BytesType:
+			var (
+				encoded []byte
+				advice  api.Stripes
+			)
+			encoded, n = protowire.ConsumeBytes(rest)
+			if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &advice); err != nil {
+				return err
+			}
+			r.stripes = &stripe.Advice{Entries: advice.Entries, Committed: advice.Committed, Feeders: advice.Feeders}
 		case field == responseRouting && kind == protowire.BytesType:
 			var encoded []byte
 			encoded, n = protowire.ConsumeBytes(rest)

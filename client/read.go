@@ -66,6 +66,9 @@ func Borrow() ReadOption {
 // trimmed, for instance, or one that matches ctx's error. Breaking out of the
 // loop ends the read. The loop may take as long as it likes over an entry.
 //
+// A read that takes more than about 16 MB a second, or is far behind, is spread over several
+// nodes, so give the client every endpoint. Any other has one connection, as does every read by gRPC.
+//
 // The caller owns the data, unless it asked to [Borrow]. Neighbouring entries
 // share memory, so copy one that is to be kept for long.
 func (l *Log) Read(ctx context.Context, opts ...ReadOption) iter.Seq2[Entry, error] {
@@ -110,7 +113,6 @@ type reader struct {
 	placed   bool // whether next is known
 	response readResponse
 	retry    retrier
-	backlog  int           // see [parallelStream]
 	tail     atomic.Uint64 // the highest that a check has shown
 }
 
@@ -123,10 +125,14 @@ func (r *reader) run(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		switch err = r.stream(ctx, from); {
+		err = r.stream(ctx, from)
+		if err == errSwitch {
+			err = r.readStripes(ctx, from.node, *r.response.stripes)
+		}
+		switch {
 		case err == nil:
 			return nil
-		case err == errMoving:
+		case err == errMoving, err == errSwitch:
 		case expired(ctx):
 			return c.gaveUp(ctx)
 		case final(err) != nil:
@@ -154,7 +160,7 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 		request.To = &r.to
 	}
 	dog.start(stretch(silence, r.retry.timeouts))
-	stream, err := r.openRead(ctx, from, request, &checks)
+	stream, err := api.NewLogClient(from).Read(ctx, request)
 	if err != nil {
 		return reason(ctx, err)
 	}
@@ -193,6 +199,9 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 				defer time.AfterFunc(linger, func() { cancel(nil) }).Stop()
 				_ = stream.RecvMsg(&r.response) // The status is next, and a line left before it is hung up.
 				return nil
+			}
+			if r.response.stripes != nil && !from.nodes.onlyGRPC {
+				return errSwitch
 			}
 		} else if idleSince.IsZero() {
 			idleSince = time.Now()

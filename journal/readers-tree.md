@@ -29,7 +29,7 @@ takes 3.5 round trips with one level, and each further level adds half of one. T
 
 **A parent is blamed only after the sequencer has answered.** Links fall silent by themselves for 100 to 500 ms. A node that blamed its parent for its own silence would work its way up to the replicas.
 
-**A weak node is found by comparing edges**, as [`lag.go`](../internal/log/fanout/lag.go) describes. At most a quarter of the nodes step aside, since under a load that is too much for all, each that did would make it worse.
+**A weak node is found by comparing edges**, in `fanout/lag.go`. At most a quarter of the nodes step aside, since under a load that is too much for all, each that did would make it worse.
 
 **A follower that is behind reads over five connections.** One connection carried 40 to 290 MB/s. Four more streams join the read, the node deals its chunks to whichever is free, and the client
 orders them. Stripes by position would need no state at the node, but each stream would be a scan of its own, and a follower far behind would be fetched four times.

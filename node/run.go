@@ -191,7 +191,7 @@ func (r *run) startEngine() error {
 			Offload: func(work, done func()) { r.loop.Offload(func(context.Context) { work() }, done) },
 			Upkeep:  repair.Options{RepairAfter: c.RepairAfter, Rate: c.RepairRate, ScrubEvery: c.ScrubEvery, ScrubArchiveEvery: c.ScrubArchiveEvery},
 			Protocols: func(e *engine.Engine) virtuallog.Protocols {
-				r.replica = &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Vouched: r.vouched, Writing: r.writing, Appending: r.appending}
+				r.replica = &quorum.Replica{Run: e.Run, Disk: self.Disk, Store: store, Headroom: e.Headroom, Vouched: r.vouched, Writing: r.writing, Appending: r.appending}
 				r.replica.Serve(e.Endpoint)
 				fast := quorum.New(e.Endpoint, e.Peers)
 				protocols := virtuallog.Protocols{

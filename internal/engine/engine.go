@@ -16,8 +16,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
-	"github.com/switchyard-log/switchyard/internal/log/fanout"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -47,7 +47,7 @@ type Config struct {
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// Witness, if set, tells a restore whether the disk may be an older copy.
 	Witness recovery.Witness
-	// Protocols makes the loglets. It may use the engine's Run and Peers.
+	// Protocols makes the loglets. It may use the engine's Run, Peers and Headroom.
 	Protocols func(*Engine) virtuallog.Protocols
 }
 
@@ -58,10 +58,10 @@ type Engine struct {
 	Run uint64
 
 	Peers      *health.Table
+	Headroom   *headroom.Limiter
 	Store      *metastore.Store
 	Logs       *virtuallog.Logs
 	Sequencers *sequencer.Host
-	Feeds      *fanout.Feeds
 	Gateway    *gateway.Gateway
 	Placer     *placement.Placer
 	Controller *controller.Controller
@@ -90,13 +90,13 @@ func New(config Config) *Engine {
 	endpoint := config.Endpoint
 	e := &Engine{Endpoint: endpoint, Run: endpoint.NewID(), config: config}
 	e.Peers = health.New(endpoint, e.report)
+	e.Headroom = headroom.New(endpoint.Loop)
 	e.Store = metastore.New(endpoint, config.KV, config.Logger)
 	e.Store.Offload = config.Offload
 	e.Logs = virtuallog.New(endpoint.Loop, e.Store, config.Protocols(e), sequencer.Source{Endpoint: endpoint, Peers: e.Peers})
 	// Each of these hears of a change to a chain after those above it.
 	e.Sequencers = sequencer.NewHost(endpoint, e.Run, e.Logs, e.Peers, config.Limits)
-	e.Feeds = fanout.New(endpoint, e.Logs, e.Peers, config.Logger)
-	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Feeds)
+	e.Gateway = gateway.New(endpoint, e.Logs, e.Peers, e.Headroom)
 	e.Placer = placement.New(endpoint, e.Logs, e.Peers)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Placer, e.Sequencers, config.Logger)
 	e.Controller.Witnesses = func() int { return min(len(e.Witnesses()), vouch.Holders) }
@@ -171,7 +171,6 @@ func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
 			absent = append(absent, p.Name)
 		}
 	}
-	e.Feeds.Drain(t, patience/4)
 	for began := t.Now(); t.Since(began) < patience && (e.needed() || e.sharesWith(absent)); {
 		t.Sleep(10 * time.Millisecond)
 	}
@@ -215,7 +214,6 @@ func (e *Engine) report() health.Report {
 		Run: e.Run, Disk: e.config.Self.Disk, Free: status.Free, Used: status.Used,
 		Load: e.Sequencers.Load(), Draining: e.draining,
 	}
-	e.Feeds.Report(&report)
 	e.disk.judge(&report, e.Now(), status, e.Peers.All())
 	return report
 }

@@ -18,7 +18,7 @@ func TestAFollowerGetsEveryIntactEntryBeforeAGap(t *testing.T) {
 	const intact = 40_000
 	c := start(t, localcluster.Config{Nodes: 5})
 	on := func(nodes ...string) *api.Layout { return &api.Layout{Replicas: uint32(len(nodes)), Nodes: nodes} }
-	log := c.createLog(t, "orders", on("n1", "n2", "n3"))
+	log := c.createLog(t, "orders", on("n1"))
 	w := log.NewWriter()
 	defer w.Close()
 	for range intact {

@@ -21,10 +21,7 @@ import (
 // forever is a patience that outlasts any run.
 const forever = time.Hour
 
-var (
-	errDown  = errors.New("the node is down")
-	errMoved = errors.New("the reader has moved to another node")
-)
+var errDown = errors.New("the node is down")
 
 // A client makes calls on one log, as package server would for it, and records them.
 // Its methods run on the outside process.
@@ -120,17 +117,17 @@ func owe[T any](t *loop.Task, n *node, start func(*virtuallog.Log, func(T, error
 
 // read reads a range, and keeps next at the position that is due.
 func (c *client) read(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position) error {
-	return c.readOrMove(t, m, r, patience, next, func([]string) bool { return false })
+	return c.readChunks(t, m, r, patience, next, func(gateway.Chunk) bool { return true })
 }
 
-// readOrMove is read, which ends early if moves takes the node's advice.
-func (c *client) readOrMove(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position, moves func(to []string) bool) error {
+// readChunks is read, which shows each chunk to yield, and ends early if that returns false.
+func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position, yield func(gateway.Chunk) bool) error {
 	request := &api.ReadRequest{From: (*uint64)(r.From), To: (*uint64)(r.To), Last: r.Last, Limit: r.Limit, Follow: r.Follow}
 	if r.Since != nil {
 		request.Since = timestamppb.New(r.Since.UTC())
 	}
 	id := c.record.BeginRead(c.now, request)
-	listening, err := true, errors.New("the reader has left")
+	listening, err := true, errLeft
 	defer func() {
 		listening = false
 		c.record.EndRead(id, c.now, err)
@@ -153,8 +150,8 @@ func (c *client) readOrMove(t *loop.Task, m *machine, r gateway.Range, patience 
 			}
 			c.record.Got(id, c.now, uint64(chunk.Position), entries, c.describe(chunk.Spans))
 			*next = chunk.Position + batch.Position(len(entries))
-			if moves(chunk.MoveTo) {
-				return nil, errMoved
+			if more := yield(chunk); !more {
+				return nil, errLeft
 			}
 		}
 		return nil, nil
@@ -164,47 +161,6 @@ func (c *client) readOrMove(t *loop.Task, m *machine, r gateway.Range, patience 
 		*next = batch.Position(e.Value)
 	}
 	return err
-}
-
-// A follower reads through one machine, and starts again only if that tells it to.
-type follower struct {
-	machine *machine
-	next    batch.Position
-	task    *loop.Task
-	moves   int
-}
-
-func (c *client) follow(m *machine) *follower {
-	f := &follower{machine: m}
-	f.task = c.outside.loop.Go(func(t *loop.Task) {
-		for {
-			_ = c.read(t, m, gateway.Range{From: new(f.next), Follow: true}, forever, &f.next)
-			t.Sleep(10 * time.Millisecond)
-		}
-	})
-	return f
-}
-
-// roam is follow for a reader that moves when it is advised to, among the machines that it may use.
-func (c *client) roam(m *machine, mayUse func(*machine) bool) *follower {
-	f := &follower{machine: m}
-	moves := func(to []string) bool {
-		i := slices.IndexFunc(to, func(address string) bool { return mayUse(c.machine(address)) })
-		if i >= 0 {
-			f.machine = c.machine(to[i])
-			f.moves++
-			c.reach(ReaderMoved)
-		}
-		return i >= 0
-	}
-	f.task = c.outside.loop.Go(func(t *loop.Task) {
-		for {
-			if c.readOrMove(t, f.machine, gateway.Range{From: new(f.next), Follow: true}, forever, &f.next, moves) != errMoved {
-				t.Sleep(10 * time.Millisecond)
-			}
-		}
-	})
-	return f
 }
 
 func (c *client) swap(t *loop.Task, m *machine, wish chain.Wish, patience time.Duration) error {

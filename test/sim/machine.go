@@ -127,7 +127,7 @@ func (m *machine) start() {
 		KV:       storeClient{w.store, n.process}, Disk: store, Limits: w.plan.Limits, Upkeep: w.plan.Upkeep, Logger: w.logger(m.name),
 		Manifest: m.manifestFile(), SaveUnproven: w.saveUnproven, Witness: n,
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			n.replica = &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
+			n.replica = &quorum.Replica{Run: e.Run, Disk: m.disk, Store: store, Headroom: e.Headroom, Vouched: n.vouched, Writing: n.writing, Appending: n.appending}
 			n.replica.Serve(e.Endpoint)
 			fast := quorum.New(e.Endpoint, e.Peers)
 			if w.plan.Relaying {
@@ -146,8 +146,8 @@ func (m *machine) start() {
 		n.engine.Logs.LimitReaders(w.plan.ReaderBytes)
 		n.engine.Logs.LimitCache(4 << 10)
 	}
-	if w.plan.Trees {
-		n.engine.Feeds.BusyRate = 0
+	if w.plan.Stripes {
+		n.engine.Gateway.StripeBytes, n.engine.Headroom.Share = 512, 256<<10
 	}
 	w.audit.watchMirror(n)
 	n.loop.Go(func(t *loop.Task) {

@@ -72,7 +72,8 @@ var (
 	Overtaken     = mark("a reader was refused what had been trimmed")
 	NoRoom        = mark("a gateway refused an append")
 	Evicted       = mark("a reader that had stalled was evicted")
-	ReaderMoved   = mark("a follower moved to a node with more room")
+	ReadByStripes = mark("a follower read by stripes")
+	StripeRaced   = mark("two nodes sent a reader the same entries of a stripe")
 	GaveUp        = mark("a gateway gave up")
 
 	RebuiltFromBackup = mark("the logs went on after a restore from an old backup")

@@ -40,8 +40,8 @@ type plan struct {
 	// GreedGap is for bursts of single reads, and for reads that stall. ReaderBytes, if set, is the size of each pool for readers.
 	GreedGap    time.Duration
 	ReaderBytes int
-	// Trees is set if every log counts as busy, so that nodes feed each other and followers are sent from node to node.
-	Trees bool
+	// Stripes is set if stripes are tiny, so that followers read by them, and if readers get little of a link on which appends queue.
+	Stripes bool
 	// SlipGap is for trims and policies that are mistakes, and are taken back.
 	SlipGap time.Duration
 	// Aim is the share of faults that wait for a step of a handover.
@@ -112,7 +112,7 @@ func drawPlan(random *rand.Rand) plan {
 		}
 	}
 	p.Restores = pick(d, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2)
-	p.Trees = d.chance(0.4)
+	p.Stripes = d.chance(0.4)
 	if d.chance(0.1) {
 		p.SlipGap = 200 * ms
 	}

@@ -41,8 +41,8 @@ type setting struct {
 	upkeep          repair.Options
 	// large is set for a story that is too slow to tell more than once.
 	large bool
-	// trees and relaying are as in a plan.
-	trees, relaying bool
+	// relaying is as in a plan, and busy is set for a story with a steady load.
+	relaying, busy bool
 	// timed is set for a story that counts fsyncs.
 	timed bool
 }
@@ -55,9 +55,9 @@ func tell(t *testing.T, in setting, script func(*story)) {
 	}
 	p := plan{
 		Nodes: max(3, in.nodes), Zones: in.zones, Lopsided: in.lopsided, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
-		Trees: in.trees, Relaying: in.relaying, Upkeep: in.upkeep, Vouching: true, Scrutiny: 1,
+		Relaying: in.relaying, Upkeep: in.upkeep, Vouching: true, Scrutiny: 1,
 	}
-	if in.trees {
+	if in.busy {
 		p.Scrutiny = 0.02 // Each check reads the whole segment, and these stories have thousands of commits.
 	}
 	if in.timed {

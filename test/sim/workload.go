@@ -35,9 +35,9 @@ func (l *workload) start() {
 	for range 1 + l.IntN(2) {
 		l.followers = append(l.followers, l.follow(l.anyMachine()))
 	}
-	if l.plan.Trees {
-		for range 1 + l.IntN(2*len(l.machines)) {
-			l.followers = append(l.followers, l.roam(l.anyMachine(), func(m *machine) bool { return slices.Contains(l.reachable, m) }))
+	if l.plan.Stripes {
+		for range 1 + l.IntN(3) {
+			l.followers = append(l.followers, l.followByStripes(l.anyMachine(), func(m *machine) bool { return slices.Contains(l.reachable, m) }))
 		}
 	}
 	l.every(l.plan.ReadGap, func(t *loop.Task) { _, _ = l.checkTail(t, l.anyMachine(), l.patience()) })

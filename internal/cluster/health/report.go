@@ -13,10 +13,6 @@ type Report struct {
 	DiskState DiskState
 	// FailedFor is how long its disk has been slow or failed, and Fsync the disk's recent latency.
 	FailedFor, Fsync time.Duration
-	// Followers is how many readers it feeds with each busy log, by the log's ID.
-	Followers map[uint64]int `cbor:",omitempty"`
-	// Lagging is set for a while after it has failed to keep up with those, and Lagged for much longer.
-	Lagging, Lagged bool `cbor:",omitempty"`
 	// Draining is set once it has been told to stop.
 	Draining bool
 	// Clock is what its wall clock shows, in nanoseconds since 1970.

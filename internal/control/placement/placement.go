@@ -64,7 +64,7 @@ func (pl *Placer) Fitness(name string) Fitness {
 		return Degraded
 	case pl.Penalty(name).onProbation(pl.Now()):
 		return OnProbation
-	case pl.Penalty(name).Avoided(pl.Now()) || p.Lagged:
+	case pl.Penalty(name).Avoided(pl.Now()):
 		return Distrusted
 	}
 	return Healthy
@@ -90,8 +90,6 @@ type Candidate struct {
 	Zone string
 	Free uint64
 	Load int
-	// Followers is how many readers of busy logs it feeds.
-	Followers int
 
 	Fitness Fitness
 	// Pinned is higher for a node that the log's pin asks for more, and zero for one that it does not.
@@ -117,10 +115,7 @@ func (pl *Placer) CandidatesFor(pin chain.Pin, preferred ...string) []Candidate 
 	var all []Candidate
 	for _, n := range pl.logs.Store.Nodes() {
 		p := pl.peers.Get(n.Name)
-		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, 0, pl.Fitness(n.Name), 1 + slices.Index(pinned, n.Name)}
-		for _, n := range p.Followers {
-			candidate.Followers += max(0, n)
-		}
+		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, pl.Fitness(n.Name), 1 + slices.Index(pinned, n.Name)}
 		if p.Up {
 			candidate.Run, candidate.Disk = p.Run, p.Disk
 		}
@@ -152,10 +147,6 @@ func (pl *Placer) Crowded(p loglet.Placement) bool {
 	return zones.Crowded(own, spares) >= 0 || slices.ContainsFunc(p.Children, pl.Crowded)
 }
 
-// A node that feeds a busy log's readers would have to send them away to make room for a replica's traffic. So it
-// is drawn this much less often for each. That is still now and then, after which its disk fills like the others.
-const followerWeight = 50
-
 // rank puts first the nodes that work. It orders them so as to spread over zones, then by the pin and by
 // penalty, and then by a draw that favours free space and a light load.
 //
@@ -165,7 +156,7 @@ const followerWeight = 50
 func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate {
 	draws, taken := map[string]float64{}, map[string]int{}
 	for _, n := range nodes {
-		draws[n.Node] = random.ExpFloat64() * math.Sqrt(float64(1+n.Load)) * float64(1+followerWeight*n.Followers) / math.Pow(float64(1+n.Free), 2)
+		draws[n.Node] = random.ExpFloat64() * math.Sqrt(float64(1+n.Load)) / math.Pow(float64(1+n.Free), 2)
 	}
 	preference := func(n Candidate) int {
 		if i := slices.Index(preferred, n.Node); i >= 0 && n.Fitness != Down {

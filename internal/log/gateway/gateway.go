@@ -33,9 +33,9 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
-	"github.com/switchyard-log/switchyard/internal/log/fanout"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -45,9 +45,13 @@ import (
 
 // A Gateway is one node's door to every log.
 type Gateway struct {
+	// StripeBytes is about the size of a stripe. A simulation lowers it, so that little data makes a read heavy.
+	StripeBytes int
+
 	endpoint *rpc.Endpoint
 	peers    *health.Table
-	feeds    *fanout.Feeds
+	logs     *virtuallog.Logs
+	headroom *headroom.Limiter
 	doors    map[*virtuallog.Log]*door
 	traffic  Traffic
 	readers  list.List // of *Reader
@@ -68,8 +72,8 @@ type door struct {
 }
 
 // New returns a node's gateway.
-func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, feeds *fanout.Feeds) *Gateway {
-	g := &Gateway{endpoint: e, peers: peers, feeds: feeds, doors: map[*virtuallog.Log]*door{}}
+func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *headroom.Limiter) *Gateway {
+	g := &Gateway{StripeBytes: DefaultStripeBytes, endpoint: e, peers: peers, logs: logs, headroom: headroom, doors: map[*virtuallog.Log]*door{}}
 	logs.OnChange(func(log *virtuallog.Log) {
 		if d := g.doors[log]; d != nil {
 			d.outbox.chainChanged()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
+	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -23,6 +24,8 @@ type Range struct {
 	Limit *uint64
 	// Follow waits at the tail instead of ending there.
 	Follow bool
+	// Stripe is set for one stripe of a larger read, which follows. See package stripe.
+	Stripe bool
 	// Client names the reader to operators. It is also a [quota.Client].
 	Client string
 	// Evict, if set, ends the read. It is called if the client has stalled over a chunk whose memory other readers need.
@@ -39,12 +42,15 @@ type Chunk struct {
 	// LogID is set in the first chunk of a read, and so is End unless the read follows.
 	LogID uint64
 	End   *batch.Position
-	// MoveTo, if set, has the addresses of nodes with more room for a follower, best first.
-	MoveTo []string
+	// Stripes, if set, says how a heavy read could be spread over several nodes.
+	Stripes *stripe.Advice
 }
 
 // chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
 const chunkBytes = 1 << 20
+
+// A chunk under pacedBytes does not wait for the node's link, so that light readers never queue behind heavy ones.
+const pacedBytes = 16 << 10
 
 // spanBytes is about the most that a span adds to a message.
 const spanBytes = 64
@@ -54,7 +60,7 @@ const spanBytes = 64
 func (g *Gateway) Read(t *loop.Task, log *virtuallog.Log, r Range) iter.Seq2[Chunk, error] {
 	return func(yield func(Chunk, error) bool) {
 		var err error
-		reader := &Reader{Log: log, Client: r.Client}
+		reader := &Reader{Log: log, Client: r.Client, stripe: r.Stripe}
 		defer func() { g.dismiss(reader, err) }()
 		if err = g.read(t, log, r, func(c Chunk) bool { return g.offer(reader, c, yield) }); err != nil {
 			yield(Chunk{}, err)
@@ -70,21 +76,27 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	if err != nil {
 		return err
 	}
-	from, more, err := begin(t, log, r, from, to, yield)
+	first := Chunk{LogID: log.Chain.ID}
+	if r.Stripe {
+		log.Poll() // The advice has the commit point, which a node that only serves history would never ask for.
+		first.Stripes = g.stripes(log, from)
+	}
+	from, more, err := begin(t, log, r, first, from, to, yield)
 	if to = r.limited(from, to); !more || from >= to {
 		return err
 	}
-	if r.Follow {
-		follower, deliver := g.feeds.Follow(log, from), yield
-		defer follower.Leave()
-		yield = func(c Chunk) bool {
-			defer follower.Reached(c.Position + batch.Position(c.Count))
-			c.MoveTo = follower.Advice()
-			return deliver(c)
+	taken := sample{since: t.Now()}
+	deliver := func(c Chunk) bool {
+		if c.Bytes >= pacedBytes {
+			g.headroom.Wait(t, g.class(log, c.Position), c.Bytes)
 		}
+		if !r.Stripe {
+			c.Stripes = g.advise(log, &taken, c, to, r.Follow)
+		}
+		return yield(c)
 	}
-	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Client: quota.Client(r.Client), Evict: r.Evict}); ; {
-		err := stream(t, log, &from, reading, yield)
+	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Stripe: r.Stripe, Client: quota.Client(r.Client), Evict: r.Evict}); ; {
+		err := stream(t, log, &from, reading, deliver)
 		if err == errRebuilt {
 			continue
 		}
@@ -183,8 +195,10 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 			return 0, 0, err
 		}
 		tail = checked.Mark.Position
-	} else if err := g.confirm(t, log); err != nil {
-		return 0, 0, err
+	} else if !r.Stripe { // The read that a stripe belongs to was confirmed when it began.
+		if err := g.confirm(t, log); err != nil {
+			return 0, 0, err
+		}
 	}
 	from = log.Chain.Trim
 	if r.From != nil {

@@ -28,8 +28,9 @@ type Reader struct {
 	Position batch.Position
 
 	element *list.Element // nil until Position is known
-	taking  bool          // the client has yet to take a chunk, so any delay is its own
-	starved int           // seconds
+	stripe  bool
+	taking  bool // the client has yet to take a chunk, so any delay is its own
+	starved int  // seconds
 }
 
 // A readFailure is a committed entry that this node could not fetch.
@@ -49,7 +50,8 @@ func (g *Gateway) Readers() iter.Seq[*Reader] {
 
 // offer gives a reader a chunk, and notes its progress.
 func (g *Gateway) offer(r *Reader, c Chunk, yield func(Chunk, error) bool) bool {
-	if r.element == nil {
+	// A heavy reader has several stripes waiting at each feeder, which would all count as readers.
+	if waits := r.stripe && c.Count == 0; r.element == nil && !waits {
 		r.element = g.readers.PushBack(r)
 	}
 	r.Position, r.starved = c.Position+batch.Position(c.Count), 0

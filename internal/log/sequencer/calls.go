@@ -21,7 +21,7 @@ import (
 var (
 	submitMethod = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
 	tailMethod   = rpc.Method[address, Tail]{Name: "sequencer.tail"}
-	markMethod   = rpc.Method[markRequest, batch.Edge]{Name: "sequencer.mark"}
+	markMethod   = rpc.Method[markRequest, markReply]{Name: "sequencer.mark"}
 	probeMethod  = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
 )
 
@@ -74,6 +74,12 @@ type markRequest struct {
 	After loglet.Offset
 }
 
+// A markReply has the commit point. Its blobs, if any, are committed batches from the request's offset on.
+type markReply struct {
+	Mark batch.Edge
+	rpc.Payload
+}
+
 // Submit has records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
 func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, step Step, records []batch.Record, done func([]dedup.Answer, error)) {
 	request := &submitRequest{To: address{log.Name(), to.ID}, Step: step, Heads: make([]byte, 0, 40*len(records))}
@@ -110,14 +116,17 @@ type Source struct {
 // Mark implements [virtuallog.Source].
 func (s Source) Mark(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
 	open := log.Chain.Open()
-	mark, err := markMethod.Call(t, s.Endpoint, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+timeouts.Ask)
+	reply, err := markMethod.Call(t, s.Endpoint, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+timeouts.Ask)
 	if err != nil {
 		return batch.Edge{}, err
 	}
-	if mark.Offset > after {
+	if reply.Mark.Offset > after {
 		s.Peers.Quicken()
 	}
-	return *mark, nil
+	if batches, err := virtuallog.CheckBatches(open, after, reply.Blobs); err == nil {
+		log.Keep(open.ID, batches...)
+	}
+	return reply.Mark, nil
 }
 
 // AskSuccessor implements [virtuallog.Source].
@@ -149,8 +158,8 @@ func (h *Host) serve() {
 	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
 		with(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
 	})
-	markMethod.Handle(h.Endpoint, func(_ string, req *markRequest, reply func(*batch.Edge, error)) {
-		with(h, &req.To, reply, func(s *Sequencer) { s.follow(req.After, reply) })
+	markMethod.Handle(h.Endpoint, func(_ string, req *markRequest, reply func(*markReply, error)) {
+		with(h, &req.To, reply, func(s *Sequencer) { s.followWithBatches(req.After, reply) })
 	})
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {
 		with(h, req, reply, func(s *Sequencer) {

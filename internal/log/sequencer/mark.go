@@ -38,6 +38,35 @@ func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Edge, error)) 
 	s.followers = append(s.followers, f)
 }
 
+// inlineBytes is the most that goes with a commit point. That spares a light log's followers a round trip to a
+// replica. A node has one question out at a time, so it takes at most so much of this node's link in each round trip.
+const inlineBytes = 8 << 10
+
+// followWithBatches is follow for a node with readers.
+func (s *Sequencer) followWithBatches(after loglet.Offset, reply func(*markReply, error)) {
+	s.followed = true
+	s.follow(after, func(mark *batch.Edge, err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		answer := &markReply{Mark: *mark}
+		for _, b := range s.log.Cached(s.Segment.ID, loglet.Range{From: after, To: mark.Offset, Limit: inlineBytes}) {
+			if mark.Bytes-b.Start().Bytes > inlineBytes {
+				break
+			}
+			answer.Blobs = append(answer.Blobs, b)
+		}
+		reply(answer, nil)
+	})
+}
+
+func (s *Sequencer) keepForFollowers(b batch.Batch) {
+	if s.followed && len(b) <= inlineBytes {
+		s.log.Keep(s.Segment.ID, b)
+	}
+}
+
 func (s *Sequencer) publish() {
 	mark := s.mark
 	s.log.Publish(s.Segment.ID, mark)

@@ -89,7 +89,9 @@ type Sequencer struct {
 	partOut         bool
 	checkpointBytes uint64
 
-	followers    []*follower
+	followers []*follower
+	// followed is set once a node with readers has asked for the commit point.
+	followed     bool
 	checks       []func(*Tail, error) // waiting for the next round
 	rounds       rounds.Pacer
 	roundDelayed bool // the next round has a timer
@@ -289,6 +291,7 @@ func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
 	for _, sub := range f.completes {
 		sub.reply(sub.answers, nil)
 	}
+	s.keepForFollowers(b)
 	s.publish()
 	s.cutSoon()
 	if b.Kind() != batch.Records {

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// cacheBytes is nearly a second of a log at 150 MB/s. A reader or another node that
+	// cacheBytes is nearly a second of a log at 150 MB/s. A reader that
 	// falls behind by less than that, as when a link hiccups, catches up from memory.
 	cacheBytes = 128 << 20
 	// What is read for followers that are far behind has room of its own, or a fast replay would flush out the tail.
-	historyBytes = 32 << 20
+	historyBytes = 64 << 20
 	// Beyond restingBytes, a batch is kept only for cacheTime.
 	restingBytes = 16 << 20
 	cacheTime    = 2 * time.Second
@@ -182,8 +182,5 @@ func (c *cache) dropOldest(q *queue) {
 	c.tidy(oldest.segment)
 }
 
-// CacheBytes is how far a follower may be behind what this node has of a log, and still find its batches in memory.
-func (ls *Logs) CacheBytes() uint64 { return uint64(ls.cache.room) }
-
-// LimitCache sets that, so that a simulation can overflow the cache with little data.
+// LimitCache sets the room for the tail, so that a simulation can overflow the cache with little data.
 func (ls *Logs) LimitCache(bytes int) { ls.cache.room = bytes }

@@ -13,11 +13,6 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-const (
-	// A node that is fed asks the sequencer for the commit point only to notice when the feed has stopped, so it pauses between questions.
-	fedPollPause = 10 * time.Millisecond
-)
-
 // A Log is one log, as one node sees it.
 type Log struct {
 	// Chain is the newest that this node has heard of, and Changed says when it is replaced.
@@ -87,19 +82,15 @@ func (l *Log) Publish(segment uint64, mark batch.Edge) {
 	}
 }
 
-// Deliver takes consecutive batches of the segment with that ID, which are checked and committed.
-func (l *Log) Deliver(segment uint64, batches []batch.Batch) {
+// Keep puts committed batches of the segment with that ID in the node's cache. The caller has checked them.
+func (l *Log) Keep(segment uint64, batches ...batch.Batch) {
 	l.logs.cache.add(segment, batches, loglet.Follow)
-	l.Publish(segment, batches[len(batches)-1].End())
 }
 
 // Cached returns the first batches of a committed range of the segment with that ID, as far as they are in memory.
 func (l *Log) Cached(segment uint64, r loglet.Range) []batch.Batch {
 	return l.logs.cache.get(segment, r)
 }
-
-// AwaitChange waits until the commit point or the chain may have changed. It asks nobody.
-func (l *Log) AwaitChange(t *loop.Task) { l.advanced.Wait(t) }
 
 // Progress notes that the sequencer has served this node.
 func (l *Log) Progress() { l.troubleFrom = time.Time{} }
@@ -171,9 +162,6 @@ func (l *Log) pollMark(t *loop.Task) {
 	}
 	l.Progress()
 	l.Publish(open, mark)
-	if l.logs.Feeder != nil {
-		t.Sleep(fedPollPause)
-	}
 }
 
 // Seal seals a segment's loglet and returns an end for it. It is only a

@@ -25,6 +25,8 @@ const (
 	spanBytes   = 1 << 20
 	spanBatches = 4096
 	maxSpans    = 32
+	// A stripe is short, and its reader is known to be heavy, so it has all its spans out from the start.
+	stripeSpans = 3
 	// A follower that is more than followerBytes behind is a reader of history like any other.
 	followerBytes = 256 << 20
 )
@@ -55,6 +57,8 @@ type Reading struct {
 	To batch.Position
 	// Follow is set if it waits at the tail.
 	Follow bool
+	// Stripe is set if many readers are likely to read just this range, one soon after another.
+	Stripe bool
 	// Client takes turns with the log's other clients where memory is short.
 	Client quota.Client
 	// Evict, if set, ends the read of a client that has stalled with memory that others need.
@@ -78,7 +82,6 @@ type scan struct {
 	*Log
 	Reading
 	critical bool
-	pooled   bool   // its memory is taken from the pools for clients
 	until    uint64 // the segment at whose beginning it ends
 
 	at    batch.Position // of the next entry that it is due
@@ -94,7 +97,11 @@ type scan struct {
 // lie beyond the reading's end, but it is for the caller to stop there. Read ends after any error.
 func (l *Log) Read(t *loop.Task, from Bookmark, at batch.Position, r Reading) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		(&scan{Log: l, Reading: r, pooled: true, until: Forever, at: at, next: from}).run(t, yield)
+		s := &scan{Log: l, Reading: r, until: Forever, at: at, next: from}
+		if r.Stripe {
+			s.ahead = stripeSpans - 1
+		}
+		s.run(t, yield)
 	}
 }
 
@@ -111,14 +118,6 @@ func (e *ReplayError) Unwrap() error { return e.error }
 func (l *Log) ReadUrgently(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		(&scan{Log: l, Reading: Reading{To: math.MaxUint64}, critical: true, until: until, next: from}).run(t, yield)
-	}
-}
-
-// ReadForNode is [Log.Read] for another node, whose own clients follow the log. It ends with the segment.
-// There are few such reads, and a client that hoards this node's memory must not hold them up, so they take from no pool.
-func (l *Log) ReadForNode(t *loop.Task, from Bookmark) iter.Seq2[Page, error] {
-	return func(yield func(Page, error) bool) {
-		(&scan{Log: l, Reading: Reading{To: math.MaxUint64, Follow: true}, until: from.Segment + 1, at: l.mark.Position, next: from}).run(t, yield)
 	}
 }
 
@@ -203,7 +202,7 @@ func (s *scan) fill(t *loop.Task) error {
 		if sp == nil {
 			return err
 		}
-		if s.pooled {
+		if !s.critical {
 			// Readers at the tail share their batches. Any other may get a whole batch, however large, for itself.
 			shared := s.recent(sp)
 			pool, bytes := &s.logs.pools[poolFor(sp.class, shared)], spanBytes
@@ -286,6 +285,21 @@ func (l *Log) BytesAfter(p batch.Position) uint64 {
 	return l.bytesAfter(l.Chain.Holding(max(min(p, l.mark.Position), l.Chain.Trim)), p)
 }
 
+// EntryBytes estimates the size of the entries near a position. It is at least 1.
+func (l *Log) EntryBytes(p batch.Position) float64 {
+	s := l.Chain.Holding(max(min(p, l.mark.Position), l.Chain.Trim))
+	if s == nil {
+		return 1
+	}
+	end := l.end(s)
+	// A segment that has just begun has little but its checkpoint, so the one before it counts too.
+	bytes, entries := end.Bytes, uint64(end.Position-s.Start)
+	if before := l.Chain.Segment(s.Number - 1); before != nil {
+		bytes, entries = bytes+before.End.Bytes, entries+uint64(before.End.Position-before.Start)
+	}
+	return max(float64(bytes)/float64(max(entries, 1)), 1)
+}
+
 // bytesAfter goes by the size of the entries in the position's segment.
 func (l *Log) bytesAfter(s *chain.Segment, p batch.Position) uint64 {
 	if s == nil || p >= l.mark.Position {
@@ -348,9 +362,6 @@ func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
 			s, err := l.segment(want.from.Segment)
 			if err != nil {
 				return nil, err
-			}
-			if want.follows && l.logs.Feeder != nil {
-				return l.logs.Feeder.Read(t, l, s, r)
 			}
 			return l.logs.ReadSegment(t, s, r)
 		})

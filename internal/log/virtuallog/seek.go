@@ -57,6 +57,10 @@ func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch
 		if offset, ok := l.logs.cache.find(s.ID, p, l.end(s).Offset); ok && r.Follow {
 			return Bookmark{s.Number, offset}, nil // A follower that has just come from another node costs no replica a lookup.
 		}
+		if r.Stripe {
+			offset, err := l.locate(t, s, p, l.class(s, p, r))
+			return Bookmark{s.Number, offset}, err
+		}
 		more := false
 		next, err := l.lookUp(t, s, p, r, func(piece batch.Piece) {
 			p += batch.Position(piece.Count)

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -51,26 +50,19 @@ type Source interface {
 	AskSuccessor(t *loop.Task, log *Log)
 }
 
-// A Feeder brings the batches at the end of a log to this node, more cheaply than reading each from the loglet.
-// It tells of those that come unasked by [Log.Deliver], and of a commit point by [Log.Publish].
-type Feeder interface {
-	// Read is [Logs.ReadSegment] for a follower.
-	Read(t *loop.Task, log *Log, s *chain.Segment, r loglet.Range) ([]batch.Batch, error)
-}
-
 // Logs is every log, as one node sees it.
 type Logs struct {
 	*loop.Loop
 	Store     *metastore.Store
 	Protocols Protocols
-	// Feeder, if set, is where followers get what is not in the cache.
-	Feeder Feeder
 
-	source   Source
-	logs     map[string]*Log
-	cache    cache
-	pools    [poolKinds]pool
-	onChange []func(*Log)
+	source Source
+	logs   map[string]*Log
+	cache  cache
+	pools  [poolKinds]pool
+	// locations has the latest last.
+	locations []*location
+	onChange  []func(*Log)
 }
 
 // New follows the chains of store.

@@ -72,6 +72,9 @@ type stream struct {
 	// Time that the majority took too is not held against it.
 	progress time.Time
 	err      error // why it dropped out; it never comes back
+	// fastest is the least time that a batch and its acknowledgement have spent on the network,
+	// and queued is a moving mean of how much longer they take.
+	fastest, queued time.Duration
 	standing
 }
 
@@ -80,7 +83,7 @@ func (q *Loglet) Open(p loglet.Placement) loglet.Appender {
 	a := &appender{Loglet: q, placement: p}
 	for _, m := range p.Members {
 		if m.Run != 0 {
-			a.streams = append(a.streams, &stream{member: m})
+			a.streams = append(a.streams, &stream{member: m, fastest: timeouts.Write})
 		}
 	}
 	return a
@@ -132,7 +135,7 @@ func (a *appender) from(offset loglet.Offset) []*outgoing {
 // send sends a batch to the first member of a chain, and each member passes it on to the next.
 // All of them answer this node directly.
 func (a *appender) send(b *outgoing, chain ...*stream) {
-	request := &writeRequest{Member: chain[0].member, From: b.offset, Commit: b.commit}
+	request := &writeRequest{Member: chain[0].member, From: b.offset, Commit: b.commit, Queued: a.queuedAt(chain, 0)}
 	request.Blobs = b.blobs
 	for i, s := range chain {
 		if s.synced == b.offset {
@@ -141,7 +144,7 @@ func (a *appender) send(b *outgoing, chain ...*stream) {
 		s.sent = max(s.sent, b.offset+1)
 		if i > 0 {
 			ticket := appendMethod.Expect(a.endpoint, s.member.Node, timeouts.Write, a.onAnswer(s, b))
-			request.Onward = append(request.Onward, hop{s.member, ticket})
+			request.Onward = append(request.Onward, hop{s.member, ticket, a.queuedAt(chain, i)})
 		}
 	}
 	appendMethod.Go(a.endpoint, chain[0].member.Node, request, timeouts.Write, a.onAnswer(chain[0], b))
@@ -168,6 +171,7 @@ func (a *appender) onAnswer(s *stream, b *outgoing) func(*openReply, error) {
 			a.release(s, offset+1)
 			s.synced, s.syncedBytes, s.progress = offset+1, endBytes, a.endpoint.Now()
 			a.acknowledged(s, appended)
+			s.travelled(a.endpoint.Since(appended) - reply.Held)
 			a.flush()
 		default:
 			a.drop(s, err)

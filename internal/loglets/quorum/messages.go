@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"errors"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -39,6 +40,8 @@ type writeRequest struct {
 	Commit loglet.Offset
 	// Onward, in an append, are the members that get it through this one, in order.
 	Onward []hop `cbor:",omitempty"`
+	// Queued, in an append, is how long appends have lately waited on the member's link.
+	Queued time.Duration `cbor:",omitempty"`
 	rpc.Payload
 }
 
@@ -46,10 +49,13 @@ type writeRequest struct {
 type hop struct {
 	Member loglet.Member
 	Ticket rpc.Ticket
+	Queued time.Duration `cbor:",omitempty"`
 }
 
 type openReply struct {
 	Sealed bool
+	// Held, for an append, is how long the replica took over it.
+	Held time.Duration `cbor:",omitempty"`
 }
 
 func (r *openReply) failure(err error) error {

@@ -36,11 +36,13 @@ type Loglet struct {
 	// usualRead is how long a read has lately taken, by class and lane, and usualFind the same for a lookup.
 	usualRead [loglet.Classes][rpc.Lanes]time.Duration
 	usualFind time.Duration
+	delays    map[string]*delay // by node
+	tries     []try             // the latest last
 }
 
 // New returns the loglet of a node.
 func New(e *rpc.Endpoint, peers *health.Table) *Loglet {
-	return &Loglet{RelayAbove: DefaultRelayAbove, endpoint: e, peers: peers}
+	return &Loglet{RelayAbove: DefaultRelayAbove, endpoint: e, peers: peers, delays: map[string]*delay{}}
 }
 
 func majority(p loglet.Placement) int { return len(p.Members)/2 + 1 }

@@ -24,6 +24,9 @@ const (
 	hedgePerByte = 50 * time.Nanosecond
 )
 
+// A member is asked last while it takes slowBy more than twice as long as another.
+const slowBy = 15 * time.Millisecond
+
 // All readers of history ask the same member first for a stretch of this many batches.
 const stretch = 8
 
@@ -38,7 +41,13 @@ func (q *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 
 // readAny returns the first answer of any member.
 func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply], members []loglet.Member, r loglet.Range) ([][]byte, error) {
-	members = q.byPreference(members, r.Class == loglet.History, r.From)
+	order := atRandom
+	if r.Class == loglet.History {
+		order = asAllScansDo
+	} else if r.Class == loglet.Follow && len(members) > 0 && q.firstTry(members[0].Copy, r.From) {
+		order = lastFirst
+	}
+	members = q.byPreference(members, order, r.From)
 	reply, err := q.askInTurn(t, members, r.Limit, &q.usualRead[r.Class][method.Lane], func(m loglet.Member, done func(*readReply, error)) {
 		method.Go(q.endpoint, m.Node, &readRequest{m.Copy, r}, timeouts.Write, func(reply *readReply, err error) {
 			if err == nil && !reply.Overloaded && (len(reply.Blobs) == 0 || loglet.Offset(len(reply.Blobs)) > r.To-r.From) {
@@ -55,7 +64,11 @@ func (q *Loglet) readAny(t *loop.Task, method rpc.Method[readRequest, readReply]
 
 // Find implements [loglet.Finder].
 func (q *Loglet) Find(t *loop.Task, p loglet.Placement, query loglet.Query) (loglet.Excerpt, error) {
-	reply, err := q.askInTurn(t, q.byPreference(p.Members, false, 0), 0, &q.usualFind, func(m loglet.Member, done func(*readReply, error)) {
+	order := atRandom
+	if query.Class == loglet.Follow {
+		order = lastFirst
+	}
+	reply, err := q.askInTurn(t, q.byPreference(p.Members, order, 0), 0, &q.usualFind, func(m loglet.Member, done func(*readReply, error)) {
 		findMethod.Go(q.endpoint, m.Node, &findRequest{m.Copy, query}, timeouts.Write, done)
 	})
 	if err != nil {
@@ -94,7 +107,9 @@ func (q *Loglet) askInTurn(t *loop.Task, members []loglet.Member, bytes int, usu
 			asked++
 			stopHedge()
 			stopHedge = t.After(min(minHedge+time.Duration(bytes)*hedgePerByte+hedgeFactor**usual, maxHedge), askNext)
+			end := q.delay(m.Node).begin(began)
 			ask(m, func(reply *readReply, err error) {
+				end(t.Now())
 				if err == nil && reply.Overloaded {
 					err = fmt.Errorf("%s: %w", m.Node, loglet.ErrOverloaded)
 				}
@@ -116,15 +131,46 @@ func (q *Loglet) askInTurn(t *loop.Task, members []loglet.Member, bytes int, usu
 	})
 }
 
+// An order is how equally good members are ranked for a read. See [Loglet.byPreference].
+type order int
+
+const (
+	atRandom order = iota
+	lastFirst
+	asAllScansDo
+)
+
+// A try is where a follower's read began.
+type try struct {
+	id   uint64 // of the first member's copy
+	from loglet.Offset
+}
+
+// rememberedTries is more reads than a node begins between two tries at one.
+const rememberedTries = 256
+
+// firstTry notes a read, and reports whether it is new. The caller may have found the last answer corrupt, so a retry must be able to find another copy.
+func (q *Loglet) firstTry(id uint64, from loglet.Offset) bool {
+	if slices.Contains(q.tries, try{id, from}) {
+		return false
+	}
+	q.tries = append(q.tries[max(len(q.tries)+1-rememberedTries, 0):], try{id, from})
+	return true
+}
+
 // byPreference puts this node first, and last the sequencers, whose links are the
 // fullest, and those that seem down. Equals are shuffled, so that a reader with
 // several reads out draws on several machines.
+//
+// Followers go by the reverse of the members' order instead. The appends are relayed in that order, so the
+// last member sends them to nobody, and no commit waits for its link.
 //
 // A scan of history is short of disks rather than links. So it passes over only the
 // busiest sequencer, and all gateways shuffle the rest alike, so that readers at one
 // offset share a read of the disk. The shuffle changes each second, or a retry would
 // never find another copy.
-func (q *Loglet) byPreference(members []loglet.Member, scan bool, from loglet.Offset) []loglet.Member {
+func (q *Loglet) byPreference(members []loglet.Member, order order, from loglet.Offset) []loglet.Member {
+	scan := order == asAllScansDo
 	members = slices.Clone(members)
 	if len(members) == 0 {
 		return nil
@@ -133,7 +179,11 @@ func (q *Loglet) byPreference(members []loglet.Member, scan bool, from loglet.Of
 	if scan {
 		lots = rand.New(rand.NewPCG(members[0].Copy+uint64(q.endpoint.Now().Unix()), uint64(from/stretch)))
 	}
-	lots.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	if order == lastFirst {
+		slices.Reverse(members)
+	} else {
+		lots.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	}
 	busiest := slices.MaxFunc(members, func(a, b loglet.Member) int { return q.peers.Get(a.Node).Load - q.peers.Get(b.Node).Load })
 	// A slow disk is not called sick while its cluster has no better one to move to, but a read still has a choice.
 	fastest := maxHedge
@@ -142,9 +192,17 @@ func (q *Loglet) byPreference(members []loglet.Member, scan bool, from loglet.Of
 			fastest = min(fastest, peer.Fsync)
 		}
 	}
+	now, quickest := q.endpoint.Now(), maxHedge
+	for _, m := range members {
+		if peer := q.peers.Get(m.Node); !peer.Down && (m != busiest || peer.Load == 0) {
+			quickest = min(quickest, q.delay(m.Node).expected(now))
+		}
+	}
 	place := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
 		case peer.Down || peer.Sick != "" || peer.Fsync > minHedge+hedgeFactor*fastest:
+			return 3
+		case q.delay(m.Node).expected(now) > 2*quickest+slowBy:
 			return 3
 		case m.Node == q.endpoint.Name && !scan:
 			return 0

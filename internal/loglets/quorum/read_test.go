@@ -81,6 +81,7 @@ func TestScansOfHistoryAskTheSameMemberAndOtherReadsTheNearest(t *testing.T) {
 		require.Equal(t, memberNames, l.sources(t, "a", loglet.History, stretch, 0))
 		require.Equal(t, memberNames, l.sources(t, "d", loglet.History, 0, time.Second), "a retry must be able to find another copy")
 		require.Equal(t, memberNames, l.sources(t, "d", loglet.Follow, 0, 0), "a retry must be able to find another copy")
+		require.Equal(t, []string{"c"}, newLibrary(task, nil).sources(t, "d", loglet.Follow, 1, 0), "no commit waits for the last member's link")
 		for _, node := range memberNames {
 			require.Equal(t, []string{node}, l.sources(t, node, loglet.Follow, stretch, 0), "the tail is in memory, and is best read at home")
 		}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 // A file that was prepared for a handover that never happened is removed after this long.
@@ -20,6 +22,10 @@ const unusedLimit = time.Minute
 // again whatever a relay lost, so the earlier one was lost on the appender's own link.
 const gapTimeout = 2 * timeouts.ReplicaLag
 
+// arrivalWait is how long a read waits for a batch that a majority has committed without this replica.
+// That is usual at the end of a chain, and to ask the relay instead would load the link that commits wait for.
+const arrivalWait = 20 * time.Millisecond
+
 var (
 	errOtherDisk = errors.New("this node has another disk now")
 	errDeleted   = errors.New("the copy has been deleted")
@@ -29,6 +35,8 @@ var (
 type Replica struct {
 	Run, Disk uint64
 	Store     *disk.Store
+	// Headroom, if set, is told of the appends, and limits what is sent to other nodes' readers.
+	Headroom *headroom.Limiter
 	// Vouched, if set, says whether the disk is known to hold all that an earlier run
 	// acknowledged in a copy, as one of a majority of those nodes.
 	Vouched func(run, copyID uint64, nodes []string, majority int) bool
@@ -50,6 +58,8 @@ type copyState struct {
 	// failed lasts, because an acknowledgement stands for all the batches before it too.
 	failed error
 	early  map[loglet.Offset]*earlyBatch
+	// grown is signalled when next rises.
+	grown loop.Signal
 }
 
 type earlyBatch struct {
@@ -105,10 +115,21 @@ func (r *Replica) prepare(_ string, req *memberRequest, reply func(*openReply, e
 }
 
 // append takes a batch from the appender or from a relay, which makes no difference to the answer.
-func (r *Replica) append(_ string, req *writeRequest, reply func(*openReply, error)) {
+func (r *Replica) append(from string, req *writeRequest, reply func(*openReply, error)) {
 	r.relay(req)
-	c := r.state(req.Member)
-	r.take(c, req, reply)
+	ends := 0 // the bytes that this node sends no further
+	if from != r.endpoint.Name && len(req.Onward) == 0 {
+		ends = rpc.Frame{Blobs: req.Blobs}.Size()
+	}
+	r.Headroom.Appended(ends, req.Queued)
+	c, arrived := r.state(req.Member), r.endpoint.Now()
+	defer c.grown.Broadcast()
+	r.take(c, req, func(answer *openReply, err error) {
+		if answer != nil {
+			answer.Held = r.endpoint.Since(arrived)
+		}
+		reply(answer, err)
+	})
 	for next := c.early[c.next]; next != nil; next = c.early[c.next] {
 		next.stop()
 		delete(c.early, c.next)
@@ -120,7 +141,7 @@ func (r *Replica) append(_ string, req *writeRequest, reply func(*openReply, err
 func (r *Replica) relay(req *writeRequest) {
 	if len(req.Onward) > 0 {
 		onward := *req
-		onward.Member, onward.Onward = req.Onward[0].Member, req.Onward[1:]
+		onward.Member, onward.Queued, onward.Onward = req.Onward[0].Member, req.Onward[0].Queued, req.Onward[1:]
 		appendMethod.Forward(r.endpoint, onward.Member.Node, req.Onward[0].Ticket, &onward)
 	}
 }
@@ -237,15 +258,40 @@ func (r *Replica) fill(from string, req *writeRequest, reply func(*rpc.Nothing, 
 	}
 }
 
-func (r *Replica) read(_ string, req *readRequest, reply func(*readReply, error)) {
-	r.Store.Read(req.Copy, req.From, req.To, req.Limit, req.Priority, func(batches [][]byte, err error) {
-		replyWith(reply, &readReply{Payload: rpc.Payload{Blobs: batches}}, err)
+func (r *Replica) read(from string, req *readRequest, reply func(*readReply, error)) {
+	r.whenArrived(req.Copy, req.From+1, func() {
+		// A reader's limit is twice what it expects.
+		if from != r.endpoint.Name && !r.Headroom.Allow(req.Class, min(req.Limit/2, 2*loglet.MaxBatch)) {
+			replyWith(reply, nil, loglet.ErrOverloaded)
+			return
+		}
+		r.Store.Read(req.Copy, req.From, req.To, req.Limit, req.Priority, func(batches [][]byte, err error) {
+			replyWith(reply, &readReply{Payload: rpc.Payload{Blobs: batches}}, err)
+		})
 	})
 }
 
 func (r *Replica) find(_ string, req *findRequest, reply func(*readReply, error)) {
-	r.Store.Find(req.Copy, req.Query, func(e loglet.Excerpt, err error) {
-		replyWith(reply, &readReply{Next: e.Next, Sum: e.Sum, Payload: rpc.Payload{Blobs: [][]byte{e.Entries}}}, err)
+	r.whenArrived(req.Copy, req.Length, func() {
+		r.Store.Find(req.Copy, req.Query, func(e loglet.Excerpt, err error) {
+			replyWith(reply, &readReply{Next: e.Next, Sum: e.Sum, Payload: rpc.Payload{Blobs: [][]byte{e.Entries}}}, err)
+		})
+	})
+}
+
+// whenArrived calls f once an open copy has been sent so many batches, or arrivalWait has passed.
+func (r *Replica) whenArrived(id uint64, length loglet.Offset, f func()) {
+	c := r.copies[id]
+	expected := func() bool { return c != nil && !c.sealed && c.next < length }
+	if !expected() {
+		f()
+		return
+	}
+	r.endpoint.Go(func(t *loop.Task) {
+		for began := t.Now(); expected() && t.Since(began) < arrivalWait; {
+			c.grown.WaitFor(t, arrivalWait-t.Since(began))
+		}
+		f()
 	})
 }
 

@@ -122,6 +122,33 @@ func (a *appender) acknowledged(s *stream, appended time.Time) {
 	}
 }
 
+// travelled takes note of how long a batch and its acknowledgement were on the network.
+func (s *stream) travelled(took time.Duration) {
+	s.fastest = min(s.fastest, took)
+	s.queued += (took - s.fastest - s.queued) / 8
+}
+
+// queuedAt returns how long batches have lately queued on the link of a chain's ith member, as far as that can be told. See package headroom.
+func (a *appender) queuedAt(chain []*stream, i int) time.Duration {
+	if i > 0 {
+		return chain[i].queued - chain[i-1].queued
+	}
+	if chain[0].member.Node != a.endpoint.Name {
+		return chain[0].queued
+	}
+	// If this node's own link is full, every other member is late.
+	var others []time.Duration
+	for _, s := range a.streams {
+		if s != chain[0] && s.err == nil {
+			others = append(others, s.queued)
+		}
+	}
+	if len(others) == 0 {
+		return 0
+	}
+	return slices.Min(others)
+}
+
 // watchRelays looks for silent members, for as long as any waits for a relay.
 func (a *appender) watchRelays() {
 	if a.watching {

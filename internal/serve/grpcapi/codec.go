@@ -60,7 +60,7 @@ const (
 	responsePosition = 2
 	responseLogID    = 3
 	responseEnd      = 4
-	responseMoveTo   = 6
+	responseStripes  = 6
 	responseRouting  = 16
 	responseSpans    = 5
 
@@ -101,24 +101,26 @@ func (r *readResponse) encode() mem.BufferSlice {
 	if c.End != nil {
 		numbers = appendNumber(numbers, responseEnd, uint64(*c.End))
 	}
-	for _, endpoint := range c.MoveTo {
-		if len(numbers)+len(endpoint) < trailerBytes/2 { // The last choices matter least.
-			numbers = protowire.AppendString(protowire.AppendTag(numbers, responseMoveTo, protowire.BytesType), endpoint)
-		}
-	}
 	for i := range c.Spans {
 		numbers = appendSpan(numbers, &c.Spans[i])
 	}
-	pieces := make(mem.BufferSlice, 0, len(c.Pieces)+2)
+	pieces := make(mem.BufferSlice, 0, len(c.Pieces)+3)
 	if r.routing != nil {
-		encoded, _ := proto.Marshal(r.routing) // Its addresses were valid text in the metadata store.
-		pieces = append(pieces, mem.SliceBuffer(protowire.AppendBytes(protowire.AppendTag(nil, responseRouting, protowire.BytesType), encoded)))
+		pieces = append(pieces, encodeField(responseRouting, r.routing))
+	}
+	if advice := c.Stripes; advice != nil {
+		pieces = append(pieces, encodeField(responseStripes, &api.Stripes{Entries: advice.Entries, Committed: advice.Committed, Feeders: advice.Feeders}))
 	}
 	for _, entries := range c.Pieces {
 		pieces = append(pieces, mem.SliceBuffer(entries))
 	}
 	*trailer = numbers
 	return append(pieces, mem.NewBuffer(trailer, r))
+}
+
+func encodeField(field protowire.Number, message proto.Message) mem.Buffer {
+	encoded, _ := proto.Marshal(message) // Its addresses were valid text in the metadata store.
+	return mem.SliceBuffer(protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), encoded))
 }
 
 // maxSpanBytes bounds an encoded span. It is under 128, so each length in one takes a byte.

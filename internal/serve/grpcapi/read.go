@@ -30,7 +30,7 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 	var told *api.Routing
 	send := func(chunk *gateway.Chunk) error {
 		response := &readResponse{Chunk: chunk, written: make(chan struct{})}
-		if heartbeat := chunk.Count == 0 && chunk.LogID == 0; heartbeat || req.Follow {
+		if heartbeat := chunk.Count == 0 && chunk.LogID == 0; (heartbeat || req.Follow) && !req.Stripe {
 			response.routing = s.route(req.Log, heartbeat, &told)
 		}
 		if err := stream.SendMsg(response); err != nil || chunk.Count == 0 {
@@ -43,11 +43,6 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 			return public(ctx.Err())
 		}
 	}
-	if req.Join {
-		return s.parallelReads.join(ctx, req, send)
-	}
-	send, end := s.parallelReads.share(ctx, req, send)
-	defer end()
 	return s.ReadChunks(ctx, req, send)
 }
 
@@ -125,9 +120,12 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 }
 
 func newRange(req *api.ReadRequest) (gateway.Range, error) {
-	r := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Last: req.Last, Limit: req.Limit, Follow: req.Follow}
+	r := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Last: req.Last, Limit: req.Limit, Follow: req.Follow, Stripe: req.Stripe}
 	if req.From != nil && (req.Since != nil || req.Last != nil) || req.Since != nil && req.Last != nil {
 		return r, api.Errorf(api.Error_INVALID, "a read takes only one of from, since and last")
+	}
+	if req.Stripe && (!req.Follow || req.From == nil || req.To == nil || req.LogId == 0) {
+		return r, api.Errorf(api.Error_INVALID, "a stripe must follow, and have from, to and log_id")
 	}
 	if req.Since != nil {
 		if !req.Since.IsValid() {

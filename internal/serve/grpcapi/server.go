@@ -50,7 +50,6 @@ type Server struct {
 
 	budget                           *budget
 	startingReads, startingFollowers *budget
-	parallelReads                    parallelReads
 	writers                          writerPool
 	routing                          atomic.Pointer[routing]
 	surveys                          surveys

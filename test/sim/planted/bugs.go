@@ -240,33 +240,42 @@ var bugs = []bug{
 		{"internal/log/gateway/read.go", "else if from < log.Chain.Trim {", "else if from <= log.Chain.Trim {"},
 	}},
 
-	// The readers' tree.
-	{"feed-ignores-the-segment", "", []edit{
-		{"internal/log/virtuallog/log.go", "l.Publish(segment, batches[len(batches)-1].End())", "l.Publish(l.Chain.Open().ID, batches[len(batches)-1].End())"},
+	// Stripes, and the readers' share of a link.
+	{"stripe-begins-a-batch-late", "", []edit{
+		{"internal/log/virtuallog/locate.go", "return e.Next - 1, nil", "return e.Next, nil"},
 	}},
-	{"feed-leaves-a-gap", "", []edit{
-		{"internal/log/fanout/outlet.go", "Offset: o.From}", "Offset: o.From + 1}"},
+	{"both-hedges-are-delivered", "", []edit{
+		{"internal/flow/stripe/stripe.go", "st.to == r.To && st.next == from", "st.to == r.To && st.next >= from"},
 	}},
-	{"frozen-parent-is-kept", "", []edit{
-		{"internal/log/fanout/intake.go", "if !answered && !t.Now().Before(silentAt)", "if !answered && !t.Now().Before(silentAt) && false"},
+	{"silent-feeder-is-waited-for", "", []edit{
+		{"internal/flow/stripe/stripe.go", "case st.overtaken >= timeout<<st.hedges:", "case st.overtaken >= timeout<<st.hedges && false:"},
 	}},
-	{"mute-parent-is-kept", "", []edit{
-		{"internal/log/fanout/intake.go", "if !t.Now().Before(stuckAt)", "if !t.Now().Before(stuckAt) && false"},
+	{"slow-feeder-gets-more-stripes", "", []edit{
+		{"internal/flow/stripe/stripe.go", "r.avoidUntil > 0 || out == maxPerNode", "out == maxPerNode"},
+	}},
+	{"hedges-go-to-busy-feeders", "", []edit{
+		{"internal/flow/stripe/stripe.go", "hedged := ask(st, true)", "hedged := ask(st, false)"},
+	}},
+	{"quiet-log-stays-striped", "", []edit{
+		{"internal/flow/stripe/stripe.go", " || s.now-s.completed >= giveUpAfter", ""},
 	}},
 	{"sequencer-feeds-readers", "", []edit{
-		{"internal/log/fanout/tree.go", "p.name == s.Sequencer || p.name == f.log.Chain.Open().Sequencer || ", ""},
+		{"internal/log/gateway/stripes.go", " || node.Name == open.Sequencer", ""},
 	}},
-	{"weak-node-keeps-its-readers", "", []edit{
-		{"internal/log/fanout/tree.go", "peer.Lagging && !p.closed", "peer.Lagging && p.closed"},
+	{"weak-replica-feeds-the-feeders", "", []edit{
+		{"internal/loglets/quorum/read.go", "2*quickest+slowBy:", "2*quickest+slowBy && false:"},
 	}},
-	{"replicas-displace-readers", "", []edit{
-		{"internal/control/placement/placement.go", "followerWeight = 50", "followerWeight = 0"},
+	{"readers-take-the-whole-link", "", []edit{
+		{"internal/flow/headroom/headroom.go", "if l.queued > target {", "if l.queued > target && false {"},
+	}},
+	{"clients-take-the-whole-link", "", []edit{
+		{"internal/log/gateway/read.go", "if c.Bytes >= pacedBytes {", "if c.Bytes >= pacedBytes && false {"},
+	}},
+	{"light-log-is-fetched-from-a-replica", "", []edit{
+		{"internal/log/sequencer/mark.go", "s.followed && len(b) <= inlineBytes", "false"},
 	}},
 	{"lagging-readers-fetch-alone", "", []edit{
 		{"internal/log/virtuallog/read.go", "recent || want.follows", "recent"},
-	}},
-	{"lagging-tree-falls-apart", "", []edit{
-		{"internal/log/fanout/steer.go", "r.feed.log.BytesAfter(r.feed.head())+", ""},
 	}},
 	{"one-tail-round-at-a-time", "", []edit{
 		{"internal/flow/rounds/pipeline.go", "p.out < MaxOut", "false"},

@@ -414,8 +414,7 @@ class ReadRequest(_message.Message):
     SINCE_FIELD_NUMBER: _builtins.int
     LAST_FIELD_NUMBER: _builtins.int
     LIMIT_FIELD_NUMBER: _builtins.int
-    READ_ID_FIELD_NUMBER: _builtins.int
-    JOIN_FIELD_NUMBER: _builtins.int
+    STRIPE_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     to: _builtins.int
     """The stream ends before this position, or at the tail if that comes first."""
@@ -429,14 +428,8 @@ class ReadRequest(_message.Message):
     """
     limit: _builtins.int
     """End after this many entries, even when following."""
-    read_id: _builtins.int
-    """For a follower that one connection is too slow for. It draws a read_id, and once it
-    has the first response it may open up to 8 more streams to that node with the
-    same log and read_id, and with join. Each of those begins with an empty response.
-    The entries then come over any of them, and the client orders them by position.
-    When one of the streams ends, so do the others.
-    """
-    join: _builtins.bool
+    stripe: _builtins.bool
+    """The read is one stripe of a larger one: see Stripes. It must follow, and have from, to and log_id."""
     @_builtins.property
     def since(self) -> _timestamp_pb2.Timestamp:
         """Start at the first entry whose time is this or later, or at the trim point if that
@@ -454,12 +447,11 @@ class ReadRequest(_message.Message):
         since: _timestamp_pb2.Timestamp | None = ...,
         last: _builtins.int | None = ...,
         limit: _builtins.int | None = ...,
-        read_id: _builtins.int = ...,
-        join: _builtins.bool = ...,
+        stripe: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "from", b"from", "last", b"last", "limit", b"limit", "since", b"since", "to", b"to"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "follow", b"follow", "from", b"from", "join", b"join", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "read_id", b"read_id", "since", b"since", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "follow", b"follow", "from", b"from", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "since", b"since", "stripe", b"stripe", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__from: _TypeAlias = _typing.Literal["from"]  # noqa: Y015
     _WhichOneofArgType__from: _TypeAlias = _typing.Literal["_from", b"_from"]  # noqa: Y015
@@ -489,7 +481,7 @@ class ReadResponse(_message.Message):
     LOG_ID_FIELD_NUMBER: _builtins.int
     END_FIELD_NUMBER: _builtins.int
     SPANS_FIELD_NUMBER: _builtins.int
-    MOVE_TO_FIELD_NUMBER: _builtins.int
+    STRIPES_FIELD_NUMBER: _builtins.int
     ROUTING_FIELD_NUMBER: _builtins.int
     position: _builtins.int
     """The position of the first entry here, or of the next one to come."""
@@ -510,11 +502,8 @@ class ReadResponse(_message.Message):
         """They describe all the entries here, in order."""
 
     @_builtins.property
-    def move_to(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """Advice to a follower of a busy log: the endpoints of nodes that have more room
-        for it, best first. A client should resume at the first that it may use. This
-        stream goes on meanwhile, and for good if the client stays.
-        """
+    def stripes(self) -> Global___Stripes:
+        """Sent now and then to a read that is fast or far behind, and in the first response of a stripe."""
 
     @_builtins.property
     def routing(self) -> Global___Routing:
@@ -528,18 +517,54 @@ class ReadResponse(_message.Message):
         log_id: _builtins.int = ...,
         end: _builtins.int | None = ...,
         spans: _abc.Iterable[Global___Span] | None = ...,
-        move_to: _abc.Iterable[_builtins.str] | None = ...,
+        stripes: Global___Stripes | None = ...,
         routing: Global___Routing | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "routing", b"routing"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "routing", b"routing", "stripes", b"stripes"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "move_to", b"move_to", "position", b"position", "routing", b"routing", "spans", b"spans"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "position", b"position", "routing", b"routing", "spans", b"spans", "stripes", b"stripes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType__end) -> _WhichOneofReturnType__end | None: ...
 
 Global___ReadResponse: _TypeAlias = ReadResponse  # noqa: Y015
+
+@_typing.final
+class Stripes(_message.Message):
+    """Stripes is advice to a reader that one connection or one node may be too slow for. It may ignore that.
+    Otherwise it cuts the log at the multiples of `entries`, has several stripes out at once, each as a read
+    with `stripe`, and orders the entries by position. Readers that ask the same node for a stripe share its work,
+    so the stripe that holds position p should be asked of feeder p / entries, modulo their number, unless that
+    one is empty or slow. A stripe's status says nothing of the stripes before it.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ENTRIES_FIELD_NUMBER: _builtins.int
+    COMMITTED_FIELD_NUMBER: _builtins.int
+    FEEDERS_FIELD_NUMBER: _builtins.int
+    entries: _builtins.int
+    committed: _builtins.int
+    """The log is committed at least up to this position."""
+    @_builtins.property
+    def feeders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """One for each node: its endpoint, or nothing if it is down or the log's appends need its link."""
+
+    def __init__(
+        self,
+        *,
+        entries: _builtins.int = ...,
+        committed: _builtins.int = ...,
+        feeders: _abc.Iterable[_builtins.str] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["committed", b"committed", "entries", b"entries", "feeders", b"feeders"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Stripes: _TypeAlias = Stripes  # noqa: Y015
 
 @_typing.final
 class Span(_message.Message):
