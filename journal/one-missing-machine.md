@@ -50,5 +50,8 @@ The log must keep the first, and the file must have the rest.
 
 ## Found on the way
 
+A new node began a round while it was alone in the restored store. By the time it had listed the archives, another node had stored a chain, so it took its empty list of the old cluster for a
+complete one, and a log that nobody had found yet was said not to exist (seed 922569, with `-restores 1`). Such a round now starts again.
+
 A sequencer that was cut off had rolled its segment, and an operator gave that handover up. When the node came back, its repair stored a revision of the segment that it had seen sealed. In the store that segment was
 open, with the same edition, and no node could read the log's chain again. An old scenario test reached this only because joining now takes a few milliseconds longer. A revision now skips such a segment, and no change is sent to the store unless it applies.

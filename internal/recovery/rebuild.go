@@ -156,6 +156,13 @@ func (r *Rebuilder) round(t *loop.Task) error {
 		return errors.New("no node that has answered remembers the old cluster: restore and start its nodes, or restore with a backup or with --archive")
 	}
 
+	// A node that remembers nothing takes the store's nodes for the old cluster, and more of those may have come meanwhile.
+	unknown := func(n metastore.Node) bool {
+		return e.answered[n.Name] == nil && !e.retired[n.Name] && !slices.Contains(e.silent, n.Name)
+	}
+	if !e.remembers && slices.ContainsFunc(store.Nodes(), unknown) {
+		return metastore.ErrChanged
+	}
 	logs := e.candidates(store)
 	if r.awaitsLateNode(e) {
 		return nil

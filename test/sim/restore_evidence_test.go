@@ -88,3 +88,30 @@ func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
 		s.over = true
 	})
 }
+
+// A new node begins its round while it is alone in the store. Before it has listed the archives, another has stored a chain.
+func TestANewNodeDoesNotEndARestoreThatBeganAroundIt(t *testing.T) {
+	tell(t, setting{}, func(s *story) {
+		s.record.Restored(s.now, forever)
+		newcomer := s.addMachine()
+		s.drop(func(m *message) bool {
+			return across(newcomer.name)(m) && s.machine(m.from) != nil && s.machine(m.to) != nil
+		})
+		listing := false
+		release := s.hold(func(m *message) bool {
+			matches := m.from == newcomer.name && m.to == centralName
+			listing = listing || matches
+			return matches
+		})
+		s.replaceStore(s.fillStore(s.task, nil))
+		newcomer.start()
+		s.soon(5*time.Second, "the new node lists the archives", func() bool { return listing })
+		s.n1.start()
+		s.soon(time.Second, "the log is found", func() bool { return s.audit.truth.Chain(s.name) != nil })
+		release()
+		s.wait(5 * time.Second)
+		s.expect(s.audit.truth.Restoration().Stage < metastore.Complete, "the restore is complete, and two nodes have not answered")
+		s.record.GaveUp(0)
+		s.over = true
+	})
+}
