@@ -67,7 +67,8 @@ func main() {
 	case role == "merge":
 		err = mergeFiles(f.Args()[1:], *asJSON)
 	case parts[role] == nil:
-		err = errors.New(usage)
+		f.Usage()
+		err = errors.New("say which part this machine has, or merge")
 	default:
 		err = run.takePart(role, *me, parts[role])
 	}
