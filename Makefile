@@ -43,9 +43,10 @@ MODULES := replica/raftfsm examples/pebblekv examples/raftloglet
 # No test has an account with AWS, so none should go looking for this machine's.
 export AWS_EC2_METADATA_DISABLED = true
 
-check: lint ## Run the quick checks: lint, the tests that start no processes, and the simulator. It installs nothing.
-	go test $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v /localtest | cut -d ' ' -f 1)
-	go -C test test ./layers ./sim
+check: lint ## Run the quick checks: lint, the tests that start no cluster, and 100 simulated seeds. It installs nothing.
+	go test $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep -Ev '/localtest|/switchyardtest' | cut -d ' ' -f 1)
+	go -C test test ./layers
+	go -C test test ./sim -run 'TestSeeds$$' -seeds 100
 
 test: tools ## Run every check. It first says what it needs to install.
 	go build -race ./...

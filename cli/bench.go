@@ -23,11 +23,11 @@ import (
 func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
-		Short: "Load a log, measure the waits, and check what was written",
+		Short: "Load a log, measure the latencies, and check what was written",
 		Long: `Append incompressible entries at a set rate, and read them all back to check that
 each is intact, at its acknowledged position, once, and in its writer's order.
 
-The load is open loop: an append's wait, and a reader's lag, count from when the
+The load is open loop: an append's latency, and a reader's lag, count from when the
 append was due, however late it was sent. An append is refused, and counted apart,
 when its writer already holds too much unanswered.
 
@@ -173,7 +173,7 @@ func profile(ctx context.Context, path string, length time.Duration) error {
 }
 
 func printProgress(w io.Writer, f bench.Figures) {
-	line := fmt.Sprintf("%4.0fs %8.0f/s  wait %s", f.From+f.Seconds, f.AppendsPerSecond, f.Wait)
+	line := fmt.Sprintf("%4.0fs %8.0f/s  latency %s", f.From+f.Seconds, f.AppendsPerSecond, f.Latency)
 	if f.ReaderLag.Max > 0 {
 		line += fmt.Sprintf("  lag p99 %.2f ms", f.ReaderLag.P99)
 	}
@@ -185,7 +185,7 @@ func printProgress(w io.Writer, f bench.Figures) {
 
 func printBench(w io.Writer, config bench.Config, r *bench.Result) {
 	fmt.Fprintf(w, "appends\t%.0f/s, %.1f MB/s: %d in %.1f s\n", r.AppendsPerSecond, r.MegabytesPerSecond, r.Appends, r.Seconds)
-	row(w, "wait", r.Wait)
+	row(w, "latency", r.Latency)
 	if config.Rate > 0 {
 		row(w, "of which send delay", r.SendDelay)
 	}
@@ -194,7 +194,7 @@ func printBench(w io.Writer, config bench.Config, r *bench.Result) {
 		row(w, "reader lag", r.ReaderLag)
 	}
 	if config.TailRate > 0 {
-		fmt.Fprintf(w, "tail checks\t%.0f/s  %s\n", r.TailChecksPerSecond, r.TailWait)
+		fmt.Fprintf(w, "tail checks\t%.0f/s  %s\n", r.TailChecksPerSecond, r.TailLatency)
 	}
 	if config.LookupRate > 0 {
 		fmt.Fprintf(w, "lookups\t%.0f/s, %d failed  %s\n", r.LookupsPerSecond, r.LookupsFailed, r.LookupLatency)

@@ -176,7 +176,7 @@ func (d *demo) check(ctx context.Context) error {
 	fmt.Fprintln(table)
 	row(table, "", "APPENDS/S", "WAIT P50", "P99", "WORST", "LONGEST PAUSE")
 	for _, r := range d.summary {
-		row(table, r.when, count(r.AppendsPerSecond), millis(r.Wait.P50), millis(r.Wait.P99), millis(r.Wait.Max), millis(r.LongestPause))
+		row(table, r.when, count(r.AppendsPerSecond), millis(r.Latency.P50), millis(r.Latency.P99), millis(r.Latency.Max), millis(r.LongestPause))
 	}
 	fmt.Fprintln(table, "\nA wait runs from when an append was due until a majority had it on disk and said so.")
 	return table.Flush()
@@ -206,7 +206,7 @@ func (d *demo) watch(began time.Time, event, calm string) {
 		if f.Seconds == 0 {
 			return // the load was abandoned
 		}
-		fmt.Fprintf(d.out, "   %9s/s   wait p50 %9s   p99 %9s   worst %9s", count(f.AppendsPerSecond), millis(f.Wait.P50), millis(f.Wait.P99), millis(f.Wait.Max))
+		fmt.Fprintf(d.out, "   %9s/s   wait p50 %9s   p99 %9s   worst %9s", count(f.AppendsPerSecond), millis(f.Latency.P50), millis(f.Latency.P99), millis(f.Latency.Max))
 		if f.Refused > 0 {
 			fmt.Fprintf(d.out, "   %s refused", count(f.Refused))
 		}
@@ -233,7 +233,7 @@ func (d *demo) figures(from, to time.Time) (all bench.Figures) {
 		all.Appends += f.Appends
 		all.AppendsPerSecond += f.AppendsPerSecond
 		all.Refused += f.Refused
-		all.Wait = all.Wait.Worse(f.Wait)
+		all.Latency = all.Latency.Worse(f.Latency)
 		all.LongestPause = max(all.LongestPause, f.LongestPause)
 	}
 	return all

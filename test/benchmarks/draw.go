@@ -76,7 +76,7 @@ func drawLatency(r report, path string) error {
 	}
 	p := plot.New()
 	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = r.Case, "seconds, warm-up included", "latency in each tenth of a second, ms"
-	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
+	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.TickerFunc(logTicks)
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = nil, color.Gray{Y: 220}
 	p.Add(grid)
@@ -90,6 +90,11 @@ func drawLatency(r report, path string) error {
 		}
 	}
 	return p.Save(12*vg.Inch, 4*vg.Inch, path)
+}
+
+// logTicks leaves out the decade above the axis, for whose label the plot would keep room.
+func logTicks(low, high float64) []plot.Tick {
+	return slices.DeleteFunc(plot.LogTicks{Prec: -1}.Ticks(low, high), func(t plot.Tick) bool { return t.Value < low || t.Value > high })
 }
 
 // addEvents marks each event, and names the first of each kind. Neighbouring names are at different heights.

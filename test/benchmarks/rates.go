@@ -35,10 +35,10 @@ func (r *rig) during(do func() error) error {
 	slots := r.fleet.between(from, to)
 	f := slots.Figures()
 	r.add("rate", f.AppendsPerSecond)
-	r.add("p50", f.Wait.P50)
-	r.add("p99", f.Wait.P99)
-	r.add("p999", f.Wait.P999)
-	r.add("worst", f.Wait.Max)
+	r.add("p50", f.Latency.P50)
+	r.add("p99", f.Latency.P99)
+	r.add("p999", f.Latency.P999)
+	r.add("worst", f.Latency.Max)
 	r.add("calm", baseline(slots).worst(1))
 	r.addIfAny("lag_p99", f.ReaderLag.P99)
 	r.addIfAny("tail_p99", slots.Quantiles(tailCheck).P99)
@@ -55,6 +55,7 @@ func riseTo(rate float64) phase {
 	return phase{"", func(r *rig) error {
 		const steps = 25
 		from, to := r.fleet.rate, rate**size
+		r.sleep(2 * time.Second)
 		r.report.mark("rise")
 		for step := range steps {
 			r.fleet.setRate(from + (to-from)*float64(step+1)/steps)
@@ -99,8 +100,8 @@ func surge(name string, d time.Duration) phase {
 		profiled()
 		r.add("rate", f.AppendsPerSecond)
 		r.add("percent_of_best", 100*f.AppendsPerSecond/r.best)
-		r.add("p50", f.Wait.P50)
-		r.add("worst", f.Wait.Max)
+		r.add("p50", f.Latency.P50)
+		r.add("worst", f.Latency.Max)
 		r.add("dials", float64(f.Dials))
 
 		drained, err := r.fleet.awaitDrained(baseline(before), ended)
@@ -108,9 +109,9 @@ func surge(name string, d time.Duration) phase {
 			return err
 		}
 		r.add("drained_s", drained.Sub(ended).Seconds())
-		limit := 2 * before.Figures().Wait.P99
+		limit := 2 * before.Figures().Latency.P99
 		calm, err := r.fleet.await(drained, func(s bench.Slot) bool {
-			return r.fleet.between(s.End(), s.End().Add(time.Second)).Figures().Wait.P99 <= limit
+			return r.fleet.between(s.End(), s.End().Add(time.Second)).Figures().Latency.P99 <= limit
 		})
 		r.add("then_calm_s", calm.Sub(drained).Seconds())
 		return err
@@ -127,7 +128,7 @@ func beside(name string, d time.Duration, args string) phase {
 		err = calm(name, d).run(r)
 		result, checkErr := other.stop()
 		r.add("other_rate", result.AppendsPerSecond)
-		r.add("other_p99", result.Wait.P99)
+		r.add("other_p99", result.Latency.P99)
 		r.addIfAny("lookups", result.LookupsPerSecond)
 		r.addIfAny("lookups_failed", float64(result.LookupsFailed))
 		r.addIfAny("lookup_p99", result.LookupLatency.P99)

@@ -23,7 +23,7 @@ type period struct {
 	title            string
 	requests, failed int
 	relists          int
-	latency          Waits
+	latency          Latencies
 	updates          []sighting // those that were answered
 }
 
@@ -89,7 +89,7 @@ func (r *apiRecord) caughtUp() bool {
 func (r *apiRecord) judge() (rows []string, violations error) {
 	rows = []string{"Fault\tRequests\tFailed\tLatency\tWatches' lag\tWatches that listed again"}
 	for _, p := range r.periods {
-		var lags Waits
+		var lags Latencies
 		for _, update := range p.updates {
 			for _, seen := range r.sightings {
 				lag, err := lagOf(update, seen)
@@ -115,7 +115,7 @@ func (r *apiRecord) judge() (rows []string, violations error) {
 func lagOf(update sighting, seen []sighting) (lag time.Duration, err error) {
 	i, exact := slices.BinarySearchFunc(seen, update.version, func(s sighting, version int64) int { return cmp.Compare(s.version, version) })
 	if i == len(seen) {
-		return longestWait, fmt.Errorf("a watch never reached version %d", update.version)
+		return longestLatency, fmt.Errorf("a watch never reached version %d", update.version)
 	}
 	switch lag = max(0, seen[i].at.Sub(update.at)); {
 	case !exact && !seen[i].listed:

@@ -151,8 +151,8 @@ func (c *capacity) trim(ctx context.Context) error {
 }
 
 // measure keeps up a steady load until a snapshot has come and gone.
-func (c *capacity) measure(ctx context.Context) (calm, snapshotting Waits, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+func (c *capacity) measure(ctx context.Context) (calm, snapshotting Latencies, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
 	defer cancel()
 	writer, err := hire(ctx, 1, Job{Endpoints: localcluster.Endpoints(c.servers), Keys: min(c.keys, fullKeys), Batch: 1})
 	if err != nil {
@@ -180,9 +180,9 @@ func (c *capacity) measure(ctx context.Context) (calm, snapshotting Waits, err e
 	for _, step := range []struct {
 		title string
 		until func() error
-		into  *Waits
+		into  *Latencies
 	}{
-		{"warm up", hold, new(Waits)},
+		{"warm up", hold, new(Latencies)},
 		{"before the snapshot", appears(".unfinished/*", "snapshot-*"), &calm},
 		{"during the snapshot", appears("snapshot-*"), &snapshotting},
 		{"after the snapshot", hold, &calm},

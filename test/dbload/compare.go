@@ -31,7 +31,7 @@ type comparison struct {
 func runComparison(ctx context.Context, s settings, etcd string) error {
 	c := &comparison{
 		settings: s, puts: map[string]float64{}, reads: map[string][]string{}, visible: map[string][]string{},
-		rows: []string{"System\tServers\tLoad\tRequests/s\tWait\tVisible on all\tServer cores\tMost memory"},
+		rows: []string{"System\tServers\tLoad\tRequests/s\tLatency\tVisible on all\tServer cores\tMost memory"},
 	}
 	if err := c.measureEtcd(ctx, etcd); err != nil {
 		return fmt.Errorf("etcd: %w", err)
@@ -40,7 +40,7 @@ func runComparison(ctx context.Context, s settings, etcd string) error {
 		return fmt.Errorf("switchyard: %w", err)
 	}
 
-	text := fmt.Sprintf("# Beside etcd\n\nOn %d cores, at %.2f of full size. Values are %d bytes. Waits are p50 / p99 / max in milliseconds.\n\n%s\n",
+	text := fmt.Sprintf("# Beside etcd\n\nOn %d cores, at %.2f of full size. Values are %d bytes. Latencies are p50 / p99 / max in milliseconds.\n\n%s\n",
 		runtime.NumCPU(), s.scale, valueBytes, table(c.rows...))
 	for _, system := range []string{"etcd", "switchyard"} {
 		text += fmt.Sprintf("- %s, linearizable reads/s on servers of one core: %s\n", system, strings.Join(c.reads[system], ", "))
@@ -169,7 +169,7 @@ func (t *trial) leader() (leader []*localcluster.Process) {
 // measure runs one load, warms up for half a phase and measures for one, and adds a row.
 func (t *trial) measure(servers []*localcluster.Process, title string, load Load) (result stretch) {
 	t.try(func() error {
-		ctx, cancel := context.WithTimeout(t.ctx, patience)
+		ctx, cancel := context.WithTimeout(t.ctx, stepTimeout)
 		defer cancel()
 		job := Job{Endpoints: localcluster.Endpoints(servers), Keys: t.scaled(100_000, 100), Batch: 1}
 		workers, err := hire(ctx, t.scaled(8, 1), job)
@@ -202,8 +202,8 @@ func (t *trial) measure(servers []*localcluster.Process, title string, load Load
 		used, _ := cpu.Used(pids)
 		memory, _ := localcluster.Memory(localcluster.PIDs(servers))
 
-		waits, visible, count := result.Puts, "", fmt.Sprint(len(servers))
-		waits.add(result.Reads)
+		latencies, visible, count := result.Puts, "", fmt.Sprint(len(servers))
+		latencies.add(result.Reads)
 		if job.Probe {
 			visible = result.Probes.String()
 		}
@@ -211,7 +211,7 @@ func (t *trial) measure(servers []*localcluster.Process, title string, load Load
 			count += fmt.Sprintf(" x %d cores", t.cores)
 		}
 		t.rows = append(t.rows, fmt.Sprintf("%s\t%s\t%s\t%.0f\t%s\t%s\t%.1f\t%d MB",
-			t.system, count, title, result.perSecond(waits.count()), waits, visible, used/result.to, memory/1e6))
+			t.system, count, title, result.perSecond(latencies.count()), latencies, visible, used/result.to, memory/1e6))
 		log.Print(t.rows[len(t.rows)-1])
 		return errors.Join(warmupErr, sleepErr, err, warmup.broken(), result.broken(), everyone.drain())
 	})

@@ -106,7 +106,7 @@ func (s *secureSite) faults(b backend, swap, kill, server string) []fault {
 
 // exercise runs an API server on the site's servers, under load and through the faults.
 func (s *secureSite) exercise(ctx context.Context, binary string, faults []fault) (*apiRecord, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
 	defer cancel()
 	server, err := s.startAPIServer(ctx, binary)
 	if server != nil {

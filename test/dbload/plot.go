@@ -30,7 +30,7 @@ var charts = []chart{
 		{"events sent to services", func(s stretch) float64 { return s.perSecond(s.Events) / 1000 }},
 		{"linearizable reads", func(s stretch) float64 { return s.perSecond(s.Reads.count()) / 1000 }},
 	}},
-	{"waits.png", "Waits in milliseconds", true, []curve{
+	{"latencies.png", "Latencies in milliseconds", true, []curve{
 		{"put, max", func(s stretch) float64 { return s.Puts.at(100) }},
 		{"visible on every replica, p99", func(s stretch) float64 { return s.Probes.at(99) }},
 		{"put, p50", func(s stretch) float64 { return s.Puts.at(50) }},

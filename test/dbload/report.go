@@ -40,7 +40,7 @@ func (s Sample) findings() string {
 func (s *story) report(failure error) error {
 	var (
 		whole, peak stretch
-		rows        = []string{"Chapter\tSeconds\tPuts/s\tPut wait\tVisible on all\tReads/s\tRead wait\tEvents/s\tEvent lag\tCores: nodes, replicas, load"}
+		rows        = []string{"Chapter\tSeconds\tPuts/s\tPut latency\tVisible on all\tReads/s\tRead latency\tEvents/s\tEvent lag\tCores: nodes, replicas, load"}
 	)
 	for _, c := range s.timeline.chapters {
 		if whole.extend(c); c.title == "" {
@@ -67,7 +67,7 @@ func (s *story) report(failure error) error {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 	line("# Kestrel's story\n")
-	line("Waits are p50 / p99 / max in milliseconds, from when a request was due.\n\n%s", table(rows...))
+	line("Latencies are p50 / p99 / max in milliseconds, from when a request was due.\n\n%s", table(rows...))
 	line("- Size: %.2f of full, on %d cores: %d replicas, %d services, %d keys of %d bytes", s.scale, runtime.NumCPU(), s.replicas, s.connections, s.keys, valueBytes)
 	line("- Peak: %.0f puts/s carried of %d offered, %d to a request; %d shed in the whole run", peak.perSecond(peak.Puts.count()), s.peakRate, s.putsPerRequest, whole.Shed)
 	line("- Memory: at most %d MB in a replica, for a log of %d MB", whole.memory/1e6, whole.Puts.count()*valueBytes/1e6)

@@ -10,11 +10,11 @@ import (
 
 // A Sample is what happened in some stretch of time.
 type Sample struct {
-	// The waits of puts and of linearizable reads, from when each was due. A probe's
+	// The latencies of puts and of linearizable reads, from when each was due. A probe's
 	// wait is from its put until every replica has sent the event.
-	Puts, Reads, Probes Waits
+	Puts, Reads, Probes Latencies
 	// EventLags are from when a put was sent until a service's watch had it.
-	EventLags Waits
+	EventLags Latencies
 	Events    int64
 	// Shed counts the puts and reads that were due, and dropped because too many were waiting.
 	Shed int64
@@ -40,45 +40,45 @@ func (s *Sample) add(other Sample) {
 	s.Violations = append(s.Violations, other.Violations[:min(len(other.Violations), 10-len(s.Violations))]...)
 }
 
-// Waits is a histogram of microseconds that can be sent. Its zero value is empty.
-type Waits struct{ h *hdrhistogram.Histogram }
+// Latencies is a histogram of microseconds that can be sent. Its zero value is empty.
+type Latencies struct{ h *hdrhistogram.Histogram }
 
-const longestWait = 10 * time.Minute
+const longestLatency = 10 * time.Minute
 
-func (w *Waits) histogram() *hdrhistogram.Histogram {
+func (w *Latencies) histogram() *hdrhistogram.Histogram {
 	if w.h == nil {
-		w.h = hdrhistogram.New(1, longestWait.Microseconds(), 2)
+		w.h = hdrhistogram.New(1, longestLatency.Microseconds(), 2)
 	}
 	return w.h
 }
 
-func (w Waits) MarshalBinary() ([]byte, error) {
+func (w Latencies) MarshalBinary() ([]byte, error) {
 	return w.histogram().Encode(hdrhistogram.V2CompressedEncodingCookieBase)
 }
 
-func (w *Waits) UnmarshalBinary(encoded []byte) (err error) {
+func (w *Latencies) UnmarshalBinary(encoded []byte) (err error) {
 	w.h, err = hdrhistogram.Decode(encoded)
 	return err
 }
 
-func (w *Waits) record(wait time.Duration, count int) {
-	w.histogram().RecordValues(min(wait, longestWait).Microseconds(), int64(count))
+func (w *Latencies) record(wait time.Duration, count int) {
+	w.histogram().RecordValues(min(wait, longestLatency).Microseconds(), int64(count))
 }
 
-func (w *Waits) add(other Waits) {
+func (w *Latencies) add(other Latencies) {
 	if other.h != nil {
 		w.histogram().Merge(other.h)
 	}
 }
 
-func (w Waits) count() int64 { return w.histogram().TotalCount() }
+func (w Latencies) count() int64 { return w.histogram().TotalCount() }
 
 // at is a percentile in milliseconds.
-func (w Waits) at(percentile float64) float64 {
+func (w Latencies) at(percentile float64) float64 {
 	return float64(w.histogram().ValueAtPercentile(percentile)) / 1000
 }
 
-func (w Waits) String() string {
+func (w Latencies) String() string {
 	return fmt.Sprintf("%.1f / %.1f / %.0f", w.at(50), w.at(99), w.at(100))
 }
 
@@ -88,12 +88,12 @@ type meter struct {
 	sample Sample
 }
 
-// since records, in one of the sample's Waits, count requests that were due then.
-func (m *meter) since(waits *Waits, due time.Time, count int) {
+// since records, in one of the sample's Latencies, count requests that were due then.
+func (m *meter) since(latencies *Latencies, due time.Time, count int) {
 	wait := time.Since(due)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	waits.record(wait, count)
+	latencies.record(wait, count)
 }
 
 func (m *meter) add(s Sample) {

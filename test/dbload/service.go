@@ -105,8 +105,8 @@ func (s *service) missed(format string, args ...any) {
 }
 
 // Settle checks that every service comes to see its key's last version.
-func (w *Worker) Settle(patience time.Duration, _ *bool) error {
-	final, deadline := map[int]int64{}, time.Now().Add(patience)
+func (w *Worker) Settle(stepTimeout time.Duration, _ *bool) error {
+	final, deadline := map[int]int64{}, time.Now().Add(stepTimeout)
 	for _, s := range w.services {
 		if _, known := final[s.key]; !known {
 			final[s.key] = w.getAnywhere(s.key).version

@@ -14,8 +14,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
-// patience bounds each step of a run.
-const patience = 5 * time.Minute
+// stepTimeout bounds each step of a run.
+const stepTimeout = 5 * time.Minute
 
 // A story is one run: the log moves to a faster protocol, the load rises, a
 // storage machine is lost, and a replica is left behind.
@@ -56,7 +56,7 @@ func runStory(ctx context.Context, settings settings) error {
 	} {
 		log.Print(chapter.title)
 		if err = s.timeline.begin(chapter.title); err == nil {
-			ctx, cancel := context.WithTimeout(ctx, patience)
+			ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 			// A worker waits for ever on a database that does not answer.
 			stop := context.AfterFunc(ctx, s.everyone().kill)
 			err = errors.Join(chapter.tell(ctx), ctx.Err())
@@ -126,7 +126,7 @@ func (s *story) loseNode(ctx context.Context) error {
 	victim := choices[slices.IndexFunc(choices, func(name string) bool { return slices.Contains(storage, name) })]
 	log.Printf("killing %s; the sequencer is on %s", victim, open.Sequencer)
 	s.cluster.Node(victim).Kill()
-	retire := exec.CommandContext(ctx, s.binary, "node", "retire", victim, "--wait", "--timeout", patience.String(), "--endpoints", strings.Join(s.cluster.Endpoints(), ","))
+	retire := exec.CommandContext(ctx, s.binary, "node", "retire", victim, "--wait", "--timeout", stepTimeout.String(), "--endpoints", strings.Join(s.cluster.Endpoints(), ","))
 	if output, err := retire.CombinedOutput(); err != nil {
 		return fmt.Errorf("retire %s: %w: %s", victim, err, output)
 	}

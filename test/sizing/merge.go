@@ -112,7 +112,7 @@ func (r *Result) addLoads(reports []*Report) {
 			r.AppendsPerSecond += load.AppendsPerSecond
 			r.Refused += load.Refused
 			r.Unacknowledged += load.Unacknowledged
-			r.Latency = r.Latency.Worse(load.Wait)
+			r.Latency = r.Latency.Worse(load.Latency)
 			var p99s []float64
 			for _, point := range load.Timeline {
 				if point.At >= r.Plan.Warmup.Seconds() && point.Rate > 0 {

@@ -39,7 +39,7 @@ func (r *Run) Write(ctx context.Context) (*Report, error) {
 			Endpoints: r.Plan.endpoints(), Timeout: r.Timeout, Log: logName, Size: r.Plan.Size,
 			Clients: clients, Rate: r.Plan.Rate * float64(clients) / float64(r.Plan.Clients),
 			Warmup: r.Plan.Warmup, Duration: r.Plan.Duration, Begin: r.begin, Apart: true, Skew: r.Plan.Skew,
-			Progress: func(f bench.Figures) { r.Logger.Info("a second", "rate", f.AppendsPerSecond, "latency", f.Wait) },
+			Progress: func(f bench.Figures) { r.Logger.Info("a second", "rate", f.AppendsPerSecond, "latency", f.Latency) },
 		}
 		bench.TuneRuntime(ctx, config)
 		load, err := bench.Start(ctx, config)

@@ -1,8 +1,8 @@
 // Package bench puts a cluster under load through the public client, measures
-// the waits, and checks what it wrote by reading it back.
+// the latencies, and checks what it wrote by reading it back.
 //
 // The load is open loop: an append is due at a set time whatever became of the
-// ones before it, and its wait counts from then. A stall therefore shows in
+// ones before it, and its latency counts from then. A stall therefore shows in
 // every append that it delayed, not only in the few that were in flight.
 package bench
 
@@ -47,7 +47,7 @@ type Load struct {
 	err     error
 }
 
-// Run is [Start] and then [Load.Wait].
+// Run is [Start] and then [Load.Latency].
 func Run(ctx context.Context, config Config) (*Result, error) {
 	l, err := Start(ctx, config)
 	if err != nil {

@@ -77,7 +77,7 @@ func (l *Load) connect(ctx context.Context) error {
 		return err
 	}
 
-	// Connecting a crowd takes long enough for another load to have trimmed the log.
+	// Connecting many clients takes long enough for another load to have trimmed the log.
 	err = l.each(ctx, c.Logs, func(ctx context.Context, i int) error { return l.logs[i].begin(ctx, c.Cursor) })
 	if err != nil {
 		return err

@@ -40,8 +40,8 @@ type Figures struct {
 	Refused uint64 `json:"refused"`
 	// Dials counts the connections that the writers tried to open.
 	Dials uint64 `json:"dials"`
-	// Wait runs from when an append was due to its answer.
-	Wait Quantiles `json:"wait_ms"`
+	// Latency runs from when an append was due to its answer.
+	Latency Quantiles `json:"wait_ms"`
 	// ReaderLag runs from when an append was due to its arrival at a reader.
 	ReaderLag Quantiles `json:"reader_lag_ms"`
 	// LongestPause is the longest time in which appends were waiting and none was answered.
@@ -65,7 +65,7 @@ type Point struct {
 type Result struct {
 	Figures
 	// Unacknowledged appends were sent, and failed or were never answered. How
-	// long they waited counts among the waits.
+	// long they waited counts among the latencies.
 	Unacknowledged uint64 `json:"unacknowledged"`
 	// Failure is the first such append's error.
 	Failure string `json:"failure,omitempty"`
@@ -78,12 +78,12 @@ type Result struct {
 	Examples   []string `json:"violation_examples,omitempty"`
 
 	TailChecksPerSecond float64   `json:"tail_checks_per_second"`
-	TailWait            Quantiles `json:"tail_wait_ms"`
+	TailLatency         Quantiles `json:"tail_wait_ms"`
 	// Lookups are reads of one old entry. One has failed if it was not answered within a second of when it was due.
 	LookupsPerSecond float64   `json:"lookups_per_second"`
 	LookupLatency    Quantiles `json:"lookup_latency_ms"`
 	LookupsFailed    uint64    `json:"lookups_failed"`
-	// SendDelay is how late this process was in sending. It is part of the wait,
+	// SendDelay is how late this process was in sending. It is part of the latency,
 	// so when it is large the load measures its own machine.
 	SendDelay Quantiles `json:"send_delay_ms"`
 

@@ -14,9 +14,9 @@ type meter struct {
 	warmup time.Duration
 
 	// Writers drop samples here, and the collector does the rest.
-	trays                                        [16]tray
-	refused, refusedWarm                         atomic.Uint64
-	wait, lag, tailWait, lookupLatency, lateness *series
+	trays                                              [16]tray
+	refused, refusedWarm                               atomic.Uint64
+	latency, lag, tailLatency, lookupLatency, lateness *series
 
 	// observe, if set, fills in what a slot says of the clients as it ends.
 	observe func(*Slot)
@@ -48,7 +48,7 @@ type sample struct {
 func newMeter(start time.Time, warmup, end time.Duration) *meter {
 	m := &meter{
 		start: start, warmup: warmup, end: end,
-		wait: newSeries(), lag: newSeries(), tailWait: newSeries(), lookupLatency: newSeries(), lateness: newSeries(),
+		latency: newSeries(), lag: newSeries(), tailLatency: newSeries(), lookupLatency: newSeries(), lateness: newSeries(),
 	}
 	m.grew = sync.NewCond(&m.mu)
 	return m
@@ -126,7 +126,7 @@ func (m *meter) closeSlot(samples []sample) {
 		oldest = min(oldest, sample.due)
 		pause := sample.at - max(previous, oldest)
 		s.count(sample.bytes, pause)
-		m.wait.record(sample.at-sample.due, sample.due >= m.warmup)
+		m.latency.record(sample.at-sample.due, sample.due >= m.warmup)
 		if sample.at >= m.end {
 			sample.bytes = 0 // A backlog adds to the latencies, but not to the rate.
 		}
@@ -137,7 +137,7 @@ func (m *meter) closeSlot(samples []sample) {
 	if len(samples) > 0 {
 		m.lastAnswer = samples[len(samples)-1].at
 	}
-	s.Latency, s.Lag, s.Tail, s.SendDelay = m.wait.take(), m.lag.take(), m.tailWait.take(), m.lateness.take()
+	s.Latency, s.Lag, s.Tail, s.SendDelay = m.latency.take(), m.lag.take(), m.tailLatency.take(), m.lateness.take()
 	if m.observe != nil {
 		m.observe(&s)
 	}
@@ -189,10 +189,10 @@ func (m *meter) result() *Result {
 		Figures: Figures{
 			From: m.warmup.Seconds(), Seconds: max(m.end-m.warmup, 0).Seconds(),
 			Appends: m.measured.Appends, Refused: m.refusedWarm.Load(), Dials: m.measured.Dials,
-			Wait: m.wait.whole.quantiles(), ReaderLag: m.lag.whole.quantiles(), LongestPause: milliseconds(m.measured.Pause),
+			Latency: m.latency.whole.quantiles(), ReaderLag: m.lag.whole.quantiles(), LongestPause: milliseconds(m.measured.Pause),
 		},
 		LookupLatency: m.lookupLatency.whole.quantiles(),
-		TailWait:      m.tailWait.whole.quantiles(),
+		TailLatency:   m.tailLatency.whole.quantiles(),
 		SendDelay:     m.lateness.whole.quantiles(),
 		Started:       m.start,
 		Timeline:      m.slots.Points(),
@@ -200,7 +200,7 @@ func (m *meter) result() *Result {
 	if r.Seconds > 0 {
 		r.AppendsPerSecond, r.MegabytesPerSecond = float64(r.Appends)/r.Seconds, float64(m.measured.Bytes)/1e6/r.Seconds
 		r.LookupsPerSecond = float64(m.lookupLatency.whole.TotalCount()) / r.Seconds
-		r.TailChecksPerSecond = float64(m.tailWait.whole.TotalCount()) / r.Seconds
+		r.TailChecksPerSecond = float64(m.tailLatency.whole.TotalCount()) / r.Seconds
 	}
 	return r
 }

@@ -30,10 +30,10 @@ func TestStallShowsInEveryAppendThatItDelayed(t *testing.T) {
 		}
 		m.finish()
 		r := m.result()
-		if r.AppendsPerSecond != 1000 || r.LongestPause != 300 || r.Wait.Max != 300 || r.Wait.P50 != 1 || math.Abs(r.Wait.P99-280) > 1 {
+		if r.AppendsPerSecond != 1000 || r.LongestPause != 300 || r.Latency.Max != 300 || r.Latency.P50 != 1 || math.Abs(r.Latency.P99-280) > 1 {
 			t.Errorf("the whole is %+v", r.Figures)
 		}
-		if calm := m.window(1000*ms, 2000*ms); calm.Appends != 1000 || calm.Wait.Max != 1 || calm.LongestPause != 1 {
+		if calm := m.window(1000*ms, 2000*ms); calm.Appends != 1000 || calm.Latency.Max != 1 || calm.LongestPause != 1 {
 			t.Errorf("the calm second is %+v", calm)
 		}
 		if during, after := r.Timeline[21], r.Timeline[23]; during.Rate != 0 || after.Max != 300 || after.Pause != 300 {

@@ -106,7 +106,7 @@ func (l *Load) keepUp(ctx, following context.Context, r *reader, turns chan stru
 }
 
 // maxTailChecks bounds those in progress. The pacer waits beyond that, which
-// the waits then show.
+// the latencies then show.
 const maxTailChecks = 50_000
 
 // checkTails checks that each tail covers what was acknowledged before its check began.
@@ -128,7 +128,7 @@ func (l *Load) checkTails(ctx context.Context) error {
 			if err != nil {
 				return
 			}
-			l.meter.since(l.meter.tailWait, l.meter.now(), due)
+			l.meter.since(l.meter.tailLatency, l.meter.now(), due)
 			if tail < covered {
 				l.found.add(1, "%s: a tail check gave %d after position %d was acknowledged", log.Name(), tail, covered-1)
 			}

@@ -76,7 +76,7 @@ func (t Timeline) Quantiles(of func(Slot) Times) Quantiles {
 func (t Timeline) Figures() Figures {
 	f := Figures{
 		Seconds:   t.Seconds(),
-		Wait:      t.Quantiles(func(s Slot) Times { return s.Latency }),
+		Latency:   t.Quantiles(func(s Slot) Times { return s.Latency }),
 		ReaderLag: t.Quantiles(func(s Slot) Times { return s.Lag }),
 	}
 	for _, s := range t {
@@ -97,7 +97,7 @@ func (t Timeline) Points() []Point {
 	points := make([]Point, len(t))
 	for i, s := range t {
 		f := t[i : i+1].Figures()
-		points[i] = Point{t[:i].Seconds(), f.AppendsPerSecond, f.Wait.P50, f.Wait.P99, f.Wait.Max, f.LongestPause, f.ReaderLag.Max, milliseconds(s.Tail.Max)}
+		points[i] = Point{t[:i].Seconds(), f.AppendsPerSecond, f.Latency.P50, f.Latency.P99, f.Latency.Max, f.LongestPause, f.ReaderLag.Max, milliseconds(s.Tail.Max)}
 	}
 	return points
 }

@@ -17,7 +17,7 @@ import (
 
 // What all the writers may hold unanswered. At a set rate that is a few seconds
 // of a heavy load, beyond which appends are refused. Without one it is the
-// depth of the pipeline, and so sets the wait.
+// depth of the pipeline, and so sets the latency.
 const (
 	pacedBufferBytes   = 512 << 20
 	unpacedBufferBytes = 32 << 20
