@@ -30,3 +30,28 @@ The data class's burst is set by the clients, and not by what is safe: 60,000 th
 at full speed, and then 50,000 a second at each node.
 
 `TestEveryCallPassesTheAdmissionGate` takes its floods from the servers' own lists of methods and routes.
+
+## Floods, measured
+
+`TestBenchmarkFloods` ran on `0b90830`, on one machine of 32 cores. Five nodes with TLS and a load of 20,000 appends a second had 24 cores, and the attacker had the other eight, with 200 callers at each node.
+It held an admin's token for another log, which had 1,000 cursors. Each flood was measured once, for 2 s, against the median of three calm runs of the same cluster, which was between 4.7 and 8.2 ms.
+A request names its log and nothing else, so the appends among them are refused as malformed.
+
+The target is that no flood triples the other log's p99. **It is missed: 66 of 77 floods stayed below that, and 11 did not.**
+
+| Flood | p99, as a multiple of calm |
+|---|--:|
+| The three that were known: `GetChain`, `Status`, `/v1/openapi.json` | 1.3, 2.3, 1.2 |
+| Five floods with no token | 0.8 to 1.3 |
+| Cursors, trims, `Identify`, creating and deleting logs | 0.6 to 1.4 |
+| `Read` by gRPC, 44,000 a second; by HTTP, 24,000 | **9.7; 3.2** |
+| Appends by HTTP, 97,000 a second; tail checks by HTTP, 75,000 | **7.7; 5.7** |
+| `Health.Watch`, 97,000 a second | **3.5** |
+| `Append` and `Read` on direct connections, about 4,600 a second, each with a TLS handshake | **4.6, 4.9** |
+| `Swap` by gRPC; by HTTP | **14.5; 4.4** |
+| `SetPolicy`; `VouchNode` | **3.4; 3.0** |
+
+The worst p99 of all was 79 ms. The last row is probably noise: every figure in the second half of that run was raised, and `VouchNode` is refused exactly as other methods that measured 1.0.
+
+The data class's floods all stayed within their share. A share that stopped them would be a few thousand calls a second, with a burst to match, and honest clients need more. Swaps are costly even at 21 a second.
+Three things have no bound yet: handshakes, which come before the gate; the cost of one `GetChain` on a chain of many thousand segments; and the config database's own port.

@@ -53,7 +53,7 @@ one that no longer fits the code fails the target. So does one that only the mod
 | `switch-before-the-copy` | – | seed 11, audit | missed | missed |
 | `repair-waits-for-ever` | – | missed | 1 | missed |
 | `late-copy-leaks` | – | missed | 1 | missed |
-| `move-ignores-the-edition` | – | seed 359, audit | missed | missed |
+| `move-ignores-the-version` | – | seed 359, audit | missed | missed |
 | `kept-copies-are-condemned` | – | seed 5, audit | 1 | missed |
 
 The seeds caught 27, the stories 31, and `verify` 12. Of the bugs in the code, 11 were caught only by a story and 4 only by seeds,
@@ -103,7 +103,7 @@ marked rows were run against the new stories alone.
 | `loss-hides-the-next-handover` | – | – | 3 |
 | `table-crosses-a-gap` | – | – | 1 |
 | `sweep-deletes-a-successor` | – | – | 1 |
-| `edition-outlives-a-rebuild` | – | – | 1 |
+| `version-outlives-a-rebuild` | – | – | 1 |
 
 The two marked bugs at first got through the seeds and the stories. Each needs a takeover whose begin stalls, and then a second attempt that ends
 the same segment differently. They have stories now. The seeds accept a loss only after a restore, so they never give up a successor.
