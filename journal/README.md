@@ -7,7 +7,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 
 1. [How does a log change its sequencer without waiting for the metadata store?](successor.md)
 2. [How can a simulator drive the code that ships?](one-loop.md)
-3. [Who decides that a node is lost?](silence.md)
+3. [Who decides that a node is lost?](failure-detection.md)
 4. [When does a client leave its node?](hedging.md)
 5. [How is a disk that has gone back in time noticed?](vouching.md)
 6. [How is an append made exactly once in bounded memory?](deduplication.md)
@@ -29,9 +29,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 
 | Failure detection and placement | |
 |---|---|
-| [Failure detection](silence.md) | A majority decides that a node is lost |
-| [One penalty](penalty.md) | One decaying backoff for each node, and no handover for a late ping or an old connection |
-| [Slow machines](slow-machines.md) | Telling a slow sequencer from a slow replica, and from too much load |
+| [Failure detection](failure-detection.md) | A majority decides that a node is lost, and a load test that it is slow. One decaying penalty keeps logs off it |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
 | [Zones](zones.md) | Zones rank above penalties, and copies that have gathered in one are spread again |
 | [Pins](pins.md) | A log's nodes can be pinned, as a preference and never a condition |

@@ -32,7 +32,7 @@ break. Its penalty keeps the logs from coming straight back.
 ## One penalty for each node
 
 The controller kept separate records for a node that had dropped out, had come back, or had been too slow. They are now one `penalty`, which a bad disk
-also feeds. The damping of repeated takeovers went too: see [zones](zones.md). [One penalty](penalty.md) finishes that.
+also feeds. The damping of repeated takeovers went too: see [zones](zones.md). [One penalty](failure-detection.md#one-penalty) finishes that.
 
 ## What the tests found
 

@@ -3,7 +3,7 @@
 - **Question.** Why did appends hang and tail checks fail once all disks were full?
 - **Answer.** Appends ran until writes failed, which stopped the sequencer. Now gateways refuse them a little earlier, and a sequencer whose appends have failed still serves readers.
 - **Status.** It stands.
-- **Commits.** `9521cb2`.
+- **Commits.** `9521cb2`, and `360cbc7` for a sequencer that is lost.
 
 A disk refused writes as soon as only its reserve of 256 MiB was free. The sequencer then stopped, and no successor could write its checkpoint, so nobody answered tail checks.
 

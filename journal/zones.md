@@ -2,7 +2,7 @@
 
 - **Question.** Why did the loss of one zone stop logs, and why did a node that came back from a cut take them from healthy sequencers?
 - **Answer.** Zones now rank above penalties, whatever is crowded is spread again, and a suspicion that is not new needs the agreement of other nodes.
-- **Status.** The placement stands. The rule for takeovers was replaced in `4b21964`, by [a majority's verdict](silence.md).
+- **Status.** The placement stands. The rule for takeovers was replaced in `4b21964`, by [a majority's verdict](failure-detection.md).
 - **Commits.** `0d69a5b`.
 
 ## Placement

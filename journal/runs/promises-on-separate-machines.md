@@ -68,7 +68,7 @@ The two nodes of the one-way cut held the majority of the open segment, so the l
   With two such nodes, a writer on the third log waited 8.5 s and one on the main log 4.3 s. The first such wait ended as its cut healed, and looked like an outage. Run C held the cuts for 12 s, and the latencies stayed the same.
 - **Some rolls take two attempts.** In run D, 3 of 11 failed with "the successor has been closed or replaced", after the open segment had been closed. They paused for 33 to 43 ms, and the others for 6 to 15. The chain then says "a handover was left half done".
   Run F had none in 11, which is too few to call it cured. The likely cause, from reading the code only: once the sequencer has ended the standby's successor, the standby at once records a new one, in place of the sequencer's.
-- **Takeovers in a calm minute: none**, at 20,000 a second or at 50,000, though run F once replaced a healthy replica as lost, with a pause of 10 ms. In run A there were four that no fault explains. Three came about 4 s after a cut had healed, and one just after two nodes had restarted. They paused the log for 15 to 97 ms. [Two causes have since been removed](../penalty.md).
+- **Takeovers in a calm minute: none**, at 20,000 a second or at 50,000, though run F once replaced a healthy replica as lost, with a pause of 10 ms. In run A there were four that no fault explains. Three came about 4 s after a cut had healed, and one just after two nodes had restarted. They paused the log for 15 to 97 ms. [Two causes have since been removed](../failure-detection.md#one-penalty).
 
 ## The repeat, on `d037208`
 

@@ -106,7 +106,7 @@ No run lost, repeated or misplaced an entry. Latencies are in milliseconds, and 
 
 The later build races a slow seal with a close at once. Its runs had no dropouts, so the machines may also have been steadier by then.
 After 27 of the 30 cuts every latency was under 50 ms again within a second. Two more kills are left out, because the log had just
-left that machine as [too slow](../slow-machines.md). At 150,000/s, shortly before this build, 25 swaps had a median of 49 and a worst
+left that machine as [too slow](../failure-detection.md#slow-machines). At 150,000/s, shortly before this build, 25 swaps had a median of 49 and a worst
 of 264, and 20 kills a median of 110 and a worst of 198. Another run at that rate was more than its sequencers could send, and waits passed a second.
 
 ### Where the time went

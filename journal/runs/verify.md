@@ -205,7 +205,7 @@ Another reader repeated the two failed runs on `470fdfe`, once each, with the fa
 But these machines were twice as fast, and `929951a` had passed at that speed too. So the evidence for the fix is its test, which hangs without it.
 
 The suite then found that a scenario test about slow links had been failing since `24f3430`, which only changed what the dice gave it. The gap was real, and is closed in `af338c0`:
-see [slow machines](../slow-machines.md#short-chokes).
+see [slow machines](../failure-detection.md#short-chokes).
 
 A third reader checked that commit. Four runs of `verify` passed, with 23 million appends and 355 faults, and so did one sweep of 15,000 seeds. **The other sweep failed:**
 

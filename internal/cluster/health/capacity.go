@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -29,7 +28,7 @@ const (
 	testWindow     = 8
 
 	// A link is stalled from stallAfter into a silence. That is longer than a busy scheduler's delays, and shorter than TCP's timeout.
-	stallAfter = silence.Floor / 2
+	stallAfter = minTimeout / 2
 	// stallMemory is the time over which stalls are averaged.
 	stallMemory = 2 * time.Second
 	// A node's links are lossy if they are typically stalled for more than lossyShare of the time.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
 	"github.com/switchyard-log/switchyard/loop"
@@ -74,7 +73,7 @@ func TestALinkInUseIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
 		p.watch()
 		p.Sleep(time.Second)
 		p.Isolate("b")
-		if took := p.until(true); took > silence.Floor+2*tick {
+		if took := p.until(true); took > minTimeout+2*tick {
 			t.Errorf("the silence was noticed after %v", took)
 		}
 		if p.a.Get("a").Reaches("b") {
@@ -109,14 +108,14 @@ func TestASlowNodeEarnsPatienceAndLosesItAgain(t *testing.T) {
 	story(t, func(p *pair) {
 		p.watch()
 		for range 10 {
-			p.hiccup(3 * silence.Floor / 2)
+			p.hiccup(3 * minTimeout / 2)
 		}
 		if p.changes != 2 {
 			t.Errorf("ten hiccups made %d changes; only the first should count", p.changes)
 		}
-		p.Sleep(2 * silence.HalfLife)
+		p.Sleep(2 * halfLife)
 		p.Isolate("b")
-		if took := p.until(true); took > silence.Floor+2*tick {
+		if took := p.until(true); took > minTimeout+2*tick {
 			t.Errorf("long afterwards, silence was noticed after %v", took)
 		}
 	})
@@ -149,7 +148,7 @@ func TestANewRunIsNotLostBecauseTheOneBeforeItWas(t *testing.T) {
 		if p.a.Lost("b", 2, heardOfRun2) || !p.a.Lost("b", 1, heardOfRun2) {
 			t.Error("the silence of run 1 condemned run 2, or did not condemn run 1")
 		}
-		if p.Sleep(downEvery + silence.Floor); !p.a.Lost("b", 2, heardOfRun2) {
+		if p.Sleep(downEvery + minTimeout); !p.a.Lost("b", 2, heardOfRun2) {
 			t.Error("a run that never answers is not lost")
 		}
 	})
@@ -204,7 +203,7 @@ func TestANodeIsAloneUntilAnotherAnswersAndAStrangerIsNotAwaitedForLong(t *testi
 		if p.Sleep(tick); c.Alone() || c.Acquainted() {
 			t.Errorf("after one answer, c knows %+v and %+v", c.Get("a"), c.Get("b"))
 		}
-		if p.Sleep(silence.Floor + tick); c.Alone() || !c.Acquainted() {
+		if p.Sleep(minTimeout + tick); c.Alone() || !c.Acquainted() {
 			t.Errorf("after a silence, c knows %+v and %+v", c.Get("a"), c.Get("b"))
 		}
 	})

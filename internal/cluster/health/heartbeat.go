@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -70,7 +69,7 @@ type link struct {
 	// roundTrip is that of the last ping. Only what an answer takes beyond that counts as late.
 	roundTrip time.Duration
 	// estimator learns how late the node may be. It outlives the node's runs.
-	estimator silence.Estimator
+	estimator estimator
 }
 
 // Quicken says that a log is in use, so the loss of any node must be noticed quickly.
@@ -176,7 +175,7 @@ func (t *Table) untilTick() time.Duration {
 
 func (t *Table) awaitsBeat(p *Peer) bool { return p != t.self && !p.Down && p.said.Next > 0 }
 
-func (p *Peer) overdueAfter() time.Duration { return p.said.Next + p.estimator.Timeout(minOverdue) }
+func (p *Peer) overdueAfter() time.Duration { return p.said.Next + p.estimator.timeout(minOverdue) }
 
 // overdue reports whether a node's heartbeat was overdue at the last tick, and nothing has come from it since.
 func (t *Table) overdue(p *Peer) bool {
@@ -213,14 +212,14 @@ func (t *Table) time(p *Peer, length time.Duration, now time.Time) {
 	}
 	if last := t.endpoint.LastHeard(p.Name); !last.Equal(p.lastFrame) {
 		if t.awaitsBeat(p) {
-			p.estimator.Observe(p.silent-p.said.Next, silence.Floor, now)
+			p.estimator.observe(p.silent-p.said.Next, now)
 		}
 		p.lastFrame, p.silent = last, min(now.Sub(last), length)
 	} else if p.said.Next > 0 {
 		p.silent += length
 	}
 	p.timeStall(length, t.awaitsBeat(p) && p.silent > stallAfter)
-	if timeout := p.estimator.Timeout(silence.Floor); p.unanswered >= p.roundTrip+timeout || t.awaitsBeat(p) && p.silent >= timeout {
+	if timeout := p.estimator.timeout(minTimeout); p.unanswered >= p.roundTrip+timeout || t.awaitsBeat(p) && p.silent >= timeout {
 		t.markDown(p)
 	}
 	if p.quiet >= downEvery && (p.Down || p.waiting) {
@@ -284,10 +283,10 @@ func (t *Table) ping(p *Peer) {
 func (t *Table) heard(p *Peer, report *Report, asked time.Time) {
 	now, returns := t.endpoint.Now(), !p.Up || p.Run != report.Run
 	// An idle node wakes slowly, which says little of its heartbeats. So a late answer counts only if it came near to the timeout.
-	if late := p.unanswered - p.roundTrip; p.Run == report.Run && late > silence.Floor/2 {
-		p.estimator.Observe(late, silence.Floor, now)
+	if late := p.unanswered - p.roundTrip; p.Run == report.Run && late > minTimeout/2 {
+		p.estimator.observe(late, now)
 	}
-	p.roundTrip = min(now.Sub(asked), p.estimator.Timeout(silence.Floor))
+	p.roundTrip = min(now.Sub(asked), p.estimator.timeout(minTimeout))
 	changed := returns || p.urgent() != report.urgent()
 	if returns {
 		p.Since, p.Returned, p.silent = now, p.Run != 0, 0

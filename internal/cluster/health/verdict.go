@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 )
 
@@ -123,7 +122,7 @@ func (t *Table) Lost(name string, run uint64, known time.Time) bool {
 // predates reports whether all that is known of a node may be older than one of its runs, and if so asks again.
 func (t *Table) predates(p *Peer, run uint64, known time.Time) bool {
 	// A node that was taken for down before that run began, as while a cluster starts, has a ping's time to answer.
-	unheard := p.Down && t.find(p.Name) != nil && t.endpoint.Since(known) < downEvery+silence.Floor
+	unheard := p.Down && t.find(p.Name) != nil && t.endpoint.Since(known) < downEvery+minTimeout
 	old := p.Run != run && (unheard || p.Up && p.Asked.Before(known))
 	if old && !p.waiting {
 		t.ping(p)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc/rpctest"
 	"github.com/switchyard-log/switchyard/loop"
@@ -90,7 +89,7 @@ func TestEveryNodeLearnsPromptlyOfTheLossOfAnyOther(t *testing.T) {
 					}
 				}
 			}
-			if c.Sleep(silence.Floor); c.alarms[victim] != 1 || !c.nodes[victim].CutOff() || c.nodes["d"].CutOff() {
+			if c.Sleep(minTimeout); c.alarms[victim] != 1 || !c.nodes[victim].CutOff() || c.nodes["d"].CutOff() {
 				t.Errorf("there were alarms %v, and %s knows that it is cut off: %v", c.alarms, victim, c.nodes[victim].CutOff())
 			}
 		})
@@ -112,7 +111,7 @@ func TestWhoMayReplaceASequencerWithSomeLinksCut(t *testing.T) {
 	} {
 		inCluster(t, func(c *cluster) {
 			c.cut(test.cut...)
-			c.Sleep(2 * silence.Floor)
+			c.Sleep(2 * minTimeout)
 			if got := [4]Verdict{c.verdictAt("b"), c.verdictAt("c"), c.verdictAt("d"), c.verdictAt("e")}; got != test.want {
 				t.Errorf("when %s, the verdicts are %v, want %v", name, got, test.want)
 			}
@@ -139,13 +138,13 @@ func TestNobodyIsLostWhileTheConnectionsComeBackOneByOne(t *testing.T) {
 func TestANodeThatIsOftenLateRaisesOneAlarmAndLaterEarnsTheShortTimeoutAgain(t *testing.T) {
 	for _, late := range []time.Duration{3 * promptly / 2, 80 * time.Millisecond} {
 		inCluster(t, func(c *cluster) {
-			for range 2 * silence.HalfLife / time.Second {
+			for range 2 * halfLife / time.Second {
 				c.hiccup("a", late)
 			}
 			if c.alarms["a"] != 1 {
 				t.Errorf("hiccups of %v raised %d alarms", late, c.alarms["a"])
 			}
-			c.Sleep(7 * silence.HalfLife)
+			c.Sleep(7 * halfLife)
 			c.hiccup("a", time.Second) // An outage teaches nothing.
 			c.Isolate("a")
 			if c.Sleep(promptly); !c.nodes["d"].Get("a").Lost {
@@ -157,7 +156,7 @@ func TestANodeThatIsOftenLateRaisesOneAlarmAndLaterEarnsTheShortTimeoutAgain(t *
 
 func TestDelaysThatGrowRaiseTheTimeoutBeforeTheyReachIt(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		for delay := minOverdue - beatEvery; delay < silence.Ceiling/2; delay += delay / 2 {
+		for delay := minOverdue - beatEvery; delay < maxTimeout/2; delay += delay / 2 {
 			for phase := time.Duration(0); phase < beatEvery; phase += beatEvery / 10 {
 				c.Sleep(c.UntilBeat(beatEvery) + phase)
 				c.hiccup("a", delay)

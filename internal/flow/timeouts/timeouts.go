@@ -7,16 +7,12 @@
 // Everything derives from two settings. No promise rests on any of it.
 package timeouts
 
-import (
-	"time"
-
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
-)
+import "time"
 
 const (
-	// Silence is the shortest time after which a node that does not answer is taken for lost,
-	// except by the standby of a busy log. Package silence lengthens it for an unsteady node.
-	Silence = silence.Floor
+	// Silence is the shortest time after which the link to a node that does not answer is down. Package health
+	// lengthens it for an unsteady node. While a log is in use, a majority of the nodes can find a node lost much sooner.
+	Silence = 100 * time.Millisecond
 	// Stall is how long a loglet may commit nothing, on nodes that do answer, before it is replaced.
 	Stall = 1500 * time.Millisecond
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
@@ -16,7 +16,7 @@ import (
 
 // secondOpinion is how long after this node has lost a sequencer another must still hear it, for the fault
 // to be this node's. The other pings the sequencer at once, and needs a timeout of its own.
-const secondOpinion = 2 * silence.Floor
+const secondOpinion = 2 * timeouts.Silence
 
 // Routes say which nodes this node's clients should know of.
 type Routes struct {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
+	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 )
 
 // Under load the appender's link is the limit, so it sends each batch once, down a chain:
@@ -87,11 +87,11 @@ func (a *appender) heavy(bytes int) bool {
 }
 
 // relayTimeout is how long a member may be silent before those behind it are sent their batches again.
-// It is TCP's rule and not package silence's, since a false alarm costs only one more copy of what is in
+// It is TCP's rule and not package health's, since a false alarm costs only one more copy of what is in
 // flight. That takes about as long to send as the silence has already cost, so alarms cannot feed each other.
 func (a *appender) relayTimeout() time.Duration {
 	if a.commit == 0 {
-		return silence.Floor
+		return timeouts.Silence
 	}
 	return a.usual + max(4*a.deviation, minSlack)
 }
@@ -183,7 +183,7 @@ func (a *appender) checkOn(s *stream) {
 	if i := slices.IndexFunc(relays, b.lackedBy); i >= 0 {
 		relays[i].demoted = a.endpoint.Now()
 		a.bypass(relays[i])
-	} else if len(relays) > 0 && silent > silence.Floor {
+	} else if len(relays) > 0 && silent > timeouts.Silence {
 		s.directUntil = a.endpoint.Now().Add(directFor)
 		a.resend(s, 0)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
-	"github.com/switchyard-log/switchyard/internal/flow/silence"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
@@ -163,7 +162,7 @@ func TestARelayThatWasLateGetsItsPlaceBack(t *testing.T) {
 func TestAMemberThatARelayCannotReachIsSentItsBatchesDirectly(t *testing.T) {
 	relayScenario(t, 3, func(s *relayStage) {
 		s.lose(func(from, to string) bool { return from == "b" && to == "c" })
-		s.load(2*int(silence.Floor/time.Millisecond), heavyBatch)
+		s.load(2*int(timeouts.Silence/time.Millisecond), heavyBatch)
 		assert.Equal(t, s.appender.next, s.appender.streams[2].synced)
 		assert.Empty(t, loglet.Failing(s.appender))
 

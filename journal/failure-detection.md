@@ -1,0 +1,236 @@
+# Failure detection: a majority decides that a node is lost, and a comparison that it is slow
+
+- **Question.** When is a node lost or too slow, and who says so?
+- **Answer.** While any log is in use, all nodes send each other heartbeats that carry their votes. A sequencer is lost when a majority of its replicas has lost it, or when it says that it cannot reach its quorum. It is slow only when a load test finds a better node.
+- **Status.** It stands. It replaced the close watch, its trial period, the veto and the separate votes, which `969ebed` has. Of [the earlier designs](#the-earlier-designs), the penalty and the rule for dropouts remain.
+- **Commits.** `4b21964` has the verdict, `369f2b1` the checks with cuts held in place, and `360cbc7` the comparison.
+
+## The problem
+
+The rules had come to patch each other. An 8 ms timeout caused false failovers, so it got a trial period of 500 ms, an estimator of its own, and a veto for any node that still heard the sequencer.
+
+- A freeze 0.25 s after a sequencer had moved cost 135 to 142 ms, and one after 1.5 s cost 17 to 20. A log under 4 MB/s and 25,000 appends a second always got the slow timeout.
+- A sequencer that kept one link, to its standby, was not replaced for 7 to 60 s, though the other four nodes held every majority. No check required service under a partial cut.
+- Seven places asked whether other nodes agreed, each by its own rule.
+- At maximum throughput on separate machines, a saturated sequencer was moved as weak in every run.
+
+## Lost
+
+Only the chosen design was built. The others were decided by reasoning.
+
+| Option | |
+|---|---|
+| The standby asks the replicas in the round trip that checks its successor, as in Raft's pre-vote | It serves only sequencers. A node's clients must be told of its loss too, whatever its role |
+| Ping and answer between all pairs, skipped where other traffic flows | It needs as many messages and a timer for each, and the timeout grows with the distance |
+| A few observers for each node, as in Rapid | It scales further, but a segment's replicas need not be among its sequencer's observers. Spacing the heartbeats of a cluster of more than nine nodes is simpler |
+| **One-way heartbeats between all pairs, every 4 ms, each with the sender's votes** | Every node knows the state of every link. The nodes miss a frozen process at the same moment, so the vote adds half a round trip. The estimators are warm wherever the next sequencer is |
+
+An idle cluster sends no heartbeats. One append or tail check starts them everywhere, until a second after the last. So a log that is used less often than that finds a loss by a ping, in 100 ms.
+
+**Check-quorum is the sequencer's word, and another node's act.** A sequencer says which of its links are down. If those leave it without a majority of its replicas or without two witnesses, a node that has both takes over.
+The sequencer closes nothing itself, since it cannot know that anyone could succeed it. Links go down only after 100 ms or more, so slowness alone does not do this.
+
+**A node that was away abstains.** After a pause or a cut it casts no new vote for as long again, up to 1.5 s. That replaced the rule that a suspicion must be new when the metadata store answers,
+and it is why a cluster that is frozen whole and resumes node by node keeps its sequencers.
+
+**Where no majority answers**, as when an operator has given up a segment whose replicas are gone, a node takes over if nobody that it hears has heard the sequencer for 3 s, and the store answers before and after.
+
+### The timeout
+
+A build that recorded every silence ran at 150,000 appends a second with 12 readers, on one quiet machine: three calm minutes, and 24 freezes. It suspected a node 8 ms after its last frame.
+Once the load was steady, the silences that three nodes shared were either at most 10 ms, or rare stalls of 15, 16 and 40 ms. The last was the sequencer's, and caused the one false failover. We did not find its cause.
+So a timeout of 16 ms, which `4b21964` had, buys almost nothing over 10, and one that outlasts every stall would cost more than a false failover does. It is 10 ms: 4 between heartbeats, and 6 overdue.
+
+MEASURED
+
+### What the cuts found
+
+The simulator picks a core of nodes that holds every majority, cuts other links at random in one direction or both, and requires service through the core within 10 s. `verify` does the same as `held-cuts`.
+
+- A sequencer that could not reach a loglet with no nodes, and had no append in flight, told every probe that it was coping, while tail checks failed for ever (seed 81 of `TestRandomCutsHeldInPlace`, when it was written). An idle sequencer now answers a probe with a tail check.
+- After that, 1,500 seeds of cuts alone passed.
+
+### Wrong guesses
+
+- I fed each ping's whole round trip to the estimator. With 40 ms between the nodes, that gave a steady node a timeout of 120 ms. Only lateness counts now, and that of a ping only above 50 ms.
+- I expected a false failover to be rare enough on a busy development machine not to matter. At a load average of 130 on 32 cores, one node was wrongly found lost in the first 12 s of a run, before its estimator had learnt. Tests of real processes must allow for a takeover.
+
+## Slow
+
+A choked sequencer looks the same whether its link is slow or the load is too much for every link. The earlier rule moved the log to find out, and spaced the moves by 8, 32, 128 and 512 s.
+
+| Option | |
+|---|---|
+| Compare the delays of heartbeats | Under equal links only the sequencer's has a queue, so it would still be blamed |
+| Remember the most that each node has carried | An idle node has carried nothing |
+| **A load test of 250 ms**: the sequencer's node tries to deliver twice what it does, and if it cannot, another tries twice that | It adds load to an overloaded link for a quarter of a second in every eight. A node that is short of processor time does not try |
+
+I first used that test for lossy links too. In the simulator, a link on which 1% of the frames stall for 200 ms passed it, and the log stayed. So the heartbeats now measure the share of the time for which a node's links stall.
+A sequencer above 5% is replaced by a node with less than a quarter of its share.
+
+Still not handled: a sequencer that is slow only to receive. And on links that are so saturated that a write times out, a log still replaces its own segment every few seconds, though its sequencer stays.
+
+## The second handover
+
+A standby's successor is on the open segment's own nodes, so after a failover one replica is the lost node, and a second handover replaces it 0.2 to 0.6 s later. Putting the standby in the sequencer's place in the successor
+would save that. It was not built: a log could then lose its standby and one replica, keep its majority, and be unable to hand over, because nobody could end that successor.
+
+## The earlier designs
+
+These are as they were written. They describe `969ebed` and before.
+
+### How long a silence to wait for
+
+**The problem.** A machine that is lost closes no connection. At peak that cost 130 ms, against 8 for a swap, and all but a few of them were spent in making sure: the standby
+waited for 100 ms of silence, and the writers for 120. If the machine also led the metadata store, an election followed, for 230 ms in all.
+
+Those limits suit the worst network that we have run on. But a wrong guess is only a swap, and a node that has answered every ping at once for 20 s is unlikely to be merely slow.
+
+#### What was chosen
+
+- **A busy sequencer gets 40 ms, unless it has been late.** Late is any ping in the last 20 s that took more than a tick. Nobody else is watched that closely: the loss of a
+  follower pauses nothing, and a needless failover of a thousand light logs costs half a second.
+- **A heavy writer on that node waits 60 ms**, by the same rule. Light writers wait as before, or there would be [a stampede](crowds.md).
+- **The metadata store's lead leaves a busy sequencer** after 5 s, so the worst case is left to those first seconds, and to clusters in which every member is a busy sequencer.
+  The member that wants the lead asks for it. A leader that offers it to a member which does not answer takes no writes for a second.
+
+#### Measured
+
+At 150,000 appends/s on one quiet machine, three runs each, by turns. Milliseconds.
+
+| | Before | After |
+|---|---|---|
+| The sequencer frozen, 7 times: the median worst wait | 132, 131, 131 | 67, 67, 66 |
+| The worst of all | 153, 234, 137 | 75, 72, 73 |
+| When it also led the store, 3 times: the worst | 233, 229, 215 | 166, 170, 157 |
+| Needless handovers in 45 calm seconds, with 12 readers | 0, 0, 0 | 0, 0, 0 |
+| Flat out, thousands a second | 757, 800, 763 | 838, 736, 819 |
+| Under overload | 756, 722, 760 | 737, 662, 691 |
+
+The last row is lower in each pair and the one above it mostly higher. We take both for the disk, and did not check.
+
+On six [separate machines](runs/separate-machines.md), whose links fall silent for 100 ms and more a few times a minute, at 50,000/s. Each run had 45 calm seconds and four freezes.
+
+| | Runs | The log's pause: median, range | Worst wait: median, range | Needless takeovers |
+|---|---|---|---|---|
+| Before | 3 | 149, 139-399 | 188, 159-437 | 0, and one replica replaced |
+| A writer calls 30 ms late | 2 | 105, 79-159 | 199, 136-218 | 1 |
+| **It calls 45 ms late** | 2 | 118, 77-157 | 163, 118-187 | 1 |
+
+**So on an unsteady network the gain is small**, because the rule then keeps the old limits, as it is meant to. At first the writers were so wary that they undid all of what the standby gained.
+The two needless takeovers had waits of 230 and 211 ms; calm seconds without one reached 171. In an earlier run at 100,000/s, which was more than some of those links could carry, there were
+three in the calm part. The old build was not run at that rate.
+
+#### Not tried
+
+Having a writer ask the standby who the sequencer is, instead of timing it. That would never move a writer needlessly, but adds a poll to every hiccup.
+
+### Slow machines
+
+On [separate machines](runs/separate-machines.md), one could take about 105 MB/s where the log needed 154. As a replica it fell
+48 MiB behind and was replaced about every 4 s: its probation lasted 2 s, and it was the emptiest node. Another, of 63 MB/s, was
+the sequencer. It stayed so, took 54,000 of 150,000 appends/s, and in 30 s replaced a sound replica 12 times.
+
+#### What counts as evidence
+
+| Sign | Verdict |
+|---|---|
+| A replica drops out while it answers pings | The replica is slow |
+| For 2 s the sequencer's own copy is 4 MiB ahead of the majority: it is *choked* | The sequencer is slow |
+| Three dropouts in 10 s, not all of one node | The sequencer is slow, and the replicas are pardoned |
+
+A full window was the obvious sign, and was not used: it is also what a closed loop, or disks that are all too slow, look like.
+There the sequencer's own copy waits with the rest. The third sign is for a link that can feed one replica but not two, which
+never chokes because one is enough for a majority. Two seconds is meant to outlast the backlog of a failover.
+
+#### What is done
+
+The records that this section describes have since become [one penalty](#one-penalty), with the same lengths.
+
+An offender is passed over for 8 s, then 32, 128 and 512 s. One offence is forgiven every ten minutes, and all on a restart. It
+is still used where no other node is free, since a slow third copy is better than none. Every node learns of a slow sequencer
+from the chain; each sequencer finds slow replicas out for itself.
+
+A load that is too much for every link cannot be told from one slow link without trying another. So a log's moves are spaced
+by the same growing terms, a node sheds one log in 2 s at most, and none goes to a node that has itself been choked lately.
+
+`test/sim/slow_test.go` tells each of these stories.
+
+#### Measured
+
+One of five machines was capped at 700 Mbit/s, under 120,000 appends/s. One run each.
+
+| It was made | Before | After |
+|---|---|---|
+| A replica, 45 s | replaced 7 times | twice |
+| The sequencer, 20 s | 40,000/s, waits of 16 s, and it stayed | the full rate; worst wait 2.0 s |
+
+The capped sequencer was in fact left after 0.8 s for missing its pings. The new rule showed itself on machines that were slow by
+nature: the log left them about 2 s after they choked, with pauses of 20–75 ms. The 2.0 s were those of clients that stayed on the capped node as their gateway, too
+starved to count as heavy writers. One that is 4 MiB behind now moves too; that was not measured again.
+
+#### Not handled
+
+- A sequencer that is slow only to receive, or short of processor, shows none of these signs.
+- Two slow replicas of three look like a slow sequencer, which costs a move.
+- Light writers and readers stay on a slow node.
+- A replica that drops out is replaced at once, however overloaded the cluster, so an overload still causes a handover every second or two.
+
+#### Short chokes
+
+Under a bursty load a sequencer on a saturated link was choked for 1.5 to 1.75 s at a time, just short of the limit. Then both of its replicas timed out together, which is one dropout
+short of the other limit. So it replaced them and stayed. A story found this when an unrelated change gave it other dice. A recent choke of any length now counts as one dropout; the story is unchanged.
+
+### One penalty
+
+**Question:** what does the controller remember against a node, and why did it replace nodes that were well?
+**Answer:** one backoff that grows with each fault and decays. The needless handovers came from the late end of an old connection, and from one late ping.
+**Commits:** "controller: one decaying penalty for each node"; "mesh: a connection from before a cut ends as the peer comes back".
+
+#### The penalty
+
+The controller kept a probation and a count of offences for each node, a list of dropouts and a choke for each log, a second count for each log's moves, and two more times for itself.
+Each had its own way of forgetting.
+
+| Option | |
+|---|---|
+| Add a point for each fault and let the sum decay, as BGP damps routes | The time until a node is tried again grows only with the logarithm of the sum, and settles. A bad replica would cost a handover at that pace for ever |
+| Pass the penalty on with the log, so that no log needs its own | A node would be avoided for minutes because of a load that had passed through it |
+| **A backoff that quadruples, and whose memory halves every five minutes** | It keeps the lengths that were measured: 8, 32, 128 and 512 s |
+
+A dropout, a slow sequencer and a bad disk all earn the same backoff, and a return earns only its first 2 s. The list of dropouts is gone: a sequencer that finds three nodes
+penalised for dropping out blames itself, and pardons them as it gives a log away. That uses up the evidence, which is what now makes logs leave one at a time. The choke belongs to the
+node, since the link does. A log that moves has a penalty of the same type, because a load that is too much for every machine is the log's fault.
+The simulator's scenario tests of slow machines, bad disks and zones passed unchanged.
+
+Two things remain that look like penalties. A log remembers which nodes have failed to take over its open segment, so that it asks the next. The etcd client puts a member that
+did not answer at the end of its list. Neither decides where data goes.
+
+#### Takeovers after a cut
+
+On [separate machines](runs/promises-on-separate-machines.md), three takeovers came about 4 s after a cut had healed. Both sides of a cut close their connections after 1.5 s, but the kernel keeps
+retransmitting what was left in them, ever more rarely. So an old connection delivered its last frames and its end seconds after the new one was working. The end of a connection is how a killed process looks.
+
+Five nodes in network namespaces were joined by a bridge, and one was cut off for 4 s, six times.
+
+| | Peers that were well and were reported as lost |
+|---|---|
+| Before | 48, which is every pair in every cut, about 3.3 s after it healed |
+| With an epoch in each hello, which ends older connections | 0 |
+
+No takeover followed there, since with no delay on the links the peer was heard again before the standby had checked its successor. The kernel had no way to add a delay, so the takeover itself was not reproduced.
+Closing with a reset was the other option. The old connection would then linger until a keepalive failed, which only moves the false report to 15 s later on a node that had not given up itself.
+
+#### A replica that was dropped in a calm minute
+
+The chain said that it "was lost": it had missed its pings for 100 ms, on a virtual machine with uneven processors. That timeout is right for a sequencer, for which appends wait. Nothing waits for one replica,
+so one that has only gone silent now gets the 500 ms that one which lags always had. A killed replica loses its connections, and is still replaced at once. The price is half a second more with two copies after a freeze.
+
+The append of 956 ms in the same run was not caused by that: it came 7 s earlier, in the two seconds after a roll. In those seconds the two small logs on the same nodes and clients had worst latencies of 166 and 90 ms,
+so no machine had paused. That points to the main log's own backlog, on a link with little headroom. It was not reproduced.
+
+#### The election that a member starts
+
+The prepared successor made it needless to move the metadata leader away from a sequencer, and that is gone. A member still hands Raft a message of Raft's own to start an election, since etcd has no call for that.
+Without it, a commit after the leader was killed took 1,124 ms at the median of five, against 45 ms. Logs on the `etcd` protocol wait for that, and so does every log's second failover. So it stays, and
+`TestAMajorityDeposesALeaderThatAnswers` fails if a later etcd ignores the message.
