@@ -68,6 +68,10 @@ A choked sequencer looks the same whether its link is slow or the load is too mu
 I first used that test for lossy links too. In the simulator, a link on which 1% of the frames stall for 200 ms passed it, and the log stayed. So the heartbeats now measure the share of the time for which a node's links stall.
 A sequencer above 5% is replaced by a node with less than a quarter of its share.
 
+**Replicas are compared too.** One that fell 40 MiB behind always dropped out. At maximum throughput, with the five nodes and the load on four cores of a busy machine, that is 130 ms, and it caused 6 handovers in 36 s,
+four of which moved the sequencer because its own copy was last. Now new batches wait for the last replica while the majority's own batches are queueing, or were within a second. The same run then had none (one run each).
+I first released all the waiting batches at once. That burst made the majority queue, which counted as saturation, so a replica ten times slower than the others was waited for without end.
+
 Still not handled: a sequencer that is slow only to receive. And on links that are so saturated that a write times out, a log still replaces its own segment every few seconds, though its sequencer stays.
 
 ## The second handover

@@ -9,12 +9,6 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// A member drops out when it is this far behind the majority. Waiting for it
-// would let one slow disk pause the log, and queueing for it has no bound.
-const (
-	maxLagBytes = 40 << 20
-)
-
 // Once a member has this much unacknowledged that it was sent directly, its batches wait here and not on the link.
 // After a seal they are of no use, and the next segment's would queue behind them.
 const maxOutBytes = 16 << 20
@@ -24,13 +18,12 @@ const maxOutBytes = 16 << 20
 // A load that is too much for every disk holds that copy back with the others.
 const chokedBytes = 4 << 20
 
-var errLagging = errors.New("a replica fell too far behind")
-
 type appender struct {
 	*Loglet
 	placement loglet.Placement
 	streams   []*stream
 	router
+	pacer
 
 	// The appends from commit to next wait for a majority.
 	commit, next loglet.Offset
@@ -100,25 +93,23 @@ func (a *appender) Append(batch []byte, done func(error)) {
 	a.kept = append(a.kept, b)
 	a.next++
 	b.relayed = a.heavy(len(batch))
-	for _, s := range a.streams {
-		if a.committedBytes-s.syncedBytes > maxLagBytes {
-			a.drop(s, errLagging)
-		}
-	}
 	a.peers.Quicken()
 	a.flush()
 }
 
 // flush sends as much as may be out. It goes batch by batch, so that members which have been waiting together stay in one chain.
 func (a *appender) flush() {
+	if !a.closed && a.released < a.next {
+		a.admit()
+	}
 	for !a.closed {
-		oldest := a.next
+		oldest := a.released
 		for _, s := range a.streams {
 			if s.err == nil && s.hasRoom() {
 				oldest = min(oldest, s.sent)
 			}
 		}
-		if oldest == a.next {
+		if oldest == a.released {
 			return
 		}
 		a.route(a.from(oldest)[0])

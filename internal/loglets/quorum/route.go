@@ -107,6 +107,9 @@ func (a *appender) committed(b *outgoing) {
 	a.quickest = min(a.quickest, took)
 	a.deviation += ((took - a.usual).Abs() - a.deviation) / 4
 	a.usual += (took - a.usual) / 8
+	if a.usual > 2*a.quickest+queueing {
+		a.saturated = a.endpoint.Now()
+	}
 	if len(b.chains) > 0 && took > 2*a.quickest+queueing {
 		if first := b.chains[0][0]; first.demoted.Before(b.appended) {
 			first.demoted = a.endpoint.Now()

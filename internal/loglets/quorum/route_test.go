@@ -28,6 +28,8 @@ type relayStage struct {
 	appender  *appender
 	// link, if set, is given each frame in place of the network.
 	link func(from, to string, f rpc.Frame, deliver func())
+	// free is when each slow member will have been given all that it was sent.
+	free map[string]time.Time
 
 	// These count from the last call of load.
 	batches   map[string]int // by "from>to"
