@@ -104,3 +104,6 @@ Of its live heap of 0.9 GB at the end of the faults, 0.4 were the clients' own e
 
 A few seeds in 100,000 reported an outage that was none, so nobody could tell which mattered. The test of live majorities now counts the successor, which excuses an outage only if its writer is gone too. A probe that a full
 deduplication table refuses counts as served only if other appends have landed since it began. The last read goes on where a refusal stopped it, as a client's does. In return, a probe whose writer expires no longer counts as served.
+
+In seed 8100003137 a node started on a disk that was full, and a write to the open segment failed. Another replica had been wiped, so the seal needed that copy, which takes no write until the node restarts.
+The simulator restarts such nodes when it heals, and had overlooked one that started during the fault.
