@@ -47,7 +47,7 @@ func main() {
 	flag.Parse()
 	fmt.Println("| Bug | Model | Seeds | Stories | `verify` | Databases |\n|---|---|---|---|---|---|")
 	var errs []error
-	if out, err := run("go", "-C", "test", "test", "./sim", "-run", "^Test", "-seeds", fmt.Sprint(*seeds)); err != nil {
+	if out, err := run("go", "-C", "test", "test", "./sim", "-timeout", "45m", "-run", "^Test", "-seeds", fmt.Sprint(*seeds)); err != nil {
 		log.Fatalf("the simulator fails with no bug planted:\n%s", out)
 	}
 	for _, b := range bugs {
