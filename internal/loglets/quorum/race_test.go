@@ -205,3 +205,29 @@ func TestOnlyAWindowIsOutToAReplicaThatIsBehindAndTheRestFollows(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowersReadWaitsBrieflyForTheLastReplicaToGetTheBatch(t *testing.T) {
+	for late, want := range map[time.Duration][]string{arrivalWait / 4: {"c"}, time.Minute: {"c", "b"}} {
+		story(t, func(s *stage) {
+			s.caller.usualRead[loglet.Follow][readMethod.Lane] = time.Second // No hedge comes first.
+			var asked []string
+			s.Intercept = func(_, to string, f rpc.Frame, deliver func()) {
+				_, _, method, _ := f.Parse()
+				if string(method) == readMethod.Name {
+					asked = append(asked, to)
+				}
+				if string(method) == appendMethod.Name && to == "c" {
+					s.After(late, deliver)
+				} else {
+					deliver()
+				}
+			}
+			s.append()
+			began := s.Now()
+			_, err := s.caller.Read(s.Task, s.placement, loglet.Range{To: 1, Limit: 1, Priority: loglet.Priority{Class: loglet.Follow}})
+			if err != nil || !slices.Equal(asked, want) || s.Since(began) > 2*arrivalWait {
+				t.Errorf("with c %v late, the read asked %v, took %v and returned %v", late, asked, s.Since(began), err)
+			}
+		})
+	}
+}

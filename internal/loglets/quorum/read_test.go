@@ -22,6 +22,7 @@ type library struct {
 	placement loglet.Placement
 	nodes     map[string]*Loglet
 	refusing  map[string]bool
+	delays    map[string]time.Duration
 }
 
 var memberNames = []string{"a", "b", "c"}
@@ -33,7 +34,9 @@ func newLibrary(task *loop.Task, load map[string]int) *library {
 		table := health.New(e, func() health.Report { return health.Report{Load: load[name]} })
 		table.SetNodes(append(memberNames, "d"))
 		answer := func(_ string, _ *readRequest, reply func(*readReply, error)) {
-			reply(&readReply{Overloaded: l.refusing[name], Payload: rpc.Payload{Blobs: [][]byte{[]byte(name)}}}, nil)
+			e.After(l.delays[name], func() {
+				reply(&readReply{Overloaded: l.refusing[name], Payload: rpc.Payload{Blobs: [][]byte{[]byte(name)}}}, nil)
+			})
 		}
 		readMethod.Handle(e, answer)
 		bulkReadMethod.Handle(e, answer)
@@ -93,6 +96,22 @@ func TestScansOfHistorySpareOnlyTheBusiestSequencer(t *testing.T) {
 		l := newLibrary(task, map[string]int{"a": 2, "b": 1})
 		require.Equal(t, []string{"b", "c"}, l.sources(t, "d", loglet.History, stretch, 0))
 		require.Equal(t, []string{"c"}, l.sources(t, "d", loglet.Follow, stretch, 0))
+	})
+}
+
+func TestAMemberThatWasSlowIsAskedLastForAWhile(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := newLibrary(task, nil)
+		l.delays = map[string]time.Duration{"c": 2 * slowBy}
+		_, err := l.ask("d", loglet.Follow, 1000)
+		require.NoError(t, err)
+		l.Sleep(2 * slowBy)
+		l.delays = nil
+		require.Equal(t, []string{"b"}, l.sources(t, "d", loglet.Follow, 1, 0))
+		l.Sleep(delayMemory)
+		member, err := l.ask("d", loglet.Follow, 2000)
+		require.NoError(t, err)
+		require.Equal(t, "c", member)
 	})
 }
 
