@@ -231,8 +231,16 @@ func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []ded
 }
 
 func (o *outbox) watch(t *loop.Task) {
-	for t.Sleep(watchEvery); len(o.queue) > 0; t.Sleep(watchEvery) {
+	for {
+		began := t.Now()
+		t.Sleep(watchEvery)
+		// If this node was paused, its answers may be just behind this timer. To fail the appends would cost their clients a reconnection each.
+		if t.Since(began) > 2*watchEvery && o.progress.Before(t.Now().Add(-watchEvery)) {
+			o.progress = o.progress.Add(min(t.Since(began), t.Since(o.progress)) - watchEvery)
+		}
 		switch waited := t.Since(o.progress); {
+		case len(o.queue) == 0:
+			return
 		case waited > timeouts.Hold:
 			o.failAll(gaveUp(o.log, o.lastErr))
 		case waited > timeouts.Resend && t.Since(o.streamBegan) > timeouts.Resend:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
+	"github.com/switchyard-log/switchyard/internal/serve/overload"
 )
 
 const (
@@ -58,6 +59,13 @@ func (s *Server) WatchNode(stream api.Log_WatchNodeServer) error {
 		}
 		if err != nil {
 			return public(err)
+		}
+		if asked.IsZero() && req.Node != "" {
+			release, ok := overload.Spare(stream.Context())
+			if !ok {
+				return api.Errorf(api.Error_REFUSED, "this node is short of file descriptors, and takes no spare connections")
+			}
+			defer release()
 		}
 		time.Sleep(questionSpacing - time.Since(asked))
 		s.watchers.watch(w, req.Node)

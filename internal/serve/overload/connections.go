@@ -18,6 +18,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
@@ -34,11 +35,16 @@ type Connections struct {
 	open     map[ends]*Conn
 	accepted uint64
 	sweepAt  int
+	swept    time.Time
+	// See files.go.
+	spares               map[*Conn]struct{}
+	most, mostWithSpares int
 }
 
 // New returns a node's connections, none so far.
 func New() *Connections {
-	c := &Connections{open: map[ends]*Conn{}}
+	c := &Connections{open: map[ends]*Conn{}, spares: map[*Conn]struct{}{}}
+	c.most, c.mostWithSpares = fileLimits()
 	c.intake.nudge = make(chan struct{}, 1)
 	return c
 }
@@ -87,24 +93,35 @@ type listener struct {
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if conn, ok := conn.(*net.TCPConn); ok {
-		if socket, err := conn.SyscallConn(); err == nil {
-			l.all.add(&Conn{all: l.all, ends: endsOf(conn.LocalAddr(), conn.RemoteAddr()), conn: conn, socket: socket, metered: l.metered})
+	for {
+		accepted, err := l.Listener.Accept()
+		conn, ok := accepted.(*net.TCPConn)
+		if !ok {
+			return accepted, err
 		}
+		socket, err := conn.SyscallConn()
+		if err == nil && l.all.add(&Conn{all: l.all, ends: endsOf(conn.LocalAddr(), conn.RemoteAddr()), conn: conn, socket: socket, metered: l.metered}) {
+			return conn, nil
+		}
+		conn.Close()
 	}
-	return conn, err
 }
 
-func (c *Connections) add(conn *Conn) {
+// add reports whether the node has room for a connection.
+func (c *Connections) add(conn *Conn) bool {
 	c.intake.take(ordinaryBytes)
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.accepted++
-	conn.number = c.accepted
-	if c.open[conn.ends] = conn; len(c.open) > c.sweepAt {
+	if len(c.open) > c.sweepAt || len(c.open) >= c.mostWithSpares && time.Since(c.swept) > lookEvery {
 		c.sweep()
 	}
+	spare, ok := c.makeRoom()
+	if ok {
+		c.accepted++
+		conn.number, c.open[conn.ends] = c.accepted, conn
+	}
+	c.mu.Unlock()
+	spare.Evict()
+	return ok
 }
 
 func (c *Connections) sweep() {
@@ -113,7 +130,7 @@ func (c *Connections) sweep() {
 			delete(c.open, key)
 		}
 	}
-	c.sweepAt = 2 * len(c.open)
+	c.sweepAt, c.swept = 2*len(c.open), time.Now()
 }
 
 // isClosed is never true of a parked line, which says so itself.

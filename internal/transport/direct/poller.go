@@ -13,9 +13,13 @@ import (
 // lines starts its rounds a little apart, and serves several messages in each, as a network card
 // coalesces its interrupts. With few lines, or after a quiet spell, it never makes a message wait.
 const (
-	gapPerLine     = 150 * time.Nanosecond
-	minGap, maxGap = 75 * time.Microsecond, 400 * time.Microsecond
+	gapPerLine     = 250 * time.Nanosecond
+	minGap, maxGap = 75 * time.Microsecond, time.Millisecond
 )
+
+// The first few lines may be heavy writers, so they are spread over the cores. Thousands
+// are not, and fill one poller after another, so that each round has more messages.
+const fewLines, manyLines = 8, 4096
 
 // What a socket is watched for.
 type interest uint8
@@ -39,7 +43,7 @@ type poller struct {
 	stopped bool
 }
 
-// choosePoller deals the lines out in turn, and starts each poller with its first. It returns nil if it cannot.
+// choosePoller returns the poller for a new line, and starts each with its first. It returns nil if it cannot.
 func (s *Server) choosePoller() *poller {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -57,8 +61,17 @@ func (s *Server) choosePoller() *poller {
 		s.pollers = append(s.pollers, p)
 		return p
 	}
-	s.parked++
-	return s.pollers[s.parked%len(s.pollers)]
+	emptiest := slices.MinFunc(s.pollers, func(a, b *poller) int { return a.len() - b.len() })
+	if i := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.len() < manyLines }); i >= 0 && emptiest.len() >= fewLines {
+		return s.pollers[i]
+	}
+	return emptiest
+}
+
+func (p *poller) len() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.lines)
 }
 
 func (p *poller) add(l *Parked) bool {

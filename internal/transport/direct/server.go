@@ -66,7 +66,6 @@ type Server struct {
 	mu      sync.Mutex // orders the start of a line with Stop
 	serving sync.WaitGroup
 	pollers []*poller
-	parked  int // lines, ever
 }
 
 // A serverLine is the server's end of a line.
