@@ -58,3 +58,5 @@ Someone who had written none of these commits read each diff beside the check as
 | `TestTheAlertsGrafanaAndTheDocument…` | It scraped once, just after setting a cursor, before the node's mirror of the store had that cursor. It failed 5 of 10 runs without the race detector, and none of 42 with it. I first blamed the reader's series | It waits for both series |
 | `TestAfterALossNoRevision…` | A client that has seen lost revisions may be watching from one that its replica has yet to reach. The leap after a correction passed that idle watch without a word. That fits the one failure, which did not recur | A leap cancels every watch from before it. `TestALeapCancelsEveryWatchFromBeforeIt` failed first |
 | `verify`, seeds 7300018 and 31014: a healed disk stayed bad | The disk rig's log went into the same pipe as its answers. After one line there, a fault that had been injected seemed to have failed, and nobody healed it. The eighth run of 150 s showed it again: a disk went dead with no fault on record | The log has a pipe of its own, and a fault is undone whatever the answer was. `TestWhatTheDiskRigLogsIsNoAnswer` failed first |
+| `TestNoMemberIsPromotedBehindTheBackOfAWitness` | It passed 200 runs in 50 minutes on two busy cores, and failed 4 of 9 with five clusters on one core. The proxy that cuts links searched `/proc/net/tcp` for each new connection, which took up to 22 s. The nodes had hung up by then, so a link that was not cut never came up. I first suspected a change of the store's leader | The proxy asks the kernel for each socket by its addresses. With six clusters on one core, 30 of 30 then passed |
+| `TestHTTP`, of the documents | It failed 1 of 300 runs on two busy cores: the starved metadata store did not answer, and `curl` does not retry. The config database's test of that name passed 300 of 300 | None here |

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"os"
 	"slices"
 	"sync"
 
@@ -69,8 +68,8 @@ func (r *relay) mayUse(l Link) bool {
 
 // New returns a network with no nodes.
 func New() (*Network, error) {
-	if _, err := os.Stat(socketTable); err != nil {
-		return nil, fmt.Errorf("cutting links needs Linux's /proc: %w", err)
+	if _, err := findSockets([]addressPair{{}}); err != nil {
+		return nil, fmt.Errorf("cutting links needs Linux's /proc and sock_diag: %w", err)
 	}
 	ports, err := localcluster.ReservePorts()
 	if err != nil {
@@ -181,9 +180,9 @@ func (n *Network) trace() {
 		return
 	}
 	untraced := slices.DeleteFunc(slices.Collect(maps.Keys(n.relays)), func(r *relay) bool { return r.link.From != "" })
-	var calls []portPair
+	var calls []addressPair
 	for _, r := range untraced {
-		calls = append(calls, portsOf(r.caller))
+		calls = append(calls, addressesOf(r.caller))
 	}
 	pids := maps.Clone(n.pids)
 
