@@ -114,9 +114,9 @@ func startChaos(t *testing.T) *chaos {
 	}
 	t.Log("-seed", chosen)
 	c.random = rand.New(rand.NewPCG(chosen, 0))
-	c.fragile = newFragile(t, replica.Config{
+	c.fragile = newFragileOn(t, replica.Config{
 		Snapshots: blob.Folder(c.store), Trim: true, SnapshotBytes: 16 << 10, RecoveryDelay: 500 * time.Millisecond,
-	}, switchyardtest.Configure(func(config *node.Config) { c.dirs[config.Name] = config.Dir }))
+	}, []string{"n1", "n2", "n3"}, []string{"n4", "n5", "n6"}, switchyardtest.Configure(func(config *node.Config) { c.dirs[config.Name] = config.Dir }))
 	c.ctx, c.segmentBytes = t.Context(), 32<<10
 	c.secure()
 	policy := &api.Policy{ArchiveTo: "file://" + t.TempDir(), ArchiveAfter: durationpb.New(time.Second)}
@@ -422,12 +422,14 @@ func (c *chaos) loseEntries(s *slot, atTail bool) {
 	if !atTail {
 		c.secure()
 	}
-	c.witness.lost = append(c.witness.lost, c.lose()...)
+	lost := c.lose()
+	require.NotEmpty(c, lost)
+	c.witness.lost = append(c.witness.lost, lost...)
 	c.Log("lost so far:", c.witness.lost)
 	resumeEarly()
 	resume()
 	c.secure()
-	c.nodes.Restart("n4")
+	c.nodes.Restart(c.doomed...)
 	c.awaitTrimmed()
 }
 
@@ -439,7 +441,7 @@ func (c *chaos) migrate(*slot) {
 
 func (c *chaos) wipeNode(*slot) {
 	c.awaitHealthy()
-	name := c.nodes.Names()[c.random.IntN(4)]
+	name := c.nodes.Names()[c.random.IntN(len(c.nodes.Names()))]
 	c.nodes.Kill(name)
 	require.NoError(c, os.RemoveAll(c.dirs[name]))
 	c.awaitService(c.slots...)

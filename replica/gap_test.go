@@ -17,53 +17,60 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-// A fragile database can have its log put on one node, which is then lost.
+// A fragile database can have its log put on some nodes, which are then lost.
 type fragile struct {
 	*database
 	nodes *switchyardtest.Cluster
+	// The log has a replica on each node that is safe, or on each that is doomed.
+	safe, doomed []string
 	// segmentBytes is the size at which secure segments roll.
 	segmentBytes uint64
 }
 
-func newFragile(t *testing.T, config replica.Config, options ...switchyardtest.Option) *fragile {
-	nodes := switchyardtest.Start(t, append(options, switchyardtest.Nodes(4))...)
+// newFragile makes a log with one replica, so that a loss takes only one node.
+func newFragile(t *testing.T, config replica.Config) *fragile {
+	return newFragileOn(t, config, []string{"n1"}, []string{"n4"})
+}
+
+// newFragileOn starts the three founders, which keep the metadata store's majority, and the doomed nodes after them.
+func newFragileOn(t *testing.T, config replica.Config, safe, doomed []string, options ...switchyardtest.Option) *fragile {
+	nodes := switchyardtest.Start(t, append(options, switchyardtest.Nodes(3+len(doomed)))...)
 	if config.RecoveryDelay == 0 {
 		config.RecoveryDelay = 200 * time.Millisecond
 	}
-	db := &fragile{database: newDatabase(t, nodes.Client(), config), nodes: nodes}
-	db.secure()
-	return db
+	layout := &api.Layout{Replicas: uint32(len(safe)), Nodes: safe}
+	return &fragile{database: newDatabaseWith(t, nodes.Client(), config, layout), nodes: nodes, safe: safe, doomed: doomed}
+}
+
+func isOn(segment *api.Segment, nodes []string) bool {
+	return slices.Equal(slices.Sorted(slices.Values(segment.GetNodes())), nodes)
 }
 
 func (db *fragile) swap(layout *api.Layout) {
 	db.await("a swap", func() bool {
 		segment, _ := db.config.Log.Swap(db.ctx, layout, client.Confirmed)
-		return segment != nil && slices.Equal(slices.Sorted(slices.Values(segment.Nodes)), layout.Nodes)
+		return isOn(segment, layout.Nodes)
 	})
 }
 
-// expose sends what is appended from now on to n4 alone, until secure.
+// expose sends what is appended from now on to the doomed nodes alone, until secure.
 func (db *fragile) expose() {
-	db.swap(&api.Layout{Protocol: "quorum", SegmentBytes: 1 << 30, Replicas: 1, Nodes: []string{"n4"}})
+	db.swap(&api.Layout{Protocol: "quorum", SegmentBytes: 1 << 30, Nodes: db.doomed, Pin: new(true)})
 }
 
+// secure seals what is on the doomed nodes, and leaves it there.
 func (db *fragile) secure() {
-	db.swap(&api.Layout{SegmentBytes: db.segmentBytes, Replicas: 3, Nodes: []string{"n1", "n2", "n3"}})
+	db.swap(&api.Layout{SegmentBytes: db.segmentBytes, Nodes: db.safe, Pin: new(false)})
 }
 
-// moveOn seals what is on n4, and leaves it there alone. After secure, the cluster would soon make three copies of it.
-func (db *fragile) moveOn() {
-	db.swap(&api.Layout{Replicas: 1, Nodes: []string{"n1"}})
-}
-
-// lose kills n4, and accepts the loss of each segment that was there alone. There may
+// lose kills the doomed nodes, and accepts the loss of each segment that was there alone. There may
 // be several, since a segment can roll while it is exposed.
 func (db *fragile) lose() (lost [][2]uint64) {
-	db.nodes.Kill("n4")
+	db.nodes.Kill(db.doomed...)
 	chain, err := db.config.Log.Chain(db.ctx)
 	require.NoError(db, err)
 	for _, segment := range chain.Segments {
-		if !slices.Equal(segment.Nodes, []string{"n4"}) || segment.End != nil && *segment.End <= chain.TrimPoint {
+		if !isOn(segment, db.doomed) || segment.End != nil && *segment.End <= chain.TrimPoint {
 			continue
 		}
 		db.await("the loss is accepted", func() bool {
@@ -173,11 +180,10 @@ func TestALossThatTheReplicasHavePassedCostsNothing(t *testing.T) {
 	a.add(3)
 	db.expose()
 	a.add(2)
-	db.moveOn()
+	db.secure()
 	b.add(2)
 	require.Equal(t, 7, a.count())
 	require.NotEmpty(t, db.lose())
-	db.secure()
 	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
 
 	trust := a.Trust()
@@ -192,11 +198,10 @@ func TestWhatFollowsALossIsKept(t *testing.T) {
 	m.add(3)
 	db.expose()
 	m.add(2)
-	db.moveOn()
+	db.secure()
 	m.add(4)
 	m.Close()
 	require.NotEmpty(t, db.lose())
-	db.secure()
 	db.nodes.Restart("n1", "n2", "n3")
 	db.requireAlike(7, db.start(new(tally)), db.start(new(tally)))
 }

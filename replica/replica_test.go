@@ -104,10 +104,14 @@ type member struct {
 }
 
 func newDatabase(t *testing.T, cluster *client.Client, config replica.Config) *database {
+	return newDatabaseWith(t, cluster, config, nil)
+}
+
+func newDatabaseWith(t *testing.T, cluster *client.Client, config replica.Config, layout *api.Layout) *database {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	name := strings.ToLower(rand.Text())
-	require.NoError(t, cluster.CreateLog(ctx, name, nil))
+	require.NoError(t, cluster.CreateLog(ctx, name, layout, client.Confirmed))
 	config.ReportInterval = cmp.Or(config.ReportInterval, 100*time.Millisecond)
 	config.Log, config.Logger = cluster.Log(name), slog.New(slog.NewTextHandler(t.Output(), nil))
 	return &database{t, ctx, cluster, config}
