@@ -323,6 +323,41 @@ func TestACallerThatGivesUpSoonerLeavesInTheSameTime(t *testing.T) {
 	}
 }
 
+func TestACallerThatGivesUpSoonerAndCallsRarelyLeavesToo(t *testing.T) {
+	for name, call := range impatient {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+				f.nodes[0].frozen.shut()
+				var err error
+				for range 4 {
+					time.Sleep(5 * time.Second)
+					ctx, cancel := context.WithTimeout(t.Context(), 100*ms)
+					err = call(ctx, log)
+					cancel()
+				}
+				must(t, err)
+			})
+		})
+	}
+}
+
+func TestOneCallThatWasGivenUpCastsNoSuspicionOnTheNext(t *testing.T) {
+	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+		f.nodes[0].onTail = func() { time.Sleep(200 * ms) }
+		ctx, cancel := context.WithTimeout(t.Context(), 100*ms)
+		defer cancel()
+		if _, err := log.Tail(ctx); err == nil {
+			t.Fatal("the first call was answered")
+		}
+		time.Sleep(time.Minute)
+		_, err := log.Tail(bounded(t))
+		must(t, err)
+		if n := f.nodes[1].questions.Load(); n != 0 {
+			t.Errorf("the spare has had %d questions", n)
+		}
+	})
+}
+
 func TestASlowClusterIsNotLeft(t *testing.T) {
 	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
 		before := f.accepted()

@@ -36,8 +36,9 @@ func (d *watchdog) start(timeout time.Duration) {
 	c.waiting[d] = struct{}{}
 	now := time.Now()
 	d.running, d.began, d.timeout, d.heard = true, now, timeout, c.heard
-	if now.Sub(c.silentTo) < silence {
-		d.began = c.silentFrom
+	if !c.silentTo.IsZero() {
+		uncounted := max(now.Sub(c.silentTo)-silence/2, 0)
+		d.began = c.silentFrom.Add(uncounted)
 	}
 	if left := timeout - now.Sub(d.began); d.timer == nil {
 		d.timer = time.AfterFunc(left, d.expire)
@@ -46,8 +47,9 @@ func (d *watchdog) start(timeout time.Duration) {
 	}
 }
 
-// stop ends the wait. If the node has said nothing, a call that follows soon goes on from there.
+// stop ends the wait. If the node has said nothing, the next call goes on from there, however much later it comes.
 // Otherwise a caller whose deadline is shorter than the timeout would never leave a silent node.
+// The pause between the calls counts for half of the silence at most, since the node owed nothing then.
 func (d *watchdog) stop() {
 	c := d.conn
 	c.mu.Lock()

@@ -135,6 +135,18 @@ def test_a_caller_that_gives_up_sooner_leaves_in_the_same_time(call: Call) -> No
             assert await insist(call, log, 13 * MS) >= 1  # An append is behind those that were given up.
 
 
+@pytest.mark.parametrize("call", [read, swap])
+def test_a_caller_that_gives_up_sooner_and_calls_rarely_leaves_too(call: Call) -> None:
+    @virtually(3)
+    async def story(cluster: Cluster, log: aio.Log) -> None:
+        cluster.nodes[0].freeze()
+        for _ in range(3):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(call(log), 100 * MS)
+            await asyncio.sleep(5)
+        await asyncio.wait_for(call(log), 100 * MS)
+
+
 @pytest.mark.parametrize("call", [append, read, follow, swap])
 def test_calls_leave_two_nodes_that_say_they_are_cut_off(call: Call) -> None:
     @virtually(5)

@@ -103,11 +103,13 @@ class Connection:
     async def await_response(self, response: asyncio.Future[Any], owed_after: float = SILENCE) -> None:
         """Waits for a response, until the router leaves the node. If the node is silent for long, it tells the router.
 
-        If the node has said nothing when the caller gives up, a call that follows soon goes on from there. Otherwise a
-        caller with a short deadline would never leave a silent node.
+        If the node has said nothing when the caller gives up, the next call goes on from there. Otherwise a caller
+        with a short deadline would never leave a silent node. The pause between them counts for SILENCE / 2 at most.
         """
         heard = self._heard
-        began = self._silent_from if now() - self._silent_to < SILENCE else now()
+        began = now()
+        if self._silent_to > -math.inf:
+            began = self._silent_from + max(began - self._silent_to - SILENCE / 2, 0)
         remaining = began + owed_after - now()
         while True:
             try:
