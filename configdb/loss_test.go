@@ -21,7 +21,8 @@ import (
 func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := testContext(t), switchyardtest.Start(t, switchyardtest.Nodes(4))
-	log := newLog(t, cluster.Client())
+	require.NoError(t, cluster.Client().CreateLog(ctx, "fragile", &api.Layout{Replicas: 1, Nodes: []string{"n1"}}, client.Confirmed))
+	log := cluster.Client().Log("fragile")
 	config := configdb.Config{Replica: replica.Config{RecoveryDelay: 100 * time.Millisecond}}
 	swap := func(nodes ...string) (segment *api.Segment) {
 		require.Eventually(t, func() bool {
@@ -30,7 +31,6 @@ func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 		}, patience, 10*time.Millisecond)
 		return segment
 	}
-	swap("n1")
 	live := connect(t, serve(t, log, config))
 	must(live.Put(ctx, "kept", "v"))(t)
 
