@@ -2,8 +2,10 @@
 package blobtest
 
 import (
+	"crypto/rand"
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"testing"
 
 	"github.com/johannesboyne/gofakes3"
@@ -20,8 +22,18 @@ func Folder(t testing.TB) string {
 // S3 returns the URL of a bucket on a server that lasts as long as the test. It
 // puts credentials in the environment, where child processes find them too, so
 // the test cannot be parallel.
+//
+// If BLOBTEST_S3 is the URL of a real bucket, S3 returns a new prefix there instead,
+// and leaves what the test wrote. The credentials are then the environment's own.
 func S3(t testing.TB) string {
 	t.Helper()
+	if location := os.Getenv("BLOBTEST_S3"); location != "" {
+		bucket, err := url.Parse(location)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return bucket.JoinPath(rand.Text()).String()
+	}
 	backend := s3mem.New()
 	if err := backend.CreateBucket("bucket"); err != nil {
 		t.Fatal(err)
