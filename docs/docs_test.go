@@ -42,7 +42,7 @@ func TestTutorial(t *testing.T) {
 func TestHTTP(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, localcluster.Config{Nodes: 4})
-	follow(t, []string{"NODE=" + cluster.Node("n2").HTTP}, strings.NewReplacer(), "http.md")
+	follow(t, []string{"NODE=" + cluster.Node("n2").HTTP}, strings.NewReplacer(), "api.md")
 }
 
 // The documents' machines become loopback addresses, and testdata/ssh reaches them.
@@ -83,17 +83,34 @@ func TestManifestsUseRealFlags(t *testing.T) {
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	link := regexp.MustCompile(`\]\(([^)#:]+)(#[^)]*)?\)`)
+	link := regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
 	for _, pattern := range []string{"../*.md", "../*/*.md", "../journal/runs/*.md"} {
 		documents, err := filepath.Glob(pattern)
 		require.NoError(t, err)
 		for _, document := range documents {
 			for _, match := range link.FindAllStringSubmatch(read(t, document), -1) {
-				_, err := os.Stat(filepath.Join(filepath.Dir(document), match[1]))
-				assert.NoError(t, err, "a link in %s", document)
+				target, anchor := document, match[2]
+				if match[1] != "" {
+					target = filepath.Join(filepath.Dir(document), match[1])
+				}
+				_, err := os.Stat(target)
+				if assert.NoError(t, err, "a link in %s", document) && anchor != "" {
+					assert.True(t, hasHeading(read(t, target), anchor), "%s links to %s#%s", document, target, anchor)
+				}
 			}
 		}
 	}
+}
+
+// hasHeading follows GitHub, where a heading's anchor is its words in lower case, joined by hyphens.
+func hasHeading(document, anchor string) bool {
+	punctuation := regexp.MustCompile(`[^\w -]`)
+	for _, heading := range regexp.MustCompile(`(?m)^#+ (.*)$`).FindAllStringSubmatch(document, -1) {
+		if anchor == strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-") {
+			return true
+		}
+	}
+	return false
 }
 
 type block struct{ commands, output string }

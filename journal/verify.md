@@ -6,7 +6,7 @@
 - **Commits.** The checker is `532f538`, and the command `b26bf9e`.
 
 `switchyard verify` was written from the promises and the `.proto` comments, before there was a node to run it on, by someone
-who did not write the node. `docs/guarantees.md` lists its checks.
+who did not write the node. `docs/testing.md` lists its checks.
 
 ## The checker
 

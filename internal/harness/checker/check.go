@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A Promise is the name of a check. docs/guarantees.md says what each stands for.
+// A Promise is the name of a check. docs/testing.md says what each stands for.
 type Promise string
 
 // The promises.
