@@ -66,10 +66,18 @@ func (s *Store) full() bool {
 	return s.space.free < s.opts.Reserve
 }
 
-// exhausted reports whether all but urgent writes must be refused. A full disk still lends half of its
-// reserve to the appends that were in flight and to the checkpoints of new segments. Without
-// those a log could not free its open segment after a trim.
-func (s *Store) exhausted() bool { return s.full() && s.space.free < s.opts.Reserve/2 }
+// exhausted reports whether a write must be refused. A full disk still lends half of its reserve to the appends that
+// were in flight and to the checkpoints of new segments. Without those a log could not free its open segment after a trim.
+//
+// An urgent write may take all but an eighth. It too must be refused before the file system
+// would fail it, because a copy takes no more writes in this run after one has failed.
+func (s *Store) exhausted(urgent bool) bool {
+	floor := s.opts.Reserve / 2
+	if urgent {
+		floor = s.opts.Reserve / 8
+	}
+	return s.full() && s.space.free < floor
+}
 
 // short reports whether the disk is too close to full to keep spares.
 func (s *Store) short() bool { return s.space.free < 2*s.opts.Reserve }

@@ -180,6 +180,10 @@ func (s *Store) OnMiss(f func(id uint64)) { s.onMiss = f }
 // Prepare makes the copy's file, which its first write would otherwise wait
 // for. A busy copy gets a recycled file if there is one.
 func (s *Store) Prepare(id uint64, busy bool, done func(error)) {
+	if s.copies[id] == nil && s.exhausted(true) {
+		done(ErrFull)
+		return
+	}
 	c := s.ensure(id, busy)
 	if c.refusal != nil {
 		done(c.refusal)

@@ -295,6 +295,27 @@ func TestFullDiskKeepsItsReserveAndRecoversByDeleting(t *testing.T) {
 	r.must(r.write(2, 0, 100))
 }
 
+func TestAnUrgentWriteThatFindsNoRoomCanBeMadeAgain(t *testing.T) {
+	fs := memfs.New()
+	r := start(t, fs)
+	r.must(r.write(1, 0, 1))
+	urgently := func() (err error) {
+		r.store.WriteUrgently(1, 1, [][]byte{make([]byte, 20<<10)}, 0, func(outcome error) { err = outcome })
+		r.pass(time.Second)
+		return err
+	}
+	setCapacity := func(bytes int64) {
+		fs.SetCapacity(bytes)
+		r.pass(time.Second)
+		r.store.Health() // It has the free space measured again.
+		r.pass(time.Second)
+	}
+	setCapacity(0)
+	r.wantErr(urgently(), disk.ErrFull)
+	setCapacity(1 << 20)
+	r.must(urgently())
+}
+
 func TestADiskWithNoBusyCopyKeepsOneSpare(t *testing.T) {
 	r := start(t, memfs.New())
 	for id := range uint64(2) {

@@ -26,7 +26,7 @@ type write struct {
 	batches [][]byte
 	commit  loglet.Offset
 	began   time.Time
-	// urgent is set if it may use the whole of the reserve.
+	// urgent is set if it may use most of the reserve.
 	urgent bool
 	done   func(error)
 	err    error
@@ -43,7 +43,7 @@ func (s *Store) Write(id uint64, from loglet.Offset, batches [][]byte, commit lo
 	s.write(id, write{from: from, batches: slices.Clone(batches), commit: commit, done: done})
 }
 
-// WriteUrgently is [Store.Write] for the little that a handover must write, which may use the whole of the reserve.
+// WriteUrgently is [Store.Write] for the little that a handover must write, which may use most of the reserve.
 // A log whose sequencer is lost can answer no tail check until its seal's repair and its successor's begin are on disk.
 func (s *Store) WriteUrgently(id uint64, from loglet.Offset, batches [][]byte, commit loglet.Offset, done func(error)) {
 	s.write(id, write{from: from, batches: slices.Clone(batches), commit: commit, urgent: true, done: done})
@@ -88,7 +88,7 @@ func (c *copyFile) flush() {
 	case c.occupied, c.settled == len(c.queue):
 	case c.refusal != nil:
 		c.settle(len(c.queue), c.refusal)
-	case s.exhausted() && !slices.ContainsFunc(c.queue[c.settled:], func(w write) bool { return w.urgent }):
+	case s.exhausted(slices.ContainsFunc(c.queue[c.settled:], func(w write) bool { return w.urgent })):
 		c.settle(len(c.queue), ErrFull)
 	default:
 		c.occupied = true
