@@ -69,7 +69,7 @@ func TestABriefBacklogMovesNothing(t *testing.T) {
 	})
 }
 
-// floodFor keeps the log saturated for a while.
+// floodFor keeps the log saturated for a while, in which it must keep its sequencer.
 func (s *story) floodFor(m *machine, d time.Duration) {
 	done := false
 	flooding := s.task.Go(func(t *loop.Task) {
@@ -77,7 +77,9 @@ func (s *story) floodFor(m *machine, d time.Duration) {
 			flooder.flood(m, 16)
 		}
 	})
-	s.wait(d)
+	for began, open := s.now, s.chain().Open(); s.now-began < d; s.wait(10 * time.Millisecond) {
+		s.expect(s.chain().Open().Sequencer == open.Sequencer, "the log has moved because %s", s.chain().Open().Origin.Reason)
+	}
 	done = true
 	s.heal()
 	s.soon(time.Minute, "the flood has ended", func() bool { return !flooding.Running() })
@@ -112,7 +114,12 @@ func TestASequencerWhoseReplicasAreBothSlowStays(t *testing.T) {
 func TestASequencerThatIsShortOfProcessorTimeStays(t *testing.T) {
 	tell(t, setting{nodes: 5, large: true}, func(s *story) {
 		s.throttle(messages("", "n1", ""), 4<<20)
-		s.mending(s.task.Every(12*time.Millisecond, func() { s.task.After(9*time.Millisecond, s.n1.node.paused.close(&s.clock)) }).Cancel)
+		// The pauses build up. One of 9 ms out of the blue is how a freeze begins, and is taken for one.
+		pause := time.Millisecond
+		s.mending(s.task.Every(12*time.Millisecond, func() {
+			pause = min(pause+100*time.Microsecond, 9*time.Millisecond)
+			s.task.After(pause, s.n1.node.paused.close(&s.clock))
+		}).Cancel)
 		s.floodFor(s.n2, 8*time.Second)
 		s.expect(s.handovers(chain.ForSlow) == 0, "the log has moved")
 	})
