@@ -38,21 +38,41 @@ and it is why a cluster that is frozen whole and resumes node by node keeps its 
 ### The timeout
 
 A build that recorded every silence ran at 150,000 appends a second with 12 readers, on one quiet machine: three calm minutes, and 24 freezes. It suspected a node 8 ms after its last frame.
-Once the load was steady, the silences that three nodes shared were either at most 10 ms, or rare stalls of 15, 16 and 40 ms. The last was the sequencer's, and caused the one false failover. We did not find its cause.
-So a timeout of 16 ms, which `4b21964` had, buys almost nothing over 10, and one that outlasts every stall would cost more than a false failover does. It is 10 ms: 4 between heartbeats, and 6 overdue.
+Nearly all the silences that three nodes shared were of at most 10 ms. There were stalls of 15, 16 and 40 ms, and one run had eleven of 12 to 18 ms, probably as its load began. The one of 40 ms was the sequencer's, and caused the one false failover. We did not find its cause.
+So a timeout of 16 ms, which `4b21964` had, buys little over 10, and one that outlasts every stall would cost more than a false failover does. It is 10 ms: 4 between heartbeats, and 6 overdue.
 
-MEASURED
+### Measured
+
+One machine of 32 cores, five nodes, 12 readers, by turns with `969ebed`. Each figure is of **one run** of 21 events, in which the sequencer's node was killed, frozen and cut off in turn
+(`make bench ARGS='failovers quiet-failovers moved-failovers'`). It is the worst latency of an append in milliseconds, as the median and the worst of the events. The target was calm + 20, and calm + 35.
+
+| | `969ebed` | Calm | Now | Calm | Above calm |
+|---|---|---|---|---|---|
+| At 500 a second | 112; 127 | 2.6; 3.3 | **17.3; 32.7** | 2.7; 3.4 | + 15; + 29 |
+| At 150,000 a second | 42.8; 142 | 8.6; 12.2 | **42.1; 96.2** | 10.7; 27.9 | + 31; + 68 |
+| The same, 0.25 s after it moved | 133; 161 | 10.6; 26.9 | **38.1; 79.1** | 8.8; 18 | + 29; + 61 |
+
+No run had a handover that was not caused. **Both rows at peak miss the target.** The log's own pause there was 16 to 20 ms at best, 24 and 29.5 in the median, and 64 and 74 at worst.
+The clients' worst latency was about 10 ms more than the pause, which is the backlog. We take the long pauses for timeouts that the nodes had earned by being late, since the host
+was busy in those runs, but did not record them. In the recording runs above, the timeout at a freeze was 8 to 14 ms in 23 of 24 and 29 in one, and the three medians were 27, 29 and 40 ms.
+A smaller factor or a shorter memory in the estimator would cut those, at the price of more false failovers. Neither was measured.
+
+**Twenty calm minutes at peak were not measured.** The three recorded minutes had one false failover, with a timeout of 8 ms, and the stall that caused it would outlast 10 ms too.
+
+In the benchmark `overload` at a tenth of its size, on a busy machine, with up to 26,000 appends a second and latencies of 1.5 s, there was no handover but the rolls (one run of a minute).
 
 ### What the cuts found
 
 The simulator picks a core of nodes that holds every majority, cuts other links at random in one direction or both, and requires service through the core within 10 s. `verify` does the same as `held-cuts`.
 
 - A sequencer that could not reach a loglet with no nodes, and had no append in flight, told every probe that it was coping, while tail checks failed for ever (seed 81 of `TestRandomCutsHeldInPlace`, when it was written). An idle sequencer now answers a probe with a tail check.
-- After that, 1,500 seeds of cuts alone passed.
+- After that 1,500 seeds passed, and then 3 of the next 4,000 failed (931813, 932147, 932811). The sequencer reached a majority of its replicas, but one of those reached nobody else, and so had too few witnesses.
+  It handed over to itself every 1.5 s, and the others left it to that. A sequencer now names such replicas in its heartbeats, and they do not count towards its quorum.
 
 ### Wrong guesses
 
 - I fed each ping's whole round trip to the estimator. With 40 ms between the nodes, that gave a steady node a timeout of 120 ms. Only lateness counts now, and that of a ping only above 50 ms.
+- A scenario test paused the sequencer for 9 ms in every 12 from one moment to the next. It passed with a timeout of 16 ms, and with 10 ms the first pause was taken for a freeze. Starvation that builds up is learnt in time. A sudden one costs one failover.
 - I expected a false failover to be rare enough on a busy development machine not to matter. At a load average of 130 on 32 cores, one node was wrongly found lost in the first 12 s of a run, before its estimator had learnt. Tests of real processes must allow for a takeover.
 
 ## Slow

@@ -28,6 +28,16 @@ func TestFourNodesServeWhileTheSequencerKeepsOneLink(t *testing.T) {
 	}
 }
 
+// The sequencer reaches three of five replicas. But one of those reaches nobody else, and so has too few witnesses.
+func TestASequencerWhoseMajorityHasNoWitnessesIsReplaced(t *testing.T) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+		s.cutFrom("n1", "n3", "n4")
+		s.cutFrom("n5", "n2", "n3", "n4")
+		s.wait(time.Second)
+		s.soon(2*time.Second, "an append through a replica is answered", s.start(s.n2).answered)
+	})
+}
+
 // With the store down and the standby gone, no node could take over. The sequencer must then still be there when its links return.
 func TestASequencerWithoutItsQuorumClosesNothingBeforeAnotherCanTakeOver(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *story) {

@@ -46,6 +46,8 @@ type heartbeat struct {
 	News bool `cbor:"5,keyasint,omitempty"`
 	// Received is how many bytes have come from the receiver since the sender's last heartbeat to it.
 	Received uint64 `cbor:"6,keyasint,omitempty"`
+	// Dependants names the nodes that reach only the sender, so that nobody else can hear them say so.
+	Dependants []string `cbor:"7,keyasint,omitempty"`
 }
 
 var (
@@ -118,10 +120,13 @@ func (t *Table) receive(from string, said *heartbeat) {
 	}
 	if !slices.Equal(before.Down, said.Down) {
 		t.checkOn(said.Down, p)
-		t.notify()
 	}
-	if p.votes > 0 || !slices.Equal(before.Suspects, said.Suspects) {
+	linksChanged := !slices.Equal(before.Down, said.Down) || !slices.Equal(before.Dependants, said.Dependants)
+	if linksChanged || p.votes > 0 || !slices.Equal(before.Suspects, said.Suspects) {
 		t.review()
+	}
+	if linksChanged {
+		t.notify()
 	}
 }
 

@@ -19,17 +19,19 @@ const maxAbstention = timeouts.Reconnect
 // review casts this node's votes, counts all of them, and announces whatever has changed.
 func (t *Table) review() {
 	t.notePause()
-	var suspects, down []string
+	var suspects, down, dependants []string
 	for _, p := range t.peers {
 		if p.Down {
 			down = append(down, p.Name)
+		} else if p != t.self && len(p.said.Down) > 0 && t.reach(p, t.peers) <= 2 {
+			dependants = append(dependants, p.Name)
 		}
 		if t.suspects(p) {
 			suspects = append(suspects, p.Name)
 		}
 	}
-	if own := &t.self.said; !slices.Equal(own.Suspects, suspects) || !slices.Equal(own.Down, down) {
-		own.Suspects, own.Down = suspects, down
+	if own := &t.self.said; !slices.Equal(own.Suspects, suspects) || !slices.Equal(own.Down, down) || !slices.Equal(own.Dependants, dependants) {
+		own.Suspects, own.Down, own.Dependants = suspects, down, dependants
 		t.broadcast(false)
 	}
 	if !t.CutOff() {
@@ -154,8 +156,12 @@ func (t *Table) CanServe(p *Peer, q Quorum) bool {
 	if len(p.said.Down) == 0 {
 		return true
 	}
-	voters := t.voters(q)
-	return 2*t.reach(p, voters) > len(voters) && t.reach(p, t.peers) > q.Witnesses()
+	voters, witnesses := t.voters(q), q.Witnesses()
+	useful := slices.DeleteFunc(slices.Clone(voters), func(voter *Peer) bool {
+		// A replica that reaches only this node has too few witnesses to acknowledge anything.
+		return witnesses > 1 && slices.Contains(p.said.Dependants, voter.Name)
+	})
+	return 2*t.reach(p, useful) > len(voters) && t.reach(p, t.peers) > witnesses
 }
 
 // A Verdict says whether a sequencer should be replaced.

@@ -107,6 +107,7 @@ func TestWhoMayReplaceASequencerWithSomeLinksCut(t *testing.T) {
 		"it keeps all but its replicas":        {[]string{"ab", "ac"}, [4]Verdict{Replace, Replace, Replace, Replace}},
 		"it keeps only a node with no copy":    {[]string{"ab", "ac", "ae"}, [4]Verdict{Replace, Replace, Replace, Replace}},
 		"it keeps one replica, and no witness": {[]string{"ac", "ad", "ae"}, [4]Verdict{Replace, Keep, Keep, Keep}},
+		"its one replica has no witness":       {[]string{"ab", "cb", "cd", "ce"}, [4]Verdict{Keep, Keep, Replace, Replace}},
 		"two nodes are cut off together":       {[]string{"ad", "bd", "cd", "ae", "be", "ce"}, [4]Verdict{Keep, Keep, Unheard, Unheard}},
 	} {
 		inCluster(t, func(c *cluster) {
