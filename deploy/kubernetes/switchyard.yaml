@@ -90,6 +90,8 @@ spec:
           resources:
             # No limit on the processor: a throttled node looks frozen, and loses its logs.
             requests: {cpu: "2", memory: 4Gi}
+            # A node sizes itself by this. Without it, it would count on three quarters of the machine.
+            limits: {memory: 4Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
