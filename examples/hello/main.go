@@ -1,39 +1,40 @@
-// Command hello appends an entry to the cluster of "switchyard dev", and reads it back.
+// Command hello appends an entry to the cluster of "switchyard dev", and prints the whole log.
 package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"time"
 
-	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
 func main() {
-	c, err := client.Dial([]string{"127.0.0.1:7400", "127.0.0.1:7410", "127.0.0.1:7420"})
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	if err := hello(ctx, c); err != nil {
+	if err := hello("127.0.0.1:7400", "127.0.0.1:7410", "127.0.0.1:7420"); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func hello(ctx context.Context, c *client.Client) error {
-	if err := c.CreateLog(ctx, "orders", &api.Layout{Protocol: "quorum"}); err != nil {
-		return err
-	}
-	orders := c.Log("orders")
-	position, err := orders.Append(ctx, []byte("hello")) // durable, and exactly once through any failure
+func hello(endpoints ...string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	c, err := client.Dial(endpoints)
 	if err != nil {
 		return err
 	}
-	for entry, err := range orders.Read(ctx, client.From(position)) {
+	defer c.Close()
+	if err := c.CreateLog(ctx, "greetings", nil); err != nil && !errors.Is(err, client.ErrLogExists) {
+		return err
+	}
+
+	// Once this returns, the entry is synced on a majority. It lands once, whatever fails meanwhile.
+	greetings := c.Log("greetings")
+	if _, err := greetings.Append(ctx, []byte("hello")); err != nil {
+		return err
+	}
+	for entry, err := range greetings.Read(ctx) {
 		if err != nil {
 			return err
 		}

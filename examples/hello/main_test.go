@@ -10,21 +10,28 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-func TestHello(t *testing.T) {
-	c := switchyardtest.Start(t).Client()
-	require.NoError(t, hello(t.Context(), c))
-	tail, err := c.Log("orders").Tail(t.Context())
+func TestHelloRunsTwice(t *testing.T) {
+	cluster := switchyardtest.Start(t)
+	output, err := os.Create(t.TempDir() + "/output")
 	require.NoError(t, err)
-	require.EqualValues(t, 1, tail)
+	defer output.Close()
+	stdout := os.Stdout
+	os.Stdout = output
+	first, second := hello(cluster.Endpoints()...), hello(cluster.Endpoints()...)
+	os.Stdout = stdout
+
+	require.NoError(t, first)
+	require.NoError(t, second)
+	require.Equal(t, "0 hello\n"+"0 hello\n1 hello\n", read(t, output.Name()))
 }
 
-func TestTheReadmeQuotesThisProgram(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestTheReadmeHasThisWholeProgram(t *testing.T) {
+	_, program, _ := strings.Cut(read(t, "main.go"), "\n") // The README leaves out the comment on the first line.
+	require.Contains(t, read(t, "../../README.md"), "```go\n"+program+"```")
+}
+
+func read(t *testing.T, path string) string {
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	source, err := os.ReadFile("main.go")
-	require.NoError(t, err)
-	_, quoted, found := strings.Cut(string(readme), "```go\n")
-	require.True(t, found)
-	quoted, _, _ = strings.Cut(quoted, "```")
-	require.Contains(t, strings.ReplaceAll(string(source), "\n\t", "\n"), quoted)
+	return string(content)
 }
