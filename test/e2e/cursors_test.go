@@ -81,8 +81,10 @@ func TestACursorStormHoldsUpNoHandover(t *testing.T) {
 	})
 	began, before, opened := time.Now(), moves.Load(), segments()
 	for i := range 8 {
+		asked := time.Now()
 		must(log.Swap(bounded(t), &api.Layout{}))(t)
 		requireAppend(t, log, "after a swap", 1+i)
+		require.Less(t, time.Since(asked), maxOutage, "a swap and an append")
 	}
 	require.GreaterOrEqual(t, segments(), opened+8)
 	c.Node(openSegment(t, log).Sequencer).Kill()

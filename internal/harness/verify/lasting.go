@@ -100,9 +100,11 @@ func (w *workload) awaitConfession(fault string) bool {
 		return retry(ctx, func() error {
 			all := w.status(surveyTime)
 			for name, status := range all {
-				warned := slices.ContainsFunc(status.Warnings, func(line string) bool { return strings.Contains(line, "has been down") })
-				if status.Healthy && !warned {
-					return fmt.Errorf("%s says so", name)
+				if !status.Healthy {
+					continue
+				}
+				if err := w.checkWarning(ctx, name, status); err != nil {
+					return fmt.Errorf("%s says so: %w", name, err)
 				}
 			}
 			if len(all) == 0 {
@@ -111,6 +113,33 @@ func (w *workload) awaitConfession(fault string) bool {
 			return nil
 		})
 	})
+}
+
+// checkWarning requires a node's status to warn of a node that is down, and the chains to show that nothing depends on that one.
+func (w *workload) checkWarning(ctx context.Context, from string, status *api.StatusResponse) error {
+	i := slices.IndexFunc(status.Nodes, func(n *api.NodeStatus) bool {
+		return slices.ContainsFunc(status.Warnings, func(line string) bool { return strings.HasPrefix(line, "node "+n.Name+" has been down") })
+	})
+	if i < 0 {
+		return errors.New("it warns of no node")
+	}
+	down := status.Nodes[i]
+	if down.MetadataMember || down.EtcdMember {
+		return fmt.Errorf("%s is down, and still a member", down.Name)
+	}
+	asked := w.gateways[slices.IndexFunc(w.gateways, func(g *gateway) bool { return g.name == from })]
+	for _, t := range w.targets() {
+		chain, err := asked.GetChain(ctx, &api.GetChainRequest{Log: t.name})
+		if err != nil {
+			return err
+		}
+		for _, s := range chain.Segments {
+			if slices.Contains(s.Nodes, down.Name) && (s.End == nil || s.Bytes > 0) {
+				return fmt.Errorf("%s is down, and segment %d of %s depends on it", down.Name, s.Number, t.name)
+			}
+		}
+	}
+	return nil
 }
 
 // surveyTime is how long a status may take while some nodes do not answer.
