@@ -39,6 +39,11 @@ Nodes are started in turn, so every restore passes through a moment with one mis
 2,500 seeds that lost the store twice each, with one machine left off on purpose in many, found no wrong answer. One seed narrowed the promise. A restore that had heard from everyone copied the last segment to other nodes, and
 was lost before its first handover. The next restore missed one machine, and could not leave that segment to a seal, since its copies were no longer those of its description. Such a log waits for the machine.
 
+A second reader then refuted it once, on paper first. Two handovers each leave a begin on one machine, and the second ends the segment one entry later than the first. A restore without the first machine shows that entry.
+If the store is lost again before any manifest is saved or the begin is copied, a restore without the second machine sees only the first begin, and dropped the entry. The guard against this looked for a rival begin, and so missed one that was itself hidden.
+`TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry` failed so. The log now waits if the segment has batches beyond an unproven begin from before an earlier restore's epoch, and manifests say which restore an epoch belongs to.
+The seeds cannot find it, since they never lose the store again within milliseconds.
+
 ## What is given up in the other cases
 
 The rebuild records, with the open segment or a missing stretch, each range of batches that it found and cannot show. `accept-loss` writes their entries to a file on its node before it changes the chain, whichever door the request came through.

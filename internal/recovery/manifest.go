@@ -34,10 +34,21 @@ type Manifest struct {
 	// begins with only those that have joined it, so a new or wiped node may have recorded nobody but itself.
 	Complete bool `json:"complete,omitempty"`
 	// Epoch is the highest in which a restore has set out to do without one machine. See missing.go.
-	Epoch uint64 `json:"epoch,omitempty"`
+	// EpochOf is that restore's ID, and EarlierEpoch the highest of any restore before it.
+	Epoch        uint64 `json:"epoch,omitempty"`
+	EpochOf      uint64 `json:"epoch_of,omitempty"`
+	EarlierEpoch uint64 `json:"earlier_epoch,omitempty"`
 	// Logs are in order of ID, and Deletions oldest first.
 	Logs      []LogRecord `json:"logs,omitempty"`
 	Deletions []Deletion  `json:"deletions,omitempty"`
+}
+
+// EpochBefore returns the highest epoch of the restores before the one with an ID.
+func (m Manifest) EpochBefore(restore uint64) uint64 {
+	if m.EpochOf == restore {
+		return m.EarlierEpoch
+	}
+	return m.Epoch
 }
 
 // A NodeRecord names another node.

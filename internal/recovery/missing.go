@@ -107,7 +107,9 @@ func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epoc
 	if r.witness != nil && !r.witness.Intact(req.Roster) {
 		return &epochReply{Unvouched: true}, nil
 	}
-	r.manifest.Epoch = max(r.manifest.Epoch, req.Epoch)
+	restore := r.logs.Store.Restoration().ID
+	r.manifest.EarlierEpoch = r.manifest.EpochBefore(restore)
+	r.manifest.Epoch, r.manifest.EpochOf = max(r.manifest.Epoch, req.Epoch), restore
 	r.Flush(t)
 	return &epochReply{}, r.err
 }
@@ -139,10 +141,30 @@ func (w *walk) reopen() {
 
 // mayHaveBeenPassedOver reports whether an earlier restore may have gone on from a rival of the last segment. That restore missed
 // the only machine with this segment's begin, showed the boundary that the rival's begin names, and was lost before its first handover.
+//
+// The rival's begin may in turn be only on the machine that is missing now. But whoever wrote it had first put the
+// batches below its boundary on a majority. So if it showed more entries than the last segment's begin does, some copy has them.
 func (w *walk) mayHaveBeenPassedOver(last *chain.Segment) bool {
+	var earlier uint64
+	for _, found := range w.e.answered {
+		earlier = max(earlier, found.manifest.EpochBefore(w.logs.Store.Restoration().ID))
+	}
+	if last.Attempt>>epochShift >= earlier || w.tookOver(last) {
+		return false
+	}
 	rival := func(s *traces) bool {
 		other := &s.description.Segment
 		return other.ID != last.ID && other.Number == last.Number && other.Era() == last.Era() && other.Start != last.Start
 	}
-	return last.Attempt>>epochShift < w.e.recordedEpoch() && !w.tookOver(last) && slices.ContainsFunc(w.described, rival)
+	return slices.ContainsFunc(w.described, rival) || w.reopening && w.leavesOutBatches(last)
+}
+
+// leavesOutBatches reports whether some copy of the segment before s has a batch beyond the end that s gives it.
+func (w *walk) leavesOutBatches(s *chain.Segment) bool {
+	link := w.previous(s)
+	if link == nil {
+		return false
+	}
+	before := w.linked(*link)
+	return before != nil && w.locate(before, endless).tail(1) > link.End.Offset
 }

@@ -241,7 +241,7 @@ func (w *world) rebuilt() bool {
 
 // canRestoreWithout reports whether the logs must go on although one machine is missing. Every other must be vouched
 // for, and each log must have committed a segment with several replicas, of which a majority are on the disks that it names.
-// An earlier restore that was cut short must not have copied that segment elsewhere.
+// An earlier restore that was cut short must not have copied that segment elsewhere, or have been able to show more than its begin does.
 func (w *world) canRestoreWithout(missing *machine) bool {
 	var names []string
 	for _, m := range w.machines {
@@ -265,11 +265,22 @@ func (w *world) canRestoreWithout(missing *machine) bool {
 			}
 		}
 		return c.Layout.Replicas == 1 || d == nil || len(d.batches) == 0 || d.filled > 0 || d.segment.Number == 0 && !d.acknowledged() ||
+			d.segment.ID != c.Open().ID && w.mayHaveShownMore(d) ||
 			slices.ContainsFunc(stripes(d.placement), func(p loglet.Placement) bool {
 				sound := p.Filter(func(m loglet.Member) bool { return m.Node != missing.name && w.machine(m.Node).disk == m.Disk })
 				return len(sound.Members) <= len(p.Members)/2
 			})
 	})
+}
+
+// mayHaveShownMore reports whether an earlier restore without one machine came after a
+// segment's attempt, and the segment before it was sent batches that its begin leaves out.
+func (w *world) mayHaveShownMore(d *dossier) bool {
+	return d.previous != nil && len(w.audit.bySegment[d.previous.ID].batches) > int(d.previous.End.Offset) &&
+		slices.ContainsFunc(w.machines, func(m *machine) bool {
+			manifest, _ := recovery.ReadManifest(m.manifest)
+			return manifest.EpochBefore(w.audit.truth.Restoration().ID) > d.segment.Attempt>>32
+		})
 }
 
 // mayBeMissing reports whether a machine is absent from a restore, or may lack what it had.

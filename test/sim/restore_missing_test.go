@@ -10,7 +10,10 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/engine"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -187,5 +190,62 @@ func TestARestoreKeepsTheRepairedCopiesOfANodeThatStartsAMomentLate(t *testing.T
 		s.restore(nil, s.n4)
 		s.wait(3 * time.Second)
 		s.expect(s.awaitRebuild(s.task) && s.chain().Segment(0).Placement.Has(repaired), "the segment is on %v", s.chain().Segment(0).Nodes())
+	})
+}
+
+// Two begins never committed. The one on n3 ends the segment before an entry, and the one on n2 after it. A restore
+// without n3 shows that entry. The store is lost again before any manifest has been saved, and now n2 is missing.
+func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *story) {
+		s.wait(3 * time.Second)
+		appendsTo, noSealAt := "n2", "n2"
+		mend := s.drop(func(m *message) bool {
+			return m.method == "quorum.append" && m.to != appendsTo || m.method == "quorum.seal" && m.to == noSealAt
+		})
+		awaitBegin := func(m *machine) {
+			s.soon(20*time.Second, m.name+" has a begin", func() bool {
+				next := s.chain().Successor
+				return next != nil && slices.ContainsFunc(next.Placement.On(m.name).Members, func(own loglet.Member) bool { return len(m.durable(own.Copy)) > 0 })
+			})
+		}
+		s.stallDisk(s.n1)
+		entry := s.send(s.n1)
+		appendsTo = "n3"
+		s.n1.cutPower()
+		s.n1.start()
+		awaitBegin(s.n3)
+		first := s.chain().Successor
+		appendsTo, noSealAt = "n2", "n3"
+		s.machine(first.Sequencer).kill()
+		s.machine(first.Sequencer).start()
+		awaitBegin(s.n2)
+
+		appendsTo = "nobody"
+		noSeals := s.drop(messages("quorum.seal", "", ""))
+		s.restore(nil, s.n3)
+		manifests := map[*machine][]byte{} // as they were before the log went on
+		s.mending(s.net.addRule(func(*message) bool {
+			for _, m := range s.machines {
+				if c := s.audit.truth.Chain(s.name); c != nil && c.Hold != nil {
+					manifests[m] = m.manifest
+				}
+			}
+			return false
+		}))
+		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Hold == nil })
+		s.expect(s.chain().Open().Start == 2, "the first restore ends the segment at %d", s.chain().Open().Start)
+		next := batch.Position(1)
+		_ = s.read(s.task, s.n2, gateway.Range{From: new(next), Follow: true}, 200*time.Millisecond, &next)
+		s.expect(next == 2, "the follower has come to position %d", next)
+		for _, m := range s.machines {
+			m.cutPower()
+			m.manifest = manifests[m]
+		}
+		mend()
+		noSeals()
+		s.restore(nil, s.n2)
+		s.expectHeld("n2 may hold a later part")
+		s.acceptLosses(s.task, []*workload{{client: s.client, tasks: []*loop.Task{entry.task}}}, []*machine{s.n2})
+		s.over = true
 	})
 }

@@ -475,6 +475,9 @@ var bugs = []bug{
 	{"hidden-begin-wins-the-next-restore", "", []edit{
 		{"internal/recovery/missing.go", "max(w.head.Attempts, w.e.epoch<<epochShift)", "w.head.Attempts"},
 	}},
+	{"second-restore-takes-back-an-entry", "", []edit{
+		{"internal/recovery/missing.go", "w.reopening && w.leavesOutBatches(last)", "false"},
+	}},
 	{"restore-does-not-wait-for-the-last-node", "", []edit{
 		{"internal/recovery/missing.go", "r.Since(r.lastAnswer) < lateNodeTimeout", "false"},
 	}},
