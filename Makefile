@@ -126,7 +126,7 @@ etcd-tests: build ## Run etcd's own tests of its Go client against the config da
 rigs: ## Build the programs of test/ into bin, among them sizing, which measures separate machines.
 	CGO_ENABLED=0 go -C test build -o ../bin/ ./benchmarks ./dbload ./sizing ./sim/planted
 
-headline: build rigs ## Tell Kestrel's story with 60,000 clients, and plot it in out/. Try ARGS='-size 0.1' on a small machine.
+headline: build rigs ## Run Kestrel's scenario with 60,000 clients, and plot it in out/. Try ARGS='-size 0.1' on a small machine.
 	bin/benchmarks -out out $(ARGS) headline
 
 bench: build rigs ## Measure every case, into out/ with plots and a table. Try ARGS='-scale 0.25 swaps'.
@@ -134,7 +134,7 @@ bench: build rigs ## Measure every case, into out/ with plots and a table. Try A
 	bin/benchmarks -out out $(ARGS)
 
 kestrel: build rigs ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
-	bin/dbload story $(ARGS)
+	bin/dbload scenario $(ARGS)
 
 kubernetes: build rigs ## Run a real API server through faults, on the config database and on etcd.
 	bin/dbload kubernetes "$$(go -C tools/kube-apiserver tool -n kube-apiserver)" "$$(go -C tools/etcd tool -n server)" $(ARGS)

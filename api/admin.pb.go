@@ -1231,7 +1231,7 @@ type NodeStatus struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Endpoint string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	Zone     string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	// One of up, down, sick, draining and retiring.
+	// One of up, down, degraded, draining and retiring.
 	State          string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	FreeBytes      uint64 `protobuf:"varint,5,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	UsedBytes      uint64 `protobuf:"varint,6,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`

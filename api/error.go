@@ -19,10 +19,10 @@ const (
 	MaxBatchEntries = 8192
 	// MaxMessageBytes bounds a gRPC message in either direction.
 	MaxMessageBytes = 4<<20 + 256<<10
-	// StepBytes is the size of the steps in which a backlog of appends moves: a client's
+	// CoalesceBytes is how much of a backlog of appends each stage joins together: a client's
 	// request, a gateway's submission and a sequencer's batch. Only a single append makes
-	// a larger one. A stage with larger steps would keep the oldest waiting for the rest.
-	StepBytes = 256 << 10
+	// a larger one. A stage that joined more would keep the oldest waiting for the rest.
+	CoalesceBytes = 256 << 10
 	// MaxUnanswered is how many of a writer's latest answers a log keeps.
 	MaxUnanswered = 4096
 	// MaxDedupBytes is the size of a log's deduplication table, unless its policy asks for less.

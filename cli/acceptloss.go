@@ -69,7 +69,7 @@ A log whose open segment is lost can be deleted only after this.`,
 			})
 			return answer, err
 		}
-		found, err := named.survey(chain.Segments, ask)
+		found, err := named.findLoss(chain.Segments, ask)
 		if err == nil && *yes {
 			found, err = named.accept(args[0], found, ask)
 		}
@@ -111,9 +111,9 @@ type losses struct {
 // An askLoss asks what a segment has lost. Given a position from which all may be given up, it gives that up.
 type askLoss func(segment uint64, giveUp *uint64) (*api.AcceptLossResponse, error)
 
-// survey finds what is lost in the range that the operator has named. Batches
-// without entries lie between two positions, and count at either edge of the range.
-func (l loss) survey(segments []*api.Segment, ask askLoss) (found losses, _ error) {
+// findLoss finds what is lost in the range that the operator has named. Batches
+// without entries lie between two positions, and count at either end of the range.
+func (l loss) findLoss(segments []*api.Segment, ask askLoss) (found losses, _ error) {
 	for _, s := range segments {
 		if s.End != nil && *s.End < l.from || !l.open && s.Start >= l.to && (s.End == nil || *s.End > l.to) {
 			continue
@@ -133,7 +133,7 @@ func (l loss) survey(segments []*api.Segment, ask askLoss) (found losses, _ erro
 	return found, nil
 }
 
-// accept gives up what a survey has found, if the operator has named exactly that. It goes
+// accept gives up what findLoss has found, if the operator has named exactly that. It goes
 // in the log's order, so that the next sequencer finds the sealed segments cut already.
 func (l loss) accept(log string, found losses, ask askLoss) (given losses, _ error) {
 	if len(found.ranges) > 1 || len(found.ranges) == 1 && !l.names(found.ranges[0]) {
@@ -146,7 +146,7 @@ func (l loss) accept(log string, found losses, ask askLoss) (given losses, _ err
 	segments := slices.Concat(named, found.entryless, found.empty)
 	slices.SortFunc(segments, func(a, b *api.Segment) int { return cmp.Compare(a.Number, b.Number) })
 	for _, s := range segments {
-		giveUp := s.End // It must not lose a position, whatever has failed since the survey.
+		giveUp := s.End // It must not lose a position, whatever has failed since then.
 		if slices.Contains(named, s) {
 			giveUp = &l.from
 		}

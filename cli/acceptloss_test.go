@@ -52,7 +52,7 @@ func TestAcceptLossGivesUpBatchesThatHoldNoEntries(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := &damagedLog{lost: c.lost}
-			found, err := c.named.survey(damagedSegments, log.ask)
+			found, err := c.named.findLoss(damagedSegments, log.ask)
 			require.NoError(t, err)
 			require.Contains(t, found.describe("orders", false), "switchyard log accept-loss orders "+c.advice)
 			require.Empty(t, log.cut)
@@ -67,7 +67,7 @@ func TestAcceptLossGivesUpBatchesThatHoldNoEntries(t *testing.T) {
 
 func TestAcceptLossGivesUpNoPositionAlongWithBatchesThatHeldNone(t *testing.T) {
 	log, named := &damagedLog{lost: map[uint64]*api.AcceptLossResponse{1: {From: 8, To: 8, Batches: 1}}}, loss{from: 4, to: 8}
-	found, err := named.survey(damagedSegments, log.ask)
+	found, err := named.findLoss(damagedSegments, log.ask)
 	require.NoError(t, err)
 	log.lost[1] = &api.AcceptLossResponse{From: 4, To: 8, Batches: 5} // Its last copy has failed since.
 	_, err = named.accept("orders", found, log.ask)

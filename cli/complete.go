@@ -10,8 +10,8 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 )
 
-// completionPatience is how long a shell is made to wait for a cluster.
-const completionPatience = time.Second
+// completionTimeout is how long a shell is made to wait for a cluster.
+const completionTimeout = time.Second
 
 var completeProtocol = cobra.FixedCompletions([]cobra.Completion{
 	cobra.CompletionWithDesc("quorum", "fast: synced on a majority of nodes"),
@@ -31,7 +31,7 @@ func (f *clientFlags) completeLog(cmd *cobra.Command, args []string, prefix stri
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
 	if !cmd.Flags().Changed("timeout") {
-		f.timeout = completionPatience
+		f.timeout = completionTimeout
 	}
 	var names []cobra.Completion
 	err := f.call(cmd, func(ctx context.Context, c *client.Client) error {

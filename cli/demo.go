@@ -90,7 +90,7 @@ func (d *demo) run(ctx context.Context, dir string) (err error) {
 	defer c.Close()
 	d.log = c.Log(demoLog)
 
-	ctx, cancel := context.WithTimeout(ctx, startPatience+4*time.Duration(d.seconds)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout+4*time.Duration(d.seconds)*time.Second)
 	defer cancel()
 	for i, step := range []func(context.Context) error{d.loadEtcd, d.swap, d.raiseLoad, d.killSequencer, d.check} {
 		if ctx.Err() != nil {

@@ -19,8 +19,8 @@ import (
 
 const (
 	devPort = 7400
-	// startPatience bounds the wait for a local cluster to be ready.
-	startPatience = 2 * time.Minute
+	// startTimeout bounds the wait for a local cluster to be ready.
+	startTimeout = 2 * time.Minute
 )
 
 func newDevCommand() *cobra.Command {
@@ -93,7 +93,7 @@ func startLocal(ctx context.Context, config localcluster.Config) (_ *localcluste
 	}
 	share := max(availableMemory()/uint64(cmp.Or(config.Nodes, localcluster.DefaultNodes)), 1<<30)
 	config.NodeArgs = append([]string{"--memory", fmt.Sprint(share>>20, "MiB")}, config.NodeArgs...)
-	bounded, cancel := context.WithTimeout(ctx, startPatience)
+	bounded, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(bounded, config)
 	if err != nil && ctx.Err() != nil {

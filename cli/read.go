@@ -61,12 +61,12 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 		// ever, provided that the log is idle rather than out of reach.
 		ctx, cancel := context.WithCancelCause(cmd.Context())
 		defer cancel(nil)
-		patience := time.AfterFunc(flags.timeout, func() {
+		timeout := time.AfterFunc(flags.timeout, func() {
 			if !*follow {
 				cancel(errNoProgress)
 			}
 		})
-		defer patience.Stop()
+		defer timeout.Stop()
 		if *follow {
 			options = append(options, client.Follow())
 			go cancelWhenUnreachable(ctx, log, flags.timeout, cancel)
@@ -80,11 +80,11 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 			if err != nil {
 				return flags.explain(ctx, err)
 			}
-			patience.Stop()
+			timeout.Stop()
 			if err := printChunk(out, chunk, flags.json, *verbose); err != nil {
 				return err
 			}
-			patience.Reset(flags.timeout)
+			timeout.Reset(flags.timeout)
 		}
 		return nil
 	}
@@ -95,9 +95,9 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 // takes longer than timeout.
 func cancelWhenUnreachable(ctx context.Context, log *client.Log, timeout time.Duration, cancel context.CancelCauseFunc) {
 	for {
-		patience := time.AfterFunc(timeout, func() { cancel(errNoProgress) })
+		timeout := time.AfterFunc(timeout, func() { cancel(errNoProgress) })
 		_, _ = log.Tail(ctx) // an error is an answer too, and the read will meet it
-		patience.Stop()
+		timeout.Stop()
 		if !sleep.For(ctx, time.Second) {
 			return
 		}

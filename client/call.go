@@ -99,7 +99,7 @@ func retryCall[T any](ctx context.Context, c *Client, attempt func(context.Conte
 		case ctx.Err() != nil:
 			return none, c.gaveUp(ctx)
 		case err != nil && !first && !errors.Is(err, ErrUnauthenticated): // Then no node has had the request.
-			return none, inDoubt(err)
+			return none, unknownOutcome(err)
 		case err != nil:
 			return none, err
 		}

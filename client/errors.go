@@ -42,7 +42,7 @@ var (
 	ErrOutOfSequence error = api.Errorf(api.Error_OUT_OF_SEQUENCE, "out of sequence")
 	// ErrAlreadyLanded means that a token was used so long ago that its answer is forgotten.
 	ErrAlreadyLanded error = api.Errorf(api.Error_ALREADY_LANDED, "already landed")
-	// ErrExpired means that the log forgot the writer while the append was in doubt.
+	// ErrExpired means that the log forgot the writer while the append was unresolved.
 	ErrExpired error = api.Errorf(api.Error_EXPIRED, "writer expired")
 	// ErrRefused means that a writer had no room for the batch. It is safe to send it again.
 	ErrRefused error = api.Errorf(api.Error_REFUSED, "refused")
@@ -73,7 +73,7 @@ type causedError struct {
 func (e *causedError) Error() string   { return e.err.Error() }
 func (e *causedError) Unwrap() []error { return []error{e.err, e.cause} }
 
-// inDoubt is the error of a request that was sent and cannot be followed up.
-func inDoubt(cause error) error {
+// unknownOutcome is the error of a request that was sent and cannot be followed up.
+func unknownOutcome(cause error) error {
 	return because(api.Errorf(api.Error_UNKNOWN, "the outcome is unknown: %v", cause), cause)
 }

@@ -68,12 +68,12 @@ func withFleet(t *testing.T, test func(t *testing.T, f *fakeCluster, fleet []*me
 
 func TestAPauseOfTheWholeClusterCostsEachClientThreeConnectionsAtMost(t *testing.T) {
 	const pause = 5 * time.Second
-	kinds := slices.Sorted(maps.Keys(impatient))
+	kinds := slices.Sorted(maps.Keys(abandoning))
 	for name, unreachable := range map[string]bool{"frozen": false, "unreachable": true} {
 		t.Run(name, func(t *testing.T) {
 			withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, blackout *gate) {
 				for i, m := range fleet {
-					must(t, impatient[kinds[i%len(kinds)]](t.Context(), m.log))
+					must(t, abandoning[kinds[i%len(kinds)]](t.Context(), m.log))
 					m.dials.Store(0)
 				}
 				var gates []*gate
@@ -91,7 +91,7 @@ func TestAPauseOfTheWholeClusterCostsEachClientThreeConnectionsAtMost(t *testing
 				for i, m := range fleet {
 					callers.Go(func() {
 						time.Sleep(rand.N(time.Second))
-						insist(t.Context(), m.log, 500*ms, impatient[kinds[i%len(kinds)]])
+						insist(t.Context(), m.log, 500*ms, abandoning[kinds[i%len(kinds)]])
 					})
 				}
 				takes(t, pause, pause+2*time.Second, callers.Wait)
@@ -159,7 +159,7 @@ func TestAttemptsAtADeadClusterThinOut(t *testing.T) {
 		}
 		fleet = fleet[:100]
 		for _, m := range fleet {
-			go insist(t.Context(), m.log, 10*ms, impatient["a tail check"])
+			go insist(t.Context(), m.log, 10*ms, abandoning["a tail check"])
 		}
 		time.Sleep(5 * time.Second)
 		for _, m := range fleet {

@@ -69,10 +69,10 @@ func (w *Writer) nextSequence(identity *api.Writer) (uint64, error) {
 //
 // Suppose that the log has forgotten an idle writer, and its next append is sent twice
 // because of a failover. The second attempt is EXPIRED, and nobody can tell whether the
-// first one landed. So the writer renews its birth first, while nothing is in doubt.
+// first one landed. So the writer renews its birth first, while nothing is unresolved.
 // A wrong clock here can cause that error again, but never a wrong answer.
 func (w *Writer) stale() bool {
-	if w.window == 0 || w.birth != nil || len(w.queue.batches) == 0 || w.queue.inDoubt() {
+	if w.window == 0 || w.birth != nil || len(w.queue.batches) == 0 || w.queue.unresolved() {
 		return false
 	}
 	// The monotonic clock stands still while a machine is suspended, and the wall clock does not.

@@ -27,7 +27,7 @@ func TestAWriterThatWaitsForRoomOutlivesItsBirth(t *testing.T) {
 			return api.Errorf(api.Error_REFUSED, "no room").With(1)
 		}
 	})
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	l.send(3)
 	eventually(t, "it is refused again", func() bool { return refusals.Load() > 1 })
 	name := f.firstWriter()
@@ -39,7 +39,7 @@ func TestAWriterThatWaitsForRoomOutlivesItsBirth(t *testing.T) {
 func TestAWriterThatTheTableHasNoRoomForSendsLittleInVain(t *testing.T) {
 	const n = 300
 	f := startFake(t, 1, func(f *fakeCluster) { f.full = true })
-	l := newLedger(t, f.dial(t), Named("w", 0))
+	l := newNumberedWriter(t, f.dial(t), Named("w", 0))
 	l.send(n)
 	l.wantAllLanded(f)
 	sent := 0
@@ -56,7 +56,7 @@ func TestAWriterGoesOnThoughEveryBirthIsOldWhenItArrives(t *testing.T) {
 		f.window = 10 * time.Millisecond
 		f.nodes[0].onTail = func() { time.Sleep(f.window) }
 	})
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	for range 2 {
 		l.send(1)
 		l.wantAllLanded(f)
@@ -86,7 +86,7 @@ func TestWhatMayHaveLandedInADeletedLogDoesNotLandInTheNext(t *testing.T) {
 			return nil
 		}
 	})
-	l := newLedger(t, f.dial(t), Independent())
+	l := newNumberedWriter(t, f.dial(t), Independent())
 	f.nodes[0].mute.Store(true)
 	l.send(1)
 	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })

@@ -6,7 +6,7 @@ import "github.com/switchyard-log/switchyard/api"
 // It empties the queue, and returns the batches with their errors. The lock is held.
 //
 // After a failed condition the log itself stops whatever was sent behind it, and leaves
-// those sequence numbers free. After any other failure, what was sent is in doubt.
+// those sequence numbers free. After any other failure, what was sent is unresolved.
 func (w *Writer) stopAfter(cause *api.Error) (behind []*batch) {
 	q := &w.queue
 	w.stopped = stoppedBy(cause)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A request is full at this or at [api.StepBytes], and so is a batch that joins Sends.
+	// A request is full at this or at [api.CoalesceBytes], and so is a batch that joins Sends.
 	fullBatches = 512
 
 	// Sends that come within requestSpacing of the last request share the next.
@@ -155,7 +155,7 @@ func (q *queue) joinable(in Batch, size int) *batch {
 	}
 	b := q.batches[len(q.batches)-1]
 	if b.shared != nil || b.conditional || in.ExpectTail != nil || b.fence != in.Fence || b.generation != in.Generation ||
-		b.bytes+size > api.StepBytes || b.entries+len(in.Entries) > api.MaxBatchEntries {
+		b.bytes+size > api.CoalesceBytes || b.entries+len(in.Entries) > api.MaxBatchEntries {
 		return nil
 	}
 	// Readers are told the bounds of each Send, which one number can give only if they are of one size.
@@ -174,10 +174,10 @@ func (q *queue) delay() time.Duration {
 	switch {
 	case waiting == 0 || q.sent >= q.mostUnanswered():
 		return window.UntilAnswered
-	case q.quiet && q.join && q.window.Len() > 0 && bytes < api.StepBytes:
+	case q.quiet && q.join && q.window.Len() > 0 && bytes < api.CoalesceBytes:
 		return window.UntilAnswered // Many such writers then ask for less when the cluster is slow, not for more.
 	case waiting >= fullBatches:
-		bytes = api.StepBytes
+		bytes = api.CoalesceBytes
 	}
 	return q.window.Delay(time.Now(), bytes)
 }
@@ -194,7 +194,7 @@ func (q *queue) mostUnanswered() int {
 func (q *queue) take() ([]*batch, uint64) {
 	from, size, now := q.sent, 0, time.Now()
 	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, q.mostUnanswered())] {
-		if q.sent > from && size+b.bytes > api.StepBytes {
+		if q.sent > from && size+b.bytes > api.CoalesceBytes {
 			break
 		}
 		if b.attempts++; b.attempts == 1 {
@@ -228,8 +228,8 @@ func (q *queue) pop() *batch {
 	return b
 }
 
-// inDoubt reports whether any batch may have landed. None can have, unless the oldest has.
-func (q *queue) inDoubt() bool { return len(q.batches) > 0 && q.batches[0].attempts > 0 }
+// unresolved reports whether any batch may have landed. None can have, unless the oldest has.
+func (q *queue) unresolved() bool { return len(q.batches) > 0 && q.batches[0].attempts > 0 }
 
 // discount notes that the current stream's attempts at its n oldest batches did not land.
 func (q *queue) discount(n int) {
@@ -250,7 +250,7 @@ func (q *queue) abandon(err error) (failed []*batch) {
 		if b.err = err; b.attempts > 0 {
 			free = q.sequence
 			if !errors.Is(err, ErrUnknown) {
-				b.err = inDoubt(err)
+				b.err = unknownOutcome(err)
 			}
 		}
 		failed = append(failed, b)

@@ -285,8 +285,8 @@ func TestANodeThatIsSaidToBeGoneIsTheLastResort(t *testing.T) {
 	})
 }
 
-// impatient has each way in which a caller may give up and call again.
-var impatient = map[string]func(context.Context, *Log) error{
+// abandoning has each way in which a caller may give up and call again.
+var abandoning = map[string]func(context.Context, *Log) error{
 	"a new writer each time": func(ctx context.Context, log *Log) error {
 		w := log.NewWriter()
 		defer w.Close()
@@ -313,7 +313,7 @@ func insist(ctx context.Context, log *Log, deadline time.Duration, call func(con
 }
 
 func TestACallerThatGivesUpSoonerLeavesInTheSameTime(t *testing.T) {
-	for name, call := range impatient {
+	for name, call := range abandoning {
 		t.Run(name, func(t *testing.T) {
 			virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
 				f.nodes[0].frozen.shut()
@@ -324,7 +324,7 @@ func TestACallerThatGivesUpSoonerLeavesInTheSameTime(t *testing.T) {
 }
 
 func TestACallerThatGivesUpSoonerAndCallsRarelyLeavesToo(t *testing.T) {
-	for name, call := range impatient {
+	for name, call := range abandoning {
 		t.Run(name, func(t *testing.T) {
 			virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
 				f.nodes[0].frozen.shut()
@@ -492,15 +492,15 @@ func TestAMoveLeavesTheFirstAttemptInDoubt(t *testing.T) {
 
 // moveWriter has a heavy writer send until it has a stream to the third node, which is the sequencer's.
 // The first node takes a millisecond over each request, and the writer keeps it two behind.
-func moveWriter(t *testing.T, f *fakeCluster, log *Log) *ledger {
+func moveWriter(t *testing.T, f *fakeCluster, log *Log) *numberedWriter {
 	f.locked(func() { f.sequencer, f.standby = f.nodes[2].endpoint, f.nodes[3].endpoint })
 	f.nodes[0].onRequest = func(*api.AppendStreamRequest) error {
 		time.Sleep(ms)
 		return nil
 	}
-	l := &ledger{t: t, w: log.NewWriter(), sent: []string{""}, positions: []uint64{0}}
+	l := &numberedWriter{t: t, w: log.NewWriter(), sent: []string{""}, positions: []uint64{0}}
 	for time.Sleep(ms / 2); f.nodes[2].streams.Load() == 0; synctest.Wait() {
-		l.sendBatch(Batch{Entries: [][]byte{append(fmt.Append(nil, len(l.sent)), make([]byte, api.StepBytes)...)}})
+		l.sendBatch(Batch{Entries: [][]byte{append(fmt.Append(nil, len(l.sent)), make([]byte, api.CoalesceBytes)...)}})
 		if len(l.sent) > 3 {
 			time.Sleep(ms)
 		}

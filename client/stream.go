@@ -112,7 +112,7 @@ func (s *appendStream) discount(why error) {
 		if e.Value == 1 {
 			q.discount(q.sent)
 		}
-	case final(why) != nil && !s.heard: // The stream was turned away at the door.
+	case final(why) != nil && !s.heard: // The stream was turned away on arrival.
 		q.discount(q.sent)
 	}
 }
@@ -272,8 +272,8 @@ func (s *appendStream) match(outcomes []*api.Outcome) error {
 			s.spent = true
 		}
 	}
-	if s.spent && !q.inDoubt() {
-		return errSpent // nothing is in doubt under the old identity any more
+	if s.spent && !q.unresolved() {
+		return errSpent // nothing is unresolved under the old identity any more
 	}
 	return nil
 }

@@ -338,7 +338,7 @@ func (w *Writer) finish(batches []*batch) {
 // every call of a done.
 func (w *Writer) run() {
 	defer close(w.exited)
-	defer w.failAll(inDoubt(ErrClosed))
+	defer w.failAll(unknownOutcome(ErrClosed))
 	defer func() {
 		if w.router != nil {
 			w.router.close()
@@ -394,7 +394,7 @@ func (w *Writer) afterStream(s *appendStream, why error) time.Duration {
 		return s.retry.failed(s.conn, why)
 	}
 	if e.Code == api.Error_NO_SUCH_LOG && w.independent && !w.named {
-		w.failInDoubt(e)
+		w.failUnresolved(e)
 		return w.afterStream(s, errSpent)
 	}
 	w.failAll(e)
@@ -416,14 +416,14 @@ func (w *Writer) failAll(err error) {
 	w.report(failed)
 }
 
-// failInDoubt fails the batches that may have landed in a log that is now deleted.
+// failUnresolved fails the batches that may have landed in a log that is now deleted.
 // A reader may have seen them there, so they must not land again in the next.
-func (w *Writer) failInDoubt(err error) {
+func (w *Writer) failUnresolved(err error) {
 	w.mu.Lock()
 	var failed []*batch
-	for w.queue.inDoubt() {
+	for w.queue.unresolved() {
 		b := w.queue.pop()
-		b.err = inDoubt(err)
+		b.err = unknownOutcome(err)
 		failed = append(failed, b)
 	}
 	w.mu.Unlock()

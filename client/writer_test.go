@@ -19,8 +19,8 @@ import (
 
 func one(entry string) Batch { return Batch{Entries: [][]byte{[]byte(entry)}} }
 
-// A ledger sends numbered entries, and keeps their answers in the order given.
-type ledger struct {
+// A numberedWriter sends numbered entries, and keeps their answers in the order given.
+type numberedWriter struct {
 	t         *testing.T
 	w         *Writer
 	sent      []string
@@ -28,14 +28,14 @@ type ledger struct {
 	errs      []error
 }
 
-func (l *ledger) send(n int) {
+func (l *numberedWriter) send(n int) {
 	l.t.Helper()
 	for range n {
 		l.sendBatch(one(fmt.Sprint("entry ", len(l.sent))))
 	}
 }
 
-func (l *ledger) sendBatch(b Batch) {
+func (l *numberedWriter) sendBatch(b Batch) {
 	l.t.Helper()
 	l.sent = append(l.sent, string(b.Entries[0]))
 	must(l.t, l.w.Send(bounded(l.t), b, func(position uint64, err error) {
@@ -43,13 +43,13 @@ func (l *ledger) sendBatch(b Batch) {
 	}))
 }
 
-func (l *ledger) flush() {
+func (l *numberedWriter) flush() {
 	l.t.Helper()
 	must(l.t, l.w.Flush(bounded(l.t)))
 }
 
 // wantAllLanded checks that the log holds just what was sent, where the answers say.
-func (l *ledger) wantAllLanded(f *fakeCluster) {
+func (l *numberedWriter) wantAllLanded(f *fakeCluster) {
 	l.t.Helper()
 	l.flush()
 	must(l.t, errors.Join(l.errs...))
@@ -66,8 +66,8 @@ func (l *ledger) wantAllLanded(f *fakeCluster) {
 	}
 }
 
-func newLedger(t *testing.T, c *Client, opts ...WriterOption) *ledger {
-	return &ledger{t: t, w: c.Log("log").NewWriter(opts...)}
+func newNumberedWriter(t *testing.T, c *Client, opts ...WriterOption) *numberedWriter {
+	return &numberedWriter{t: t, w: c.Log("log").NewWriter(opts...)}
 }
 
 func wantError(t *testing.T, err, want error) {
@@ -79,7 +79,7 @@ func wantError(t *testing.T, err, want error) {
 
 func TestSendsThatPileUpShareAToken(t *testing.T) {
 	f := startFake(t, 1)
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	f.nodes[0].holding.shut()
 	began := time.Now()
 	l.send(5000)
@@ -104,7 +104,7 @@ func TestSendsThatPileUpShareAToken(t *testing.T) {
 
 func TestIndependentConditionsAreJudgedOneByOne(t *testing.T) {
 	f := startFake(t, 1)
-	l := newLedger(t, f.dial(t), Independent())
+	l := newNumberedWriter(t, f.dial(t), Independent())
 	f.nodes[0].holding.shut()
 	l.send(20)
 	for _, b := range []Batch{
@@ -132,14 +132,14 @@ func TestIndependentConditionsAreJudgedOneByOne(t *testing.T) {
 func TestNamedWriterCanReplay(t *testing.T) {
 	f := startFake(t, 1)
 	c := f.dial(t)
-	first := newLedger(t, c, Named("w", 0))
+	first := newNumberedWriter(t, c, Named("w", 0))
 	first.send(2 * api.MaxUnanswered)
 	tooLarge := Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes+1)}}
 	wantError(t, first.w.TrySend(tooLarge, nil), ErrTooLarge)
 	first.send(1)
 	first.wantAllLanded(f)
 
-	again := newLedger(t, c, Named("w", 0))
+	again := newNumberedWriter(t, c, Named("w", 0))
 	again.send(len(first.sent) + 10)
 	again.wantAllLanded(f)
 	for _, request := range f.received() {
@@ -161,7 +161,7 @@ func TestWriterLeavesAFailedNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFake(t, 3)
-			l := newLedger(t, f.dial(t))
+			l := newNumberedWriter(t, f.dial(t))
 			first := f.nodes[0]
 			first.mute.Store(true)
 			l.send(100)
@@ -181,7 +181,7 @@ func TestFrozenNodesAreAvoidedByTheWholeClient(t *testing.T) {
 	f.nodes[0].frozen.shut()
 	f.nodes[1].frozen.shut()
 	c := f.dial(t)
-	l := newLedger(t, c, Named("w", 0))
+	l := newNumberedWriter(t, c, Named("w", 0))
 	l.send(10)
 	l.wantAllLanded(f)
 	if c.router.current().node.endpoint != f.nodes[2].endpoint {
@@ -204,7 +204,7 @@ func TestRefusalsAndUnknownsAreRetried(t *testing.T) {
 			}
 		}
 	})
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	for range 10 {
 		l.send(50)
 		l.wantAllLanded(f)
@@ -230,7 +230,7 @@ func TestSlowCallbacksAreNotBlamedOnTheNode(t *testing.T) {
 
 func TestForgottenWriterCarriesOn(t *testing.T) {
 	f := startFake(t, 1)
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	for range 3 {
 		l.send(100)
 		l.wantAllLanded(f)
@@ -240,7 +240,7 @@ func TestForgottenWriterCarriesOn(t *testing.T) {
 
 func TestExpiryIsReportedWhenAnEarlierAttemptMayHaveLanded(t *testing.T) {
 	f := startFake(t, 2)
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	f.nodes[0].mute.Store(true)
 	l.send(1)
 	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
@@ -264,7 +264,7 @@ func TestFinalErrorDoesNotSpeakForAnEarlierAttempt(t *testing.T) {
 	f := startFake(t, 2, func(f *fakeCluster) {
 		f.nodes[1].onRequest = func(*api.AppendStreamRequest) error { return api.Errorf(api.Error_FORBIDDEN, "no") }
 	})
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	f.nodes[0].mute.Store(true)
 	l.send(1)
 	eventually(t, "it landed", func() bool { return len(f.contents()) == 1 })
@@ -287,7 +287,7 @@ func TestAppendToAMissingLog(t *testing.T) {
 
 func TestFullBufferPushesBack(t *testing.T) {
 	f := startFake(t, 1)
-	l := newLedger(t, f.dial(t), BufferBytes(1))
+	l := newNumberedWriter(t, f.dial(t), BufferBytes(1))
 	f.nodes[0].holding.shut()
 	l.send(1)
 	wantError(t, l.w.TrySend(one("refused"), nil), ErrRefused)
@@ -329,7 +329,7 @@ func TestAbandonedAppendIsUnknownAndKeepsItsBytes(t *testing.T) {
 func TestCloseFailsWhatIsUnanswered(t *testing.T) {
 	f := startFake(t, 1)
 	c := f.dial(t)
-	l := newLedger(t, c)
+	l := newNumberedWriter(t, c)
 	f.nodes[0].holding.shut()
 	l.send(100)
 	must(t, c.Close())
@@ -348,7 +348,7 @@ func TestHeavyWriterMovesToTheSequencer(t *testing.T) {
 	f := startFake(t, 3)
 	sequencer := f.nodes[2]
 	f.locked(func() { f.sequencer = sequencer.endpoint })
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	l.send(1000)
 	l.wantAllLanded(f)
 	if sequencer.streams.Load() != 0 {
@@ -369,7 +369,7 @@ func TestHeavyWriterMovesToTheSequencer(t *testing.T) {
 func TestAPipelineStaysStoppedUntilItsCallerHasWaited(t *testing.T) {
 	for _, opts := range [][]WriterOption{nil, {Named("w", 0)}} {
 		f := startFake(t, 1)
-		l := newLedger(t, f.dial(t), opts...)
+		l := newNumberedWriter(t, f.dial(t), opts...)
 		l.send(1)
 		l.flush()
 		f.nodes[0].holding.shut()
@@ -382,7 +382,7 @@ func TestAPipelineStaysStoppedUntilItsCallerHasWaited(t *testing.T) {
 		l.flush()
 		for _, err := range l.errs[1:] {
 			if wantError(t, err, ErrStopped); errors.Is(err, ErrUnknown) {
-				t.Fatal("a stopped batch is said to be in doubt")
+				t.Fatal("a stopped batch is said to be unresolved")
 			}
 		}
 
@@ -403,11 +403,11 @@ func TestAPipelineStaysStoppedUntilItsCallerHasWaited(t *testing.T) {
 func TestNothingLandsBehindAReplayOfOtherBytes(t *testing.T) {
 	f := startFake(t, 1)
 	c := f.dial(t)
-	first := newLedger(t, c, Named("w", 0))
+	first := newNumberedWriter(t, c, Named("w", 0))
 	first.send(3)
 	first.wantAllLanded(f)
 
-	again := newLedger(t, c, Named("w", 0))
+	again := newNumberedWriter(t, c, Named("w", 0))
 	f.nodes[0].holding.shut()
 	again.sendBatch(one("changed"))
 	again.send(5)
@@ -422,7 +422,7 @@ func TestNothingLandsBehindAReplayOfOtherBytes(t *testing.T) {
 func TestAnIdleWriterRenewsItsBirthBeforeAnythingIsInDoubt(t *testing.T) {
 	const window = 20 * time.Millisecond
 	f := startFake(t, 2, func(f *fakeCluster) { f.window = window })
-	l := newLedger(t, f.dial(t))
+	l := newNumberedWriter(t, f.dial(t))
 	l.send(1)
 	l.wantAllLanded(f)
 	time.Sleep(window)

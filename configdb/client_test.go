@@ -21,11 +21,11 @@ import (
 	"github.com/switchyard-log/switchyard/replica"
 )
 
-// Each story has a database of its own, and a client of etcd's for each of two replicas.
+// Each scenario has a database of its own, and a client of etcd's for each of two replicas.
 func TestEtcdClient(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	for name, story := range map[string]func(t *testing.T, a, b *clientv3.Client){
+	for name, scenario := range map[string]func(t *testing.T, a, b *clientv3.Client){
 		"mutex": mutex, "election": election, "stm": stm, "lease": lease,
 		"progress": progress, "fragments": fragments, "compaction": compaction, "limits": limits,
 	} {
@@ -33,7 +33,7 @@ func TestEtcdClient(t *testing.T) {
 			t.Parallel()
 			log := newLog(t, cluster)
 			config := configdb.Config{HistoryBytes: 4 << 20, ProgressInterval: 20 * time.Millisecond, Replica: replica.Config{ReportInterval: 20 * time.Millisecond}}
-			story(t, connect(t, serve(t, log, config)), connect(t, serve(t, log, config)))
+			scenario(t, connect(t, serve(t, log, config)), connect(t, serve(t, log, config)))
 		})
 	}
 }
@@ -172,7 +172,7 @@ func compaction(t *testing.T, a, b *clientv3.Client) {
 		require.Eventually(t, func() bool {
 			status, err := c.Status(ctx, c.Endpoints()[0])
 			return err == nil && status.Header.Revision == last && status.DbSize < 5<<20
-		}, patience, 10*time.Millisecond)
+		}, testTimeout, 10*time.Millisecond)
 		_, err := c.Get(ctx, "k", clientv3.WithRev(2))
 		require.ErrorIs(t, err, rpctypes.ErrCompacted)
 		overtaken := <-c.Watch(ctx, "k", clientv3.WithRev(2))

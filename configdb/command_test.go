@@ -53,7 +53,7 @@ func TestCommandWithAFolderOfItsOwn(t *testing.T) {
 		require.Eventually(t, func() bool {
 			now, _ := filepath.Glob(filepath.Join(db.Dir, "snapshot-*"))
 			return len(now) > 0 && !slices.Contains(before, now[len(now)-1])
-		}, patience, time.Millisecond)
+		}, testTimeout, time.Millisecond)
 	}
 	require.Zero(t, must(log.Bounds(ctx))(t).TrimPoint)
 	require.NotZero(t, must(log.Trim(ctx, must(log.Tail(ctx))(t)))(t))

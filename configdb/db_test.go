@@ -18,11 +18,11 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-// patience only keeps a failed test from hanging.
-const patience = time.Minute
+// testTimeout only keeps a failed test from hanging.
+const testTimeout = time.Minute
 
 func testContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }

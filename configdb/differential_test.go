@@ -97,7 +97,7 @@ func TestAnswersAsEtcdDoes(t *testing.T) {
 
 // watchAll makes a watch, and returns all that it is told about the past as one response.
 func watchAll(t *testing.T, conn *grpc.ClientConn, req *pb.WatchCreateRequest, g generator) *pb.WatchResponse {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	must(pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("catch up")}))(t)
 	stream := must(pb.NewWatchClient(conn).Watch(ctx))(t)

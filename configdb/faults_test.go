@@ -73,7 +73,7 @@ func TestLinearizableThroughFaults(t *testing.T) {
 
 	progress := func() {
 		from := h.answered()
-		require.Eventually(t, func() bool { return h.answered() > from+200 }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return h.answered() > from+200 }, testTimeout, time.Millisecond)
 	}
 	// overtake lasts until the log is trimmed past where it now ends.
 	overtake := func() {
@@ -81,7 +81,7 @@ func TestLinearizableThroughFaults(t *testing.T) {
 		require.Eventually(t, func() bool {
 			bounds, _ := log.Bounds(ctx)
 			return bounds.GetTrimPoint() > tail
-		}, patience, 10*time.Millisecond)
+		}, testTimeout, 10*time.Millisecond)
 	}
 	kill := func(p *localcluster.Process, meanwhile func()) {
 		p.Kill()
@@ -110,7 +110,7 @@ func TestLinearizableThroughFaults(t *testing.T) {
 	stop()
 	clients.Wait()
 
-	// Once this is applied, a write that was left in doubt could only come after it.
+	// Once this is applied, a write that was left unresolved could only come after it.
 	last := must(connect(t, endpoints...).Put(testContext(t), "last", ""))(t).Header.Revision
 	events := eventsUpTo(t, watches[0], last)
 	for _, watch := range watches[1:] {
@@ -124,7 +124,7 @@ func TestLinearizableThroughFaults(t *testing.T) {
 		require.NoError(t, porcupine.Visualize(registers, info, picture))
 		t.Fatalf("the history is not linearizable: see %s", picture.Name())
 	}
-	t.Logf("%d operations are linearizable, of which %d were writes in doubt", len(h.operations), len(h.operations)-h.answered())
+	t.Logf("%d operations are linearizable, of which %d were unresolved writes", len(h.operations), len(h.operations)-h.answered())
 
 	require.Eventually(t, func() bool {
 		var hashes []uint32
@@ -132,7 +132,7 @@ func TestLinearizableThroughFaults(t *testing.T) {
 			hashes = append(hashes, must(pb.NewMaintenanceClient(connect(t, endpoint).ActiveConnection()).Hash(ctx, &pb.HashRequest{}))(t).Hash)
 		}
 		return len(slices.Compact(hashes)) == 1
-	}, patience, 100*time.Millisecond, "the replicas' checksums differ")
+	}, testTimeout, 100*time.Millisecond, "the replicas' checksums differ")
 }
 
 // eventsUpTo returns the value that each revision put, and checks that none is skipped.
@@ -145,7 +145,7 @@ func eventsUpTo(t *testing.T, watch clientv3.WatchChan, last int64) (values []st
 				require.Equal(t, next, event.Kv.ModRevision)
 				values, next = append(values, string(event.Kv.Value)), next+1
 			}
-		case <-time.After(patience):
+		case <-time.After(testTimeout):
 			t.Fatalf("a watch ended before revision %d", next)
 		}
 	}
@@ -159,12 +159,12 @@ type call struct {
 	expect     *string
 }
 
-// An answer has what the key held before the call, unless the call is in doubt.
+// An answer has what the key held before the call, unless the call is unresolved.
 type answer struct {
-	before   string
-	wrote    bool
-	revision int64
-	inDoubt  bool
+	before     string
+	wrote      bool
+	revision   int64
+	unresolved bool
 }
 
 var registers = porcupine.Model{
@@ -179,7 +179,7 @@ var registers = porcupine.Model{
 	Step: func(state, input, output any) (bool, any) {
 		c, a := input.(call), output.(answer)
 		writes := c.write != "" && (c.expect == nil || *c.expect == state)
-		legal := a.wrote == writes && (a.inDoubt || a.before == state)
+		legal := a.wrote == writes && (a.unresolved || a.before == state)
 		if writes {
 			return legal, c.write
 		}
@@ -218,7 +218,7 @@ func (h *history) run(ctx context.Context, id int, kv pb.KVClient) {
 		if err == nil {
 			h.operations, h.answers, seen[c.key] = append(h.operations, op), h.answers+1, a.before
 		} else if c.write != "" {
-			op.Output, op.Return = answer{inDoubt: true}, math.MaxInt64
+			op.Output, op.Return = answer{unresolved: true}, math.MaxInt64
 			h.operations = append(h.operations, op)
 		}
 		h.mu.Unlock()
@@ -259,7 +259,7 @@ func (c call) make(ctx context.Context, kv pb.KVClient) (answer, error) {
 }
 
 // resolve checks the history against the values that the watches saw, from revision
-// 2 on. A write in doubt that they did not see has not happened, and is dropped.
+// 2 on. An unresolved write that they did not see has not happened, and is dropped.
 func (h *history) resolve(t *testing.T, values []string) {
 	revisions := map[string]int64{}
 	for i, value := range values {
@@ -271,10 +271,10 @@ func (h *history) resolve(t *testing.T, values []string) {
 		c, a := op.Input.(call), op.Output.(answer)
 		revision := revisions[c.write]
 		switch {
-		case a.inDoubt && revision == 0:
+		case a.unresolved && revision == 0:
 			continue
-		case a.inDoubt:
-			op.Output = answer{inDoubt: true, wrote: true}
+		case a.unresolved:
+			op.Output = answer{unresolved: true, wrote: true}
 		case a.wrote:
 			assert.Equal(t, a.revision, revision, "the revision of the write of %s", c.write)
 		case c.write != "":

@@ -50,7 +50,7 @@ func awaitHealth(t *testing.T, c *clientv3.Client, want grpc_health_v1.HealthChe
 	require.Eventually(t, func() bool {
 		resp, _ := grpc_health_v1.NewHealthClient(c.ActiveConnection()).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
 		return resp.GetStatus() == want
-	}, patience, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 }
 
 // Kubernetes watches WithRequireLeader. If the replica kept such a watch open while it
@@ -110,7 +110,7 @@ func TestCallsLeaveAReplicaThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	ctx, cluster, link := testContext(t), switchyardtest.Start(t), new(cable)
 	log := newLog(t, cluster.Client())
-	healthy := serve(t, log, configdb.Config{LogTimeout: patience})
+	healthy := serve(t, log, configdb.Config{LogTimeout: testTimeout})
 	endpoint := serve(t, cluster.Client(link.option()).Log(log.Name()), configdb.Config{LogTimeout: time.Second})
 	alone := connect(t, endpoint)
 
@@ -133,7 +133,7 @@ func TestCallsLeaveAReplicaThatIsCutOff(t *testing.T) {
 	require.Eventually(t, func() bool {
 		_, err := alone.Put(ctx, "behind all that was refused", "")
 		return err == nil
-	}, patience, time.Millisecond)
+	}, testTimeout, time.Millisecond)
 	require.EqualValues(t, puts, must(alone.Get(ctx, "k"))(t).Kvs[0].Version, "a refused put is never applied")
 }
 
@@ -153,7 +153,7 @@ func (s slowStore) List(ctx context.Context, prefix string) ([]blob.Object, erro
 func TestCallsLeaveAReplicaThatIsRestoring(t *testing.T) {
 	t.Parallel()
 	ctx, log, store := testContext(t), newLog(t, startCluster(t)), slowStore{blob.Folder(t.TempDir()), new(cable)}
-	endpoint := serve(t, log, configdb.Config{LogTimeout: patience, Replica: replica.Config{Snapshots: store}})
+	endpoint := serve(t, log, configdb.Config{LogTimeout: testTimeout, Replica: replica.Config{Snapshots: store}})
 	c := connect(t, endpoint)
 	must(c.Put(ctx, "skipped", "v"))(t)
 
@@ -161,7 +161,7 @@ func TestCallsLeaveAReplicaThatIsRestoring(t *testing.T) {
 	defer store.Unlock()
 	must(replica.Skip(ctx, log, 0, must(log.Tail(ctx))(t)))(t)
 	awaitHealth(t, c, grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	c.SetEndpoints(endpoint, serve(t, log, configdb.Config{LogTimeout: patience}))
+	c.SetEndpoints(endpoint, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
 	for version := range int64(4) {
 		must(c.Put(ctx, "k", "v"))(t)
 		require.Equal(t, version+1, must(c.Get(ctx, "k"))(t).Kvs[0].Version)

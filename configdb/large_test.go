@@ -87,7 +87,7 @@ func TestAFullDatabaseRefusesPutsUntilSomethingIsDeleted(t *testing.T) {
 	require.Eventually(t, func() bool {
 		_, err = c.Put(ctx, "k", "v")
 		return err != nil
-	}, patience, time.Millisecond)
+	}, testTimeout, time.Millisecond)
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 	_, err = c.Txn(ctx).Else(clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("k", "v")}, nil)).Commit()
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
@@ -99,7 +99,7 @@ func TestAFullDatabaseRefusesPutsUntilSomethingIsDeleted(t *testing.T) {
 	must(c.Compact(ctx, deleted.Header.Revision))(t)
 	must(c.Defragment(ctx, c.Endpoints()[0]))(t)
 	must(c.AlarmDisarm(ctx, &clientv3.AlarmMember{MemberID: deleted.Header.MemberId, Alarm: pb.AlarmType_NOSPACE}))(t)
-	require.Eventually(t, func() bool { return len(must(c.AlarmList(ctx))(t).Alarms) == 0 }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return len(must(c.AlarmList(ctx))(t).Alarms) == 0 }, testTimeout, time.Millisecond)
 	must(c.Put(ctx, "k", "v"))(t)
 }
 
@@ -116,7 +116,7 @@ func TestHistoryIsKeptByAgeAsFarAsTheQuotaAllows(t *testing.T) {
 		require.Eventually(t, func() bool {
 			_, err := c.Get(ctx, "k", clientv3.WithRev(2))
 			return err == rpctypes.ErrCompacted
-		}, patience, 10*time.Millisecond)
+		}, testTimeout, 10*time.Millisecond)
 		return c, time.Since(began)
 	}
 	_, kept := fill(configdb.Config{HistoryAge: time.Second})

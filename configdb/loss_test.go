@@ -28,7 +28,7 @@ func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 		require.Eventually(t, func() bool {
 			segment, _ = log.Swap(ctx, &api.Layout{Replicas: uint32(len(nodes)), Nodes: nodes}, client.Confirmed)
 			return segment != nil && segment.Nodes[0] == nodes[0]
-		}, patience, 10*time.Millisecond)
+		}, testTimeout, 10*time.Millisecond)
 		return segment
 	}
 	live := connect(t, serve(t, log, config))
@@ -49,7 +49,7 @@ func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 		require.Eventually(t, func() bool {
 			_, err := log.AcceptLoss(ctx, segment.Number, 0)
 			return err == nil
-		}, patience, 10*time.Millisecond)
+		}, testTimeout, 10*time.Millisecond)
 
 		fresh := connect(t, serve(t, log, config))
 		resp := <-watch

@@ -33,7 +33,7 @@ func TestReplicasJoinAndLeaveTheListOfMembers(t *testing.T) {
 				ids[list.Members[i].ClientURLs[0]] = list.Members[i].ID
 			}
 			return len(ids) == len(want) && ids[want[0]] != 0
-		}, patience, 10*time.Millisecond)
+		}, testTimeout, 10*time.Millisecond)
 		return ids
 	}
 	ids := await("http://b:2379", "http://a:2379")
@@ -62,7 +62,7 @@ func TestTheLockAndElectionServices(t *testing.T) {
 		_, err := lockB.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: second})
 		taken <- err
 	}()
-	require.Eventually(t, func() bool { return must(a.Get(ctx, fmt.Sprintf("door/%x", second)))(t).Count == 1 }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return must(a.Get(ctx, fmt.Sprintf("door/%x", second)))(t).Count == 1 }, testTimeout, time.Millisecond)
 	must(lockA.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))(t)
 	require.NoError(t, <-taken)
 
@@ -79,7 +79,7 @@ func TestHTTP(t *testing.T) {
 	t.Parallel()
 	cluster, link := switchyardtest.Start(t), new(cable)
 	log := newLog(t, cluster.Client(link.option()))
-	db, _ := serveDB(t, log, configdb.Config{LogTimeout: patience, ClientURL: "http://a:2379"})
+	db, _ := serveDB(t, log, configdb.Config{LogTimeout: testTimeout, ClientURL: "http://a:2379"})
 	server := httptest.NewServer(must(db.NewHandler())(t))
 	defer server.Close()
 	open := func(path, body string) *http.Response {
@@ -92,7 +92,7 @@ func TestHTTP(t *testing.T) {
 		return fmt.Sprint(resp.StatusCode, " ", strings.Join(strings.Fields(string(must(io.ReadAll(resp.Body))(t))), ""))
 	}
 	await := func(path, want string) {
-		require.Eventually(t, func() bool { return strings.HasPrefix(call(path, ""), want) }, patience, 10*time.Millisecond)
+		require.Eventually(t, func() bool { return strings.HasPrefix(call(path, ""), want) }, testTimeout, 10*time.Millisecond)
 	}
 
 	require.Contains(t, call("/version", ""), `"etcdcluster":"3.7.0"`)

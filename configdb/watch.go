@@ -53,7 +53,7 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 	}
 	ss := &session{db: s.db, client: client, trust: s.db.replica.Trust(), stream: s.db.store.NewStream(), watches: map[int64]*watchOptions{}}
 	defer ss.stream.Close()
-	if err := ss.doubt(); err != nil {
+	if err := ss.reasonToEnd(); err != nil {
 		return err
 	}
 	requests, ended := receive(client)
@@ -73,7 +73,7 @@ func (s watchServer) Watch(client pb.Watch_WatchServer) error {
 		case <-client.Context().Done():
 			err = rpctypes.ErrGRPCWatchCanceled
 		case <-ss.trust.Done():
-			err = ss.doubt()
+			err = ss.reasonToEnd()
 		case <-contact.Done():
 			// etcd's clients resume a watch elsewhere after any other error than "no leader".
 			if contact = s.db.contact.Load(); !contact.inTouch {
@@ -164,10 +164,10 @@ func (ss *session) notify(all bool) error {
 	return err
 }
 
-// doubt says why the session must end. If its replica is the wrong one of several, a
+// reasonToEnd says why the session must end. If its replica is the wrong one of several, a
 // client that resumed elsewhere would keep the wrong events that it has been sent. So
 // its watches are canceled as if compacted, which makes it list again.
-func (ss *session) doubt() error {
+func (ss *session) reasonToEnd() error {
 	why := context.Cause(ss.trust)
 	if errors.Is(why, replica.ErrDiverged) {
 		revision := ss.db.store.Stats().Revision
@@ -184,7 +184,7 @@ func (ss *session) doubt() error {
 
 func (ss *session) send(responses ...*pb.WatchResponse) error {
 	if ss.trust.Err() != nil {
-		return ss.doubt()
+		return ss.reasonToEnd()
 	}
 	for _, resp := range responses {
 		ss.db.sign(resp)

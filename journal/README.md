@@ -59,7 +59,7 @@ A figure is of the build that it names, and [performance](../docs/performance.md
 
 | Many connections, and the clients | |
 |---|---|
-| [Many connections](crowds.md) | What is harmless for twelve clients and ruins 60,000 |
+| [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |
 | [Streams that wait their turn](queued-streams.md) | Under an overload requests stay in their sockets, and nothing is sent twice |
 | [Overload](overload.md) | A node's memory is bounded whatever its clients do, and retries have a budget |

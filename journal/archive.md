@@ -41,10 +41,10 @@ How is damage to an archive found, and what repairs it? A `Fill` checks what is 
 |---|---|
 | Leave it to the storage's own replication | That copies a deletion or an overwrite too, and a shared folder may have none |
 | Keep one copy on a node's disk | The archive exists because the disks are too small. A segment would have two protocols, in every step of repair, retirement and reading |
-| Two placements, one in each archive | The same change to the chain and the keeper |
+| Two placements, one in each archive | The same change to the chain and the repairer |
 | **One placement with two locations** | The objects are a function of the batches, so both locations hold the same bytes under the same names. Only the archive loglet has to know |
 
-The keeper already audited a disk's copy by filling it from a source that always fails, and recorded damage by marking the segment as not whole. The archive
+The repairer already audited a disk's copy by filling it from a source that always fails, and recorded damage by marking the segment as not whole. The archive
 now goes the same way, so it has no repair step and no state of its own. The price is that a repair rewrites the whole segment at the damaged location, and that
 a location which is merely unreachable during a scrub is reported, and read again later.
 

@@ -7,7 +7,7 @@
 
 ## The problem
 
-A disk counted as sick only while a segment's write had waited for a second, or for 30 s after one had failed. Once the logs had left, nothing wrote
+A disk counted as degraded only while a segment's write had waited for a second, or for 30 s after one had failed. Once the logs had left, nothing wrote
 to it, so a hung disk was "healthy" again and kept its metadata membership. Nothing repaired a dead one. A disk that took 250 ms for each fsync was
 never noticed, and a sequencer on it handed its log over to itself again and again, since it always prefers its own node.
 
@@ -41,7 +41,7 @@ also feeds. The damping of repeated takeovers went too: see [zones](zones.md). [
   whose bytes were intact. A block now counts as bad only if it fails again after the disk has synced the copy's sidecar.
 - **A hung leader goes on believing that it leads.** On real processes the others elected a new metadata leader and replaced the member, but the hung one never
   heard, and `status` repeated its stale opinion for ever. A member on a failed disk now neither leads nor reports.
-- **A disk was "sick" for 30 s after it had healed**, because of the memory of failed writes, and its zone got no copies meanwhile. That memory is now 2 s.
+- **A disk was degraded for 30 s after it had healed**, because of the memory of failed writes, and its zone got no copies meanwhile. That memory is now 2 s.
 - **A very slow leader cannot hand over.** In `verify`, the `etcd` protocol's leader had a disk of 800 ms an fsync and kept the lead for the 17 s that the fault lasted, so a log did not serve.
   The other members now depose it by an election. They stand on the same beat of their clocks, which is what makes a majority; after 5 s they ask for a handover as before.
   A test that slows each of three disks in turn took 66 s with handovers alone, and takes 24 s now; one run each, on a busy machine.

@@ -37,7 +37,7 @@ in five others, whose quantiles could only be bounded by the worst. None had 60,
 - **The generator's CPU is the client library's.** In a profile at 60,000 clients, of a run that was backlogged, making entries, pacing and metering were about 5%, and system calls 36%. With many clients the pacer
   now sleeps for 500 µs and not 100; that was not measured alone. Two threads for each process instead of four saved nothing: 71.5 µs an append against 70.6, where a bare echo client takes 39.
 - **A fault goes to a node that has not failed before**, since clients do not return to one that has, and its second failure would cost them nothing. The others then fill up:
-  with five nodes, the third victim had 19,524 of its 20,000 files open. So the story has one fault of each kind.
+  with five nodes, the third victim had 19,524 of its 20,000 files open. So the scenario has one fault of each kind.
 
 Removed: the cases for 10,000 moving cursors and for the CPU of a light load, with their targets; swaps beside unsettled writers, for which `-load-flags --named` now fills the deduplication table;
 and the bare relay and link probe of `sizing`, which were a second generator and an `iperf3`. All are in `969ebed`.

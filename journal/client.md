@@ -59,7 +59,7 @@ The router of `e702cb7` was read by someone else, while porting it to Python. Ea
 | A search that came round to the active node left the spare there. The next loss of that node cost 2.5 s, where it should cost nothing | A router that settles drops such a spare |
 | A spare that said that it was not serving was dialled again at once | It counts as having failed |
 
-No case was found in which an append in doubt is reported as not appended.
+No case was found in which an append unresolved is reported as not appended.
 
 **Waiting is not free while a log is stuck on nodes that are alive.** These are one client's new connections in 10 s, in virtual time just before `400db73`, with the spread that 60,000 clients are given:
 
@@ -94,9 +94,9 @@ The problem: give Python the Go client's tokens, order and failover, both blocki
 - **Probes beside a call, not hedging.** The Go client asks a second node when a query is slow. Here queries and changes share one loop, which leaves a node
   when a probe goes unanswered. A node that is alive but cut off therefore costs a query two seconds instead of a tenth.
 - **The watchdog counts ticks**, as in Go, so an event loop that a caller blocks is not taken for a frozen node. In that same run an append to a frozen node took 146 ms.
-- **A tail check goes before a stream that has nothing in doubt.** The first version let the stream report a bad access token. Of 150 such appends, 51 came back
+- **A tail check goes before a stream that has nothing unresolved.** The first version let the stream report a bad access token. Of 150 such appends, 51 came back
   as `Unknown` instead of `Unauthenticated`: a node that turns a stream away at once can fail its first write, gRPC then reports that instead, and the
-  batch is in doubt from there on. With the check, all 150 are `Unauthenticated`.
+  batch is unresolved from there on. With the check, all 150 are `Unauthenticated`.
 - **It ignores `standby_endpoint`.** The hint only spares a hop for the backlog of a heavy writer that was on the sequencer's node. This client never moves there,
   and any other node holds its appends through the takeover just as well.
 - **The stubs are committed**, so that pip needs no generator, and `make python` fails when they drift. The price is that users need a gRPC as new as the generator.

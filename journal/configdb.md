@@ -30,7 +30,7 @@ The problem: every replica applies every put, 150,000 a second of 1 KB, on one g
 A watch is idle, or knows the revision from which to read history, and a put only wakes the idle ones. Catching up and following are
 then the same code, and a key with 8,000 watches that are all behind costs a put nothing.
 
-History is short at peak: about three seconds in the story. A quiet watch that resumed from its last event would be told that it was compacted. So
+History is short at peak: about three seconds in the scenario. A quiet watch that resumed from its last event would be told that it was compacted. So
 progress notices come every five seconds, and once more as a replica shuts down. In a full-size run 4,998 watches moved from a stopped replica,
 and none was compacted. After a crash at that rate many would be, and would have to read their key again.
 
@@ -51,12 +51,12 @@ and any replica may propose an expiry, which names the renewal that it saw last.
 No run saw a stale read or a missed event, and in those that ran to the end the checksums agreed. In none of these was the killed node retired: that step has run only at a fiftieth of the size, or less.
 
 - **The gRPC call is the cost, not the put**: about 80 µs in the replica and 60 µs in the client, for each request or event. By that
-  sum the full story with single puts needs some 44 cores, so its writers send ten puts to a transaction unless told otherwise.
+  sum the full scenario with single puts needs some 44 cores, so its writers send ten puts to a transaction unless told otherwise.
 - **The last row was held back by something else.** Other work took half the cores. Also, a quarter of a replica's CPU went to touching fresh memory,
   and memory grew in a straight line, at about 0.65 GB/s over all twelve, which is near what this virtual machine hands out. The
-  story now fills history at a fifth of the peak before it rises.
+  scenario now fills history at a fifth of the peak before it rises.
 
-## The whole story at full size
+## The whole scenario at full size
 
 **On an idle 32-core machine `make kestrel` carried the whole peak**: 149,790 puts a second, ten to a request, with none shed, through the
 node's retirement and the replica's return. It was one run, on 24 cores. At peak a put waited 9 ms at the median and 78 ms at p99, and was

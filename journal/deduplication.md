@@ -13,7 +13,7 @@ The old table was bounded by eviction, and each eviction was a wrong or useless 
 |---|---|
 | Appends in flight came back `ALREADY_LANDED`, with no position | One allowance of answers for all writers, taken from the idlest |
 | A named writer landed twice after 65,536 other names | Eviction by count, of writers without a birth |
-| After ten idle minutes, 28 of 300 plain appends failed for good during a swap | A forgotten writer whose first attempt is in doubt cannot be told that it did not land |
+| After ten idle minutes, 28 of 300 plain appends failed for good during a swap | A forgotten writer whose first attempt is unresolved cannot be told that it did not land |
 | Three million writers in the table | A birth was a tail, so nobody could be forgotten while the tail stood still |
 | A hole in a pipelined write-ahead log | A stream went on after a failed condition |
 

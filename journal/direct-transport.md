@@ -25,7 +25,7 @@ shared connection batches better. The design had clients speak only gRPC, and th
 
 **With few clients the gain is small**, and within the spread of three runs. [The table](../docs/performance.md#beside-the-baseline-and-other-systems) has both: at peak the nodes used 2.1 to 2.2 cores
 against 2.3, and at 1,000/s the median was 0.76 to 1.08 ms against 0.90 to 1.19. Lines were kept for many connections. With gRPC, 60,000 connections at 150,000/s had collapsed in every run.
-With lines, and the other changes in [crowds](crowds.md), that rate is carried. On one build, `ab15cdc`, a run by line had a p99 of 57 ms, another
+With lines, and the other changes in [many connections](many-connections.md), that rate is carried. On one build, `ab15cdc`, a run by line had a p99 of 57 ms, another
 26 ms but an incomplete check, and the run by gRPC left at least three of its five load processes with some 200,000 appends unanswered.
 
 **What HTTP/2 had done unasked.** It takes memory as a message's bytes arrive, where a line took up to 4.25 MiB on a header's word. A line now has a credit, of 16 KiB and
@@ -37,7 +37,7 @@ when its caller has taken nothing for a minute. TCP cannot tell that from a read
 
 - That gRPC was most of a light append's latency. The first line took 1.23 ms to 1.19. A trace of system calls showed 0.3 ms in the disk, where three copies queue, and
   about 0.08 for each hop, two of them because only a writer of many *bytes* moved to the sequencer's node. One with many *answers* now moves too.
-- That gRPC's deadline for a handshake would cover a caller who sends half a preface. gRPC clears it as it lets go of the connection, and the test of the doors caught that.
+- That gRPC's deadline for a handshake would cover a caller who sends half a preface. gRPC clears it as it lets go of the connection, and the test of the endpoints caught that.
 - That one core for a node would save the wake-ups. It used as much CPU, at 1,000/s and at peak.
 
 ## Append streams without goroutines
@@ -46,7 +46,7 @@ What does a node spend on 12,000 connections that each append a few times a seco
 
 ### The problem
 
-[With a goroutine for each connection](crowds.md), 150,000 appends a second only just fitted on one machine, and the heap was allowed to grow by ten times the stacks so that
+[With a goroutine for each connection](many-connections.md), 150,000 appends a second only just fitted on one machine, and the heap was allowed to grow by ten times the stacks so that
 collections were rare. The [memory limit](overload.md) then took that room away, and its guard asked every socket for its backlog. The case had become [slower than before](successor.md).
 
 ### Options

@@ -14,7 +14,7 @@ Since time may never fall, one entry that is stamped a month ahead gives that da
 
 | Option | Why not, or why |
 |---|---|
-| The sequencer's clock, and the larger of that and the last time | One wrong node spoils the log for as long as it was wrong. This is the planted bug `entries-go-by-own-clock` |
+| The sequencer's clock, and the larger of that and the last time | One wrong node corrupts the log for as long as it was wrong. This is the planted bug `entries-go-by-own-clock` |
 | The sequencer's clock, unless it is 10 s from the majority's, as for access tokens | It can be 10 s ahead, and a node that has not heard a majority yet trusts itself |
 | The last time that a majority reported, as for [retention](clocks.md) | An idle peer is pinged twice a second, so half a second of entries would share a time |
 | The replicas' clocks, in their acknowledgements | It changes every protocol, and three replicas are not a majority of nine nodes |

@@ -77,7 +77,7 @@ The simulator picks a core of nodes that holds every majority, cuts other links 
 
 ## Slow
 
-A choked sequencer looks the same whether its link is slow or the load is too much for every link. The earlier rule moved the log to find out, and spaced the moves by 8, 32, 128 and 512 s.
+A saturated sequencer looks the same whether its link is slow or the load is too much for every link. The earlier rule moved the log to find out, and spaced the moves by 8, 32, 128 and 512 s.
 
 | Option | |
 |---|---|
@@ -114,7 +114,7 @@ Those limits suit the worst network that we have run on. But a wrong guess is on
 
 - **A busy sequencer gets 40 ms, unless it has been late.** Late is any ping in the last 20 s that took more than a tick. Nobody else is watched that closely: the loss of a
   follower pauses nothing, and a needless failover of a thousand light logs costs half a second.
-- **A heavy writer on that node waits 60 ms**, by the same rule. Light writers wait as before, or there would be [a stampede](crowds.md).
+- **A heavy writer on that node waits 60 ms**, by the same rule. Light writers wait as before, or there would be [a stampede](many-connections.md).
 - **The metadata store's lead leaves a busy sequencer** after 5 s, so the worst case is left to those first seconds, and to clusters in which every member is a busy sequencer.
   The member that wants the lead asks for it. A leader that offers it to a member which does not answer takes no writes for a second.
 
@@ -128,7 +128,7 @@ At 150,000 appends/s on one quiet machine, three runs each, by turns. Millisecon
 | The worst of all | 153, 234, 137 | 75, 72, 73 |
 | When it also led the store, 3 times: the worst | 233, 229, 215 | 166, 170, 157 |
 | Needless handovers in 45 calm seconds, with 12 readers | 0, 0, 0 | 0, 0, 0 |
-| Flat out, thousands a second | 757, 800, 763 | 838, 736, 819 |
+| At maximum throughput, thousands a second | 757, 800, 763 | 838, 736, 819 |
 | Under overload | 756, 722, 760 | 737, 662, 691 |
 
 The last row is lower in each pair and the one above it mostly higher. We take both for the disk, and did not check.
@@ -160,7 +160,7 @@ the sequencer. It stayed so, took 54,000 of 150,000 appends/s, and in 30 s repla
 | Sign | Verdict |
 |---|---|
 | A replica drops out while it answers pings | The replica is slow |
-| For 2 s the sequencer's own copy is 4 MiB ahead of the majority: it is *choked* | The sequencer is slow |
+| For 2 s the sequencer's own copy is 4 MiB ahead of the majority: it is *saturated* | The sequencer is slow |
 | Three dropouts in 10 s, not all of one node | The sequencer is slow, and the replicas are pardoned |
 
 A full window was the obvious sign, and was not used: it is also what a closed loop, or disks that are all too slow, look like.
@@ -176,9 +176,9 @@ is still used where no other node is free, since a slow third copy is better tha
 from the chain; each sequencer finds slow replicas out for itself.
 
 A load that is too much for every link cannot be told from one slow link without trying another. So a log's moves are spaced
-by the same growing terms, a node sheds one log in 2 s at most, and none goes to a node that has itself been choked lately.
+by the same growing terms, a node sheds one log in 2 s at most, and none goes to a node that has itself been saturated lately.
 
-`test/sim/slow_test.go` tells each of these stories.
+`test/sim/slow_test.go` runs each of these scenarios.
 
 #### Measured
 
@@ -190,7 +190,7 @@ One of five machines was capped at 700 Mbit/s, under 120,000 appends/s. One run 
 | The sequencer, 20 s | 40,000/s, waits of 16 s, and it stayed | the full rate; worst wait 2.0 s |
 
 The capped sequencer was in fact left after 0.8 s for missing its pings. The new rule showed itself on machines that were slow by
-nature: the log left them about 2 s after they choked, with pauses of 20–75 ms. The 2.0 s were those of clients that stayed on the capped node as their gateway, too
+nature: the log left them about 2 s after they became saturated, with pauses of 20–75 ms. The 2.0 s were those of clients that stayed on the capped node as their gateway, too
 starved to count as heavy writers. One that is 4 MiB behind now moves too; that was not measured again.
 
 #### Not handled
@@ -202,8 +202,8 @@ starved to count as heavy writers. One that is 4 MiB behind now moves too; that 
 
 #### Short chokes
 
-Under a bursty load a sequencer on a saturated link was choked for 1.5 to 1.75 s at a time, just short of the limit. Then both of its replicas timed out together, which is one dropout
-short of the other limit. So it replaced them and stayed. A story found this when an unrelated change gave it other dice. A recent choke of any length now counts as one dropout; the story is unchanged.
+Under a bursty load a sequencer on a saturated link was saturated for 1.5 to 1.75 s at a time, just short of the limit. Then both of its replicas timed out together, which is one dropout
+short of the other limit. So it replaced them and stayed. A scenario found this when an unrelated change gave it other dice. A recent choke of any length now counts as one dropout; the scenario is unchanged.
 
 ### One penalty
 

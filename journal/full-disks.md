@@ -21,7 +21,7 @@ the tail until someone seals or closes the segment, and a tail check already rul
 at a gateway whose appends are waiting, or it would keep other nodes from taking over.
 
 **A sequencer that was lost below half of the reserve had no successor**, so tail checks waited for space. A failover needs three writes: the successor's file, the seal's repair of
-the batches that were in flight, and the begin. Those may now use all but an eighth of the reserve. At first they could use all of it, but a write that the file system fails spoils its copy until the node restarts, and seed 933075 found a log that stayed down for that.
+the batches that were in flight, and the begin. Those may now use all but an eighth of the reserve. At first they could use all of it, but a write that the file system fails corrupts its copy until the node restarts, and seed 933075 found a log that stayed down for that.
 The rest of a large checkpoint may not, so the new sequencer can fail at once, and go on serving readers.
 It is not replaced while too few disks have room, or each replacement's begin would take a little more of the reserve.
 A ballast file that is deleted when the disk fills, as CockroachDB keeps, was considered and not built: whoever filled the disk would take that space too.

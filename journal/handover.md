@@ -1,7 +1,7 @@
 # Choices inside the handover
 
 **The next sequencer drives.** The alternative was one elected controller. It would add an election to the worst failure, a hop
-to every handover, and a way to move the writers' table. The standby already has the table and is already watching the sequencer.
+to every handover, and a way to move the deduplication table. The standby already has the table and is already watching the sequencer.
 
 **Planned swaps seal too.** A live sequencer could simply close at its mark and skip the seal, which saves a round trip. Then
 the seal and its repair would run only in failures. Closing is kept for when the seal cannot finish, or [takes over a millisecond](backlog.md).

@@ -6,7 +6,7 @@
 
 ## The problem
 
-The first client left a node after 120 ms of silence, and [60,000 of them collapsed the cluster](crowds.md). So quiet writers and readers were given a second or more, which each then paid when its node was really gone.
+The first client left a node after 120 ms of silence, and [60,000 of them collapsed the cluster](many-connections.md). So quiet writers and readers were given a second or more, which each then paid when its node was really gone.
 A caller with a shorter deadline never reached that timeout, and never left. A node that was cut off from its peers went on sending heartbeats, and held its clients for 2 to 4 s, and for twice that if the next node was cut off too.
 
 A timeout cannot tell a node that is gone from a cluster that is busy. A race can: if another node completes a connection and answers while this one still says nothing, the trouble is this node's.

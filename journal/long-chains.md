@@ -8,13 +8,13 @@
 **The problem.** The `segments` benchmark could no longer build its chain of 10,000: after a minute it had 1,248. A handover is an
 append's latency, so whatever it does for each old segment, a log that keeps 2 TB pays at every swap.
 
-The suspects were the keeper's scans and the copy of the chain. The profile's largest item, a quarter of the sequencer's CPU, was neither.
+The suspects were the repairer's scans and the copy of the chain. The profile's largest item, a quarter of the sequencer's CPU, was neither.
 
 | What grew with the chain | Now |
 |---|---|
 | **Asking etcd what is new in a log**, before every handover and trim. To filter a range by revision, etcd reads all of it | Read the head alone. If the mirror is behind, wait for the watch about as long as the range would take, and only then read it |
 | Each change copied the list of segments | A binary trie on their numbers, of which a change copies one path. It also sums their bytes, for retention |
-| After each change, both of the keeper's lanes looked at every segment | They look at the difference between two tries, and keep lists of what is due. Only a node's coming or going, or a new goal or policy, costs a full look |
+| After each change, both of the repairer's lanes looked at every segment | They look at the difference between two tries, and keep lists of what is due. Only a node's coming or going, or a new goal or policy, costs a full look |
 | A retirement searched for a segment that still needed the node | It first tries the one that it found last time |
 | A swap searched the whole chain for its own retry | The last 256 segments |
 

@@ -61,7 +61,7 @@ since lost, so it waited for `node vouch`, even on five nodes. And `retire --wai
 
 ### Changing members under a disk that may go back
 
-A member reads its partners from the disk that is in doubt. Shrinking makes that dangerous: from two voters to three, and from four to three, a new pair becomes a majority.
+A member reads its partners from the disk that is in question. Shrinking makes that dangerous: from two voters to three, and from four to three, a new pair becomes a majority.
 
 | Option | Why not, or why |
 |---|---|

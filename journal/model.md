@@ -174,11 +174,11 @@ Each is the shortest that a breadth-first search found, without the steps that p
 | `TAIL_AFTER_HAND` | P answers an append. O is not sealed yet, so its `CheckOpen` succeeds, and its sequencer gives a tail below that append. |
 | `TAIL_ONCE_CLOSED` | O's run closes for the standby, and F answers an append. O was never sealed, and its run gives the old tail. |
 | `TAIL_WITHOUT_ROUND` | The standby seals O and publishes beyond what O's sequencer has. That sequencer answers from memory. |
-| `MARK_WITHOUT_BOUNDARY` | O holds a batch beyond F's boundary. A reader whose chain still shows O open takes F's commit point for O's, and reads that batch in place of F's. |
+| `COMMIT_WITHOUT_BOUNDARY` | O holds a batch beyond F's boundary. A reader whose chain still shows O open takes F's commit point for O's, and reads that batch in place of F's. |
 | `RECORD_BEFORE_COMMIT` | P's run sends its record with its begin in flight. The standby finds P empty and answers from F, and then the record arrives and drops F. |
 | `RECORD_BEFORE_OLD` | P's begin has committed and is recorded while O's last batch is in flight. The next segment publishes, on top of a batch that is not durable. |
 | `RECORD_UNNAMED` | F's early record is delayed, while F is found empty and dropped and P answers an append. The record finds O still open, wins, and drops P. |
-| `BACKGROUND_SEAL_EARLY` | The seal overtakes a batch in flight and returns less than T. Nothing is lost, but it spoils the swap and reports a false mismatch. |
+| `BACKGROUND_SEAL_EARLY` | The seal overtakes a batch in flight and returns less than T. Nothing is lost, but it ruins the swap and reports a false mismatch. |
 | `REPLACE_UNSEALED` | P answers an append, and is replaced. O's sequencer hands T to the new successor, which gives the position again. |
 | `TESTS_FINAL_BEGIN` | The standby's seal returns T, and F publishes. An outsider ends O lower, and drops F. |
 | `KEEPS_TENTATIVE` | An outsider finds P's begin, and keeps it although O ended below T. The log now includes a batch that is not durable. |

@@ -18,7 +18,7 @@ The guarantees listed three exceptions that were limits of the code, and not of 
 | Record the synced length of the copies of open segments, the member's Raft index, and a version of `node.json` (chosen) | No new fsync, and a few bytes for each log |
 
 A copy that falls short of its recorded length is damaged, which recovery already knew how to say. Sealed segments need no record, since the chain
-says where they end: the keeper now checks all of a node's copies after each start, where it had checked only those whose files were missing.
+says where they end: the repairer now checks all of a node's copies after each start, where it had checked only those whose files were missing.
 
 My first guess for the Raft index was etcd's applied index. Its source shows that entries are applied while the write-ahead log is still being written,
 so a power cut would have made an intact member look older, and on two members at once that loses the store. An index now counts only once a later

@@ -46,7 +46,7 @@ The seeds cannot find it, since they never lose the store again within milliseco
 
 ## What is given up in the other cases
 
-The rebuild records, with the open segment or a missing stretch, each range of batches that it found and cannot show. `accept-loss` writes their entries to a file on its node before it changes the chain, whichever door the request came through.
+The rebuild records, with the open segment or a missing stretch, each range of batches that it found and cannot show. `accept-loss` writes their entries to a file on its node before it changes the chain, whichever endpoint the request came through.
 We first had the command read on beyond the commit point until a read failed. With a silent member that took three timeouts, and the simulator's operator never got an answer. It also missed
 a segment whose commit point lay below the trim point, since no chain names that one.
 

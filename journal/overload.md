@@ -54,7 +54,7 @@ the clients promise to retry until the deadline. That leaves a backlog, and at t
 The simulator has bursts of single reads and readers that stall, in pools of 1 MiB, and requires every other client to finish beside them. `verify` has `single-reads`, `stalled-reads` and `greedy-neighbour`.
 Each old bug was [planted](planted-bugs.md), with 200 or 300 seeds.
 
-| Bug | Seeds | Stories | `verify` |
+| Bug | Seeds | Scenarios | `verify` |
 |---|---|---|---|
 | `lookup-reads-whole-batches` | missed | 1 | missed |
 | `readers-have-no-budget` | missed | 1 | no client stops another |

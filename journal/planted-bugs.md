@@ -12,10 +12,10 @@ one that no longer fits the code fails the target. So does one that only the mod
 - **Model** is the same mistake made in `spec/`, where it has one, and the promise that Spin finds broken.
 - **Seeds** is the first failure seen among 500 of the simulator's. *Audit* is an invariant checked from inside, and *a panic* is
   one of the code's own assertions, or a crash.
-- **Stories** counts the scripted tests that fail.
+- **Scenarios** counts the scripted tests that fail.
 - **`verify`** ran real processes for 20 s with one seed, on a machine that was badly overloaded. A longer run would catch more.
 
-| Bug | Model | Seeds | Stories | `verify` |
+| Bug | Model | Seeds | Scenarios | `verify` |
 |---|---|---|---|---|
 | `no-sync` | durable | seed 1, audit | 39 | missed |
 | `ack-before-sync` | durable | seed 1, audit | 39 | no ghost after a seal |
@@ -56,7 +56,7 @@ one that no longer fits the code fails the target. So does one that only the mod
 | `move-ignores-the-version` | – | seed 359, audit | missed | missed |
 | `kept-copies-are-condemned` | – | seed 5, audit | 1 | missed |
 
-The seeds caught 27, the stories 31, and `verify` 12. Of the bugs in the code, 11 were caught only by a story and 4 only by seeds,
+The seeds caught 27, the scenarios 31, and `verify` 12. Of the bugs in the code, 11 were caught only by a scenario and 4 only by seeds,
 so neither replaces the other. The model caught all 23 that it has twins of. `verify` cannot see a missing sync or a skipped
 repair without a power cut.
 
@@ -64,7 +64,7 @@ repair without a power cut.
 
 These were run after the deduplication table was replaced, without the model. The simulator does not run the Go client, so only `verify` can catch the last three.
 
-| Bug | Seeds | Stories | `verify` |
+| Bug | Seeds | Scenarios | `verify` |
 |---|---|---|---|
 | `any-sequence-lands` | seed 12, audit | 1 | reads finish |
 | `forgotten-writer-is-new` | seed 23, at most once | 1 | at most once |
@@ -76,15 +76,15 @@ These were run after the deduplication table was replaced, without the model. Th
 | `idle-writer-keeps-its-birth` | missed | missed | no silent drop |
 | `doubt-goes-to-the-next-log` | missed | missed | at most once |
 
-At first the stories and `verify` missed `forgotten-writer-is-new`, and `verify` missed `full-table-evicts-writers`. The story's writer was born at zero,
+At first the scenarios and `verify` missed `forgotten-writer-is-new`, and `verify` missed `full-table-evicts-writers`. The scenario's writer was born at zero,
 which expires in any case, and `verify` never paused before a retry. Those two rows are from after both were fixed.
 
 ## The prepared successor
 
 These had 200 seeds and no `verify`. The last four are bugs that a review found in the handover and the rebuild, put back. They and the two
-marked rows were run against the new stories alone.
+marked rows were run against the new scenarios alone.
 
-| Bug | Model | Seeds | Stories |
+| Bug | Model | Seeds | Scenarios |
 |---|---|---|---|
 | `close-does-not-stop` | fixed position | seed 4, audit | 3 |
 | `successor-replaced-unsealed` | fixed position | seed 12, service resumes | 7 |
@@ -105,16 +105,16 @@ marked rows were run against the new stories alone.
 | `sweep-deletes-a-successor` | – | – | 1 |
 | `version-outlives-a-rebuild` | – | – | 1 |
 
-The two marked bugs at first got through the seeds and the stories. Each needs a takeover whose begin stalls, and then a second attempt that ends
-the same segment differently. They have stories now. The seeds accept a loss only after a restore, so they never give up a successor.
+The two marked bugs at first got through the seeds and the scenarios. Each needs a takeover whose begin stalls, and then a second attempt that ends
+the same segment differently. They have scenarios now. The seeds accept a loss only after a restore, so they never give up a successor.
 
 ## All of them at once
 
-With `-quick` a bug stops at the first check that catches it, so the 108 bugs outside the databases could all be run again. Thirty seeds and the stories caught 96.
-Of the other twelve, 500 seeds and the stories caught five, and five are in code that only `verify` runs, which caught each. Two got through:
+With `-quick` a bug stops at the first check that catches it, so the 108 bugs outside the databases could all be run again. Thirty seeds and the scenarios caught 96.
+Of the other twelve, 500 seeds and the scenarios caught five, and five are in code that only `verify` runs, which caught each. Two got through:
 
-- `rebuild-revives-a-deleted-log` had been left to the seeds, and a change in their timing lost it. It has a story now.
-- `tail-before-begin` had become almost harmless, because a gateway sends a tail check only to a segment that the chain shows. It now breaks that too, as the model's twin does, and has a story.
+- `rebuild-revives-a-deleted-log` had been left to the seeds, and a change in their timing lost it. It has a scenario now.
+- `tail-before-begin` had become almost harmless, because a gateway sends a tail check only to a segment that the chain shows. It now breaks that too, as the model's twin does, and has a scenario.
 
 The [mix-ups](mix-ups.md) are faults of `verify` now, and the [slips](slips.md) are in the seeds.
 
@@ -125,23 +125,23 @@ The [mix-ups](mix-ups.md) are faults of `verify` now, and the [slips](slips.md) 
 | `node-runs-on-a-namesakes-segments`, `any-backup-is-restored`, `any-cluster-deletes-in-an-archive` | `rehearsal`: stays readable |
 | `snapshot-store-is-shared` | `TestChaos`: service resumes |
 | `raised-limit-still-trims`, `cancelled-trim-goes-on` | Seeds 41 and 16: stays readable |
-| The eleven from [the failing seeds](restore-seeds.md) | A story each |
+| The eleven from [the failing seeds](restore-seeds.md) | A scenario each |
 
 `rehearsal` at first missed the deletion in the archive, because the log was trimmed past those segments before anyone read them again. It now holds the log with a cursor and reads it back.
 `copy-member` at first froze the donor, which cost that node its seat. The victim was then a second fault, and lost the store of a four-node cluster, as the guarantees say it may.
 
 ## Holes that this closed
 
-The first round had 32 bugs, and four got through both 2,000 seeds and the stories.
+The first round had 32 bugs, and four got through both 2,000 seeds and the scenarios.
 
-- `ack-after-failed-write` needs a disk that fills and frees between two batches, and the first error lost. It has a story now.
-- `repair-commits-tail` does no harm with three replicas here, where one repaired copy makes a majority. Its story has five.
-- `tail-from-earlier-round` had a story that could not fail: both checks went through one gateway, which asks one question at a
+- `ack-after-failed-write` needs a disk that fills and frees between two batches, and the first error lost. It has a scenario now.
+- `repair-commits-tail` does no harm with three replicas here, where one repaired copy makes a majority. Its scenario has five.
+- `tail-from-earlier-round` had a scenario that could not fail: both checks went through one gateway, which asks one question at a
   time. They now go through two.
 - The fourth deleted a proposed segment whenever it was not the open one. We think it is no bug: the proposer never opened that
   segment, so if it won it was sealed empty. It was removed.
 
 ## What is still thin
 
-A bug that only one story catches is guarded against that one interleaving. The random seeds seldom have two sealers find
+A bug that only one scenario catches is guarded against that one interleaving. The random seeds seldom have two sealers find
 different tails, or a late answer meet a later question.

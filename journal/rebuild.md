@@ -64,12 +64,12 @@ A fifth of the seeds lose the store once or twice under load, with the nemesis s
 - A loss that was accepted below the trim point could never be handed over. That one was older than the rebuild.
 - A copy on a disk that failed during the inventory lost its place to an empty one, which left committed batches on one copy. It took 500 seeds that all had a restore.
 
-Eleven bugs are planted in the rebuild. The first 150 seeds caught seven. The other four need a rare order of events, such as a restore just after a trim, and each has a story.
+Eleven bugs are planted in the rebuild. The first 150 seeds caught seven. The other four need a rare order of events, such as a restore just after a trim, and each has a scenario.
 
 ## After the prepared successor
 
 A begin on one replica looks like any other description, but its successor may have been dropped, and the segment before it ended lower. A held log then showed a batch that had never committed.
-The auditor did not object, because it believed every begin that had been sent. Now a log that is in doubt believes a begin only if a commit point, a node's notes or a chain vouches for it,
+The auditor did not object, because it believed every begin that had been sent. Now a log whose tail is undecided believes a begin only if a commit point, a node's notes or a chain vouches for it,
 and otherwise ends at the previous segment's commit point. Counting copies would not do: a sealer that then loses the compare-and-swap may have copied the begin to a majority.
 
 In return a boundary that a chain has shown can no longer move, since the begin is on a majority by then. No seed of 3,500 moved one, so the history checker now forbids it.

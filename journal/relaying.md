@@ -64,7 +64,7 @@ We suspected false alarms of the bypass, but a count showed that those were unde
 The last row is what remains, except that the limit still holds for what the sequencer itself sends to a replica. When commits queue, the two followers take turns to lead, so each relays half and neither falls far behind. The same rule
 finds a relay whose link is slow: the other one leads, the queue goes, and the order stays. Throughput in these runs was 193,000 to 300,000/s with no order among the rows.
 
-The same trap had a second door. With a larger window both followers' limits filled, and each was later sent its backlog directly: 2.99 crossings in two runs of two.
+The same trap had a second way in. With a larger window both followers' limits filled, and each was later sent its backlog directly: 2.99 crossings in two runs of two.
 Batches that have waited now go down the chain like any others.
 
 ## One log without readers

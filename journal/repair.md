@@ -2,7 +2,7 @@
 
 - **Question.** Who copies sealed segments after a loss, a retirement or a change of protocol?
 - **Answer.** Every node derives the next step from the chain, which holds all the state. All of these are one kind of move.
-- **Status.** It stands. The *keeper* of this page is package `control/repair`.
+- **Status.** It stands. The *repairer* of this page is package `control/repair`.
 - **Commits.** `f1c2cd8`. Resting came with `3c8e45c`, and the faster default with `d1ab25d`.
 
 **The problem.** A lost machine, a retirement, leaving a protocol and archiving all need sealed segments copied, for minutes
@@ -17,7 +17,7 @@ Each node derives the next step from it, and a hash picks which holder takes it,
 | The log's sequencer plans and others copy | It could keep its own changes clear of its handovers, but a log with no sequencer is the one that most needs repair |
 | A whole new placement for each repair | Writes three copies to replace one |
 
-The price is that the keepers' changes race with handovers for the chain's version. So a keeper waits until the chain has been
+The price is that the repairers' changes race with handovers for the chain's version. So a repairer waits until the chain has been
 quiet for 20 ms and no swap or failover is due, does not retry at once when it loses, and revises 16 segments in a change.
 
 **Retirement and stale views.** Checking that nothing names a node, and then marking it retired, leaves a window for a handover

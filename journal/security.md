@@ -26,8 +26,8 @@ works while the store is down.
 **A mirror may be behind.** A node that was paused would call a new token wrong, which is final for a client. Asking the store at
 each miss lets strangers load it. So a token's text carries the revision that stored it: a node that is short of it says "try again".
 
-**Cutting off a stream** ends it as *unknown*, since batches already passed on may land. The client tries again, is refused at the
-door, and knows which batches were in doubt. With a rotated token in its file, it simply goes on.
+**Cutting off a stream** ends it as *unknown*, since batches already passed on may land. The client tries again, is refused
+on arrival, and knows which batches were unresolved. With a rotated token in its file, it simply goes on.
 
 ## Where the check is
 

@@ -48,12 +48,12 @@ Seeds 10,001 to 68,000 at commit c585172: 12 minutes on 12 cores, 0.13 s of CPU 
 | All lost power, and a minority never came back | 5,224 |
 | Appends acknowledged | 11,276,631 |
 
-No client got a wrong answer, no invariant broke, and service always resumed. **One seed failed**, 65416, on the 90 s that the keepers
+No client got a wrong answer, no invariant broke, and service always resumed. **One seed failed**, 65416, on the 90 s that the repairers
 get to finish. It drew 150 KiB entries and a copying rate of 1 MiB/s, and its segments were still moving steadily, with 45 MB left.
 The limit [now allows](#two-seeds-with-large-entries) for the bytes at that rate.
 
 An earlier pass over the same seeds failed twice, because the simulator put back a copy of a disk taken while it was full, and never
-freed it. One of those also showed a fill that cannot finish holding up a move, which the keeper had stopped doing meanwhile.
+freed it. One of those also showed a fill that cannot finish holding up a move, which the repairer had stopped doing meanwhile.
 
 ## What it found
 
@@ -64,7 +64,7 @@ Each has a scenario test.
 | A follower exactly at the trim point was told `TRIMMED`, because its place was the end of a segment that had been dropped | *honest errors*, in 1 of the first 300 seeds |
 | A driver paused before its seal, and woke after the segment had been replaced, trimmed and deleted. The seal found the tail 0, and the assertion in `Extend` crashed the node | 4 of 20,000 seeds, two of them read as far as the panic |
 | After a power cut, a replica that was born sealed could not be a witness. With one machine gone the log never resumed | *service resumes*, in 5 of the first 617 seeds with vouching |
-| A keeper chose to fill a copy, its node came back with another disk, and the fill's "wait for that node" then blocked the replacement for good | repair never finished, in 1 of 2,000 seeds |
+| A repairer chose to fill a copy, its node came back with another disk, and the fill's "wait for that node" then blocked the replacement for good | repair never finished, in 1 of 2,000 seeds |
 | A witness that had been cut off for 2 s, and then restarted, stood in for the others, so an older disk cut off an acknowledged entry | a scenario test, after idle witnesses were made to ask less often |
 
 The last is narrowed, not closed. Sight now ends when a question times out, at most about 2 s after a cut. A witness that goes
@@ -77,8 +77,8 @@ The only nondeterminism was the order of a map inside a message, which changed t
 Writers wake at each handover. With entries of 150 KiB they fill the next segment at once, so a run can append hundreds of megabytes in each simulated second. Both seeds are of `929951a`.
 
 **4180026 could not retire a node in 90 s.** It had 146.6 MB to copy at 1 MiB/s for each of two holders, and the segments' identities gave one of them 100.8 MB. That takes 96.1 s,
-and it was done after 97.1. In all, 143.7 MB were copied in that time, so nothing was copied twice. The limit is still 90 s, unless the keepers have copied no more than the chains called for, and one of them has
-kept to its full rate for all but 20 s of the wait. So it is unchanged unless the rate alone takes over 70 s. On that seed, a keeper that reads each copy back needlessly and one that
+and it was done after 97.1. In all, 143.7 MB were copied in that time, so nothing was copied twice. The limit is still 90 s, unless the repairers have copied no more than the chains called for, and one of them has
+kept to its full rate for all but 20 s of the wait. So it is unchanged unless the rate alone takes over 70 s. On that seed, a repairer that reads each copy back needlessly and one that
 takes 30% longer than its rate both still fail at 90 s.
 
 **4498111 ran out of memory.** The guess was a queue without a bound. But its 1,171 segments took 5 GiB of batches, never trimmed, and the simulator kept each replica's copy in memory, and another for the auditor.

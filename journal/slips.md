@@ -12,7 +12,7 @@
 | Ask in the command line only | `curl -X DELETE` and a deployment script would have no guard, and the command line does not know the tail or the sizes |
 | Prompt on a terminal | Scripts have none, and the same command would behave in two ways |
 | Keep a deleted log for a day | It helps only with deletion, and an operator often deletes a log because the disks are full |
-| **The node refuses a request that is not marked as confirmed** | One rule at every door. The refusal is also the dry run |
+| **The node refuses a request that is not marked as confirmed** | One rule at every endpoint. The refusal is also the dry run |
 
 A policy needs confirming if it lowers a limit that the log is already beyond. That test errs towards asking: it counts the open segment, and
 every segment with any entry beyond the limit. Our first version compared how far the old and the new policy reach, and so stayed quiet when both

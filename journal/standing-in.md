@@ -13,7 +13,7 @@ all writes, nothing bounded memory, and there was no way to move data in or out.
 ## Requests larger than an entry
 
 - **Raising the log's limit** to 1.5 MiB would change every budget in the nodes for the sake of one database.
-- **Parts in package `replica`** would serve any database, but a snapshot or a bookmark can fall between two parts, so the library would have to keep state of its own in both.
+- **Parts in package `replica`** would serve any database, but a snapshot or an applied position can fall between two parts, so the library would have to keep state of its own in both.
 - **Parts as commands of the database** need nothing new: they are state like any other. This was chosen. A proposer that dies leaves its parts behind, so the store keeps those of at most 64 requests.
   One that is pushed out fails without having run.
 

@@ -1,7 +1,7 @@
 # State on disk
 
 - **Question.** What does a database that keeps its state on disk need from `replica`?
-- **Answer.** Batches, an opaque bookmark to save with each, and snapshots that refer to files. A snapshot shares unchanged pieces with the one before last.
+- **Answer.** Batches, an opaque applied position to save with each, and snapshots that refer to files. A snapshot shares unchanged pieces with the one before last.
 - **Status.** It stands.
 - **Commits.** `bdb704c`, `f144465`, `08d0456`.
 
@@ -10,12 +10,12 @@
 A trial with SQLite found that every start overwrote an up-to-date file from the snapshot, or without a store applied everything twice. Each command was a transaction, and
 each snapshot a full copy, due after every GiB of commands however large the state was.
 
-## A bookmark, not a position
+## An applied position, not a position
 
 Dragonboat's on-disk machine returns the last index that it applied. Here a replica also has to remember its rolling checksum, that it was outvoted, and a correction that it is half way
 through. A file of the library's own could hold those, but could not commit with the machine's transaction. So the machine saves a few hundred opaque bytes.
 
-At first the bookmark moved only with commands, and an idle replica restored a snapshot that it did not need, because the log had been trimmed past its last command. A claim now moves it too.
+At first the applied position moved only with commands, and an idle replica restored a snapshot that it did not need, because the log had been trimmed past its last command. A claim now moves it too.
 
 ## Pieces
 
@@ -44,7 +44,7 @@ Read again with 20 GB in mind, it had five faults. Each has a test in `replica/l
   The request lapses after a minute, and four times the usual commands overrule it, so neither a dead replica nor a hopeless one lets the log grow without bound.
 - **One broken transfer undid a whole fetch,** and a database in one file came one piece at a time. Pieces now go four at once whatever their file, and each is tried four times.
 - **A restart needed the store,** only to list it. A replica with its own state now waits five seconds for that, and goes on.
-- **A restart forgot how near a snapshot was.** Replicas that were deployed daily, and wrote less than a sixteenth of their state in a day, would never have trimmed. The count is in the bookmark.
+- **A restart forgot how near a snapshot was.** Replicas that were deployed daily, and wrote less than a sixteenth of their state in a day, would never have trimmed. The count is in the applied position.
 - **`Status` and `ReadStale` waited for a restore,** which holds the lock, so a health check would hang for as long as the fetch took.
 
 The envelope's description left out when a correction is void, which a reader needs. I noticed while writing the reader in Python from the document alone.

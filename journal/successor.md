@@ -52,10 +52,10 @@ The watch now needs 4 MB or 25,000 entries a second, and a sequencer is observed
 - I let a node act on its own word if the standby had only just been lost. A node that was back from a cut then took a healthy log. Gateways now watch the standby together with the sequencer instead.
 - A prepared file leaked when its log was deleted during the compare-and-swap.
 
-A review then compared the code with the model, and found four faults in what the model leaves out. Each has a story.
+A review then compared the code with the model, and found four faults in what the model leaves out. Each has a scenario.
 
 - After an operator had given up a successor, nodes ignored every handover from that segment, the next successor's too. That one took over, was never recorded, and the log stayed down. No test had accepted such a loss and then appended.
-- A node that had run the successor that was given up kept its writers' table, and could follow the replacement, which has the same number. It panicked when it next took over.
+- A node that had run the successor that was given up kept its deduplication table, and could follow the replacement, which has the same number. It panicked when it next took over.
 - A reader of that successor likewise went on at its old offset in the replacement, and its node panicked. It now finds its place again, and is told of the gap.
 - A node that clears its folder of unnamed copies took a successor's copy for one, and deleted acknowledged entries of a handover that was not yet recorded.
 
@@ -66,7 +66,7 @@ A second review found two faults in the standby's invitation, which sends append
 - A gateway that lost the standby went back to the open segment, and passed on its `REFUSED` for an append that the successor then landed. Such a refusal is now `UNKNOWN`.
 
 On [separate machines](runs/promises-on-separate-machines.md), 3 of 11 calm rolls failed once and paused for 33 to 43 ms. A standby whose successor had been closed prepared another at once, and so raced the handover that had closed it.
-It now waits as long as it would for any other node's successor. A story reproduces the race; the rolls have not been measured again.
+It now waits as long as it would for any other node's successor. A scenario reproduces the race; the rolls have not been measured again.
 
 ## Measurements
 

@@ -28,7 +28,7 @@ bounds what they cost however many nodes are scraped. None of this was timed. An
   The first version had only the age, and passed its scenario test. On real processes, with 150,000 appends/s offered to `etcd` and 70,000 taken, it still said healthy: the stream was pushed back at 12 MiB, which
   was only 180 ms of waiting. A client that sends as fast as it can looks the same from the nodes, and gets the same verdict.
 - **One copy** is a problem, not a warning, because `status --wait` promises that any one machine can be lost. So there had to be a way out: once a log is swapped
-  to three replicas, the keeper now gives its old single copies two more.
+  to three replicas, the repairer now gives its old single copies two more.
 - **Warnings** are what no waiting cures and what stops nothing yet: an expiry, or a cluster in only two zones. A principal whose token already has a successor gets none.
 
 Problems stayed plain lines of text. A type with a kind and a remedy was considered, for metrics by kind, but the only distinction that an alert needed was whether a log is stopped.

@@ -39,7 +39,7 @@ Ten bugs were planted by hand, one at a time, in a copy of `c828bf1`. Each had o
 | Acknowledge after one replica | twelve checks |
 | Check the seal on receipt, not after the sync | ten, with *no ghost after a seal* and *readers agree* |
 | Publish the mark before the commit | eight, with *readers agree* 1,642 times |
-| Lose the writers' table in a handover | six, with *at most once* |
+| Lose the deduplication table in a handover | six, with *at most once* |
 | Lose the fence in a handover | *conditions hold*, *linearizable* |
 | Let a tail check share a round that began before it | *tail covers* 26 times, *linearizable* |
 | Answer a tail check from memory | *tail covers*, only twice; *linearizable* |

@@ -1,6 +1,6 @@
 # Telling an intact disk from an older copy
 
-Two stories must end differently. Everything loses power, one of three machines never returns, and the others resume. Or C is
+Two scenarios must end differently. Everything loses power, one of three machines never returns, and the others resume. Or C is
 cut off, A and B acknowledge more, and A returns from an older disk while B is cut off: then A and C must decide nothing. A's
 disk looks the same in both, so the evidence is C's: a count that A tells it, and whether C was in touch until it went down.
 
@@ -25,7 +25,7 @@ until the dead member is replaced.
 
 ## What the tests found
 
-A twin that knows what each disk has lost judges random stories of kills, cuts and rollbacks. In a run of 20,000 it found that
+A twin that knows what each disk has lost judges random scenarios of kills, cuts and rollbacks. In a run of 20,000 it found that
 a witness which remembered four identities of a node forgot the first, whose disk was then vouched for when put back once
 more. It now remembers 32, and the limit is stated with the promise.
 
@@ -44,7 +44,7 @@ The guarantees allowed for that, but it was not undecidable. Three things change
 - **The count goes on with the first write after a rest**, or when a copy is prepared, which keeps that sync out of a handover's pause. In that seed the witnesses now hear 4
   at 604 ms, before the first append. The acknowledgement does not wait for them, so a sync and a message are still uncovered, as is a tick of steady writing.
 - **A witness saves a writing node's count within an eighth of a tick.** It had waited for its own next count, which at rest is up to a second away, so a power cut
-  could make it forget more than the guarantees said. No seed found that; a story did. Saving at once would cost a write for each node, and this costs about one a tick.
+  could make it forget more than the guarantees said. No seed found that; a scenario did. Saving at once would cost a write for each node, and this costs about one a tick.
   Its effect on appends has not been measured. An idle cluster does no more than before.
 - **A sealer refuses an end below a mark that it has seen.** The one in that seed had read all nine batches. Only a trim point happened to stop it.
 

@@ -7,7 +7,7 @@
 ## The problem
 
 A rack loses power: the sequencer never returns, and a replica reboots. To the other nodes that looks exactly like a cut, during which the two acknowledged more, and
-after which the replica's disk went back. Five metadata members do not help, since a segment has three replicas. No evidence after the fact can tell the two stories apart,
+after which the replica's disk went back. Five metadata members do not help, since a segment has three replicas. No evidence after the fact can tell the two scenarios apart,
 so the second must be made impossible: two nodes alone must not acknowledge.
 
 ## What was considered
@@ -26,7 +26,7 @@ The cost in latency has not been measured. By construction it is a message and a
 All other nodes that have not been given up. A small fixed set was the first idea, but the loss of a zone can take three of four, and would then stop a log whose
 majorities are alive. For the same reason a metadata member stays a witness while it has its seat, and there are none while the store has three voters.
 
-The set is recorded on the disk that is in doubt, so changing it needs care. [The model](../spec/witness.pml) has 1.6 million states, and breaks without each of these:
+The set is recorded on the disk that is in question, so changing it needs care. [The model](../spec/witness.pml) has 1.6 million states, and breaks without each of these:
 
 - The former witnesses stay in force until two of them keep a count that names the new ones, and changes do not overlap.
 - A witness answers only once the count is on its disk, and one with another disk is absent.

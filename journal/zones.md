@@ -10,8 +10,8 @@
 Nodes were ranked by fitness first and by zone second. A zone that had just restarted was on probation, and an overloaded one had penalties of up to 512 s, so
 new segments got two replicas in another zone. Nothing ever looked at them again.
 
-Two things changed. A node that works now ranks by zone before its penalty counts. A doubtful third replica costs the majority nothing, whereas two replicas in one
-zone make that zone fatal. And a group that could be spread more evenly is: a sequencer rolls its open segment, the keeper moves one copy of a sealed one, after any repair
+Two things changed. A node that works now ranks by zone before its penalty counts. A suspect third replica costs the majority nothing, whereas two replicas in one
+zone make that zone fatal. And a group that could be spread more evenly is: a sequencer rolls its open segment, the repairer moves one copy of a sealed one, after any repair
 that is due, and the metadata leader moves a member. All three ask `zones.Crowded`.
 
 The price is that a zone whose only node is slow keeps getting replicas that drop out, at the pace of the 2 s probation, as it always did in a cluster of three nodes.

@@ -33,9 +33,9 @@ const BulkRead = 1 << 20
 // ErrSealed means that the segment takes no more appends.
 var ErrSealed = errors.New("the segment is sealed")
 
-// ErrSpoiled means that a placement is damaged or gone, so that no [Store.Fill] can
+// ErrCorrupt means that a placement is damaged or gone, so that no [Store.Fill] can
 // make it whole. One that a segment was moving to is then given up for a new one.
-var ErrSpoiled = errors.New("the placement is spoiled")
+var ErrCorrupt = errors.New("the placement is corrupt")
 
 // A Store holds sealed segments. It is the part of a [Loglet] that cold storage has too.
 // Fill and Delete may be given a placement with only some of its members.

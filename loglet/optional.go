@@ -33,11 +33,11 @@ func Failing(a Appender) []string {
 	return nil
 }
 
-// Choked reports whether an appender's batches are queueing to leave its node.
+// Saturated reports whether an appender's batches are queueing to leave its node.
 // One that can tell has a method of this name, and its log then leaves a slow machine.
-func Choked(a Appender) bool {
-	c, ok := a.(interface{ Choked() bool })
-	return ok && c.Choked()
+func Saturated(a Appender) bool {
+	c, ok := a.(interface{ Saturated() bool })
+	return ok && c.Saturated()
 }
 
 // Committed returns an offset below which a placement's batches are known to have been

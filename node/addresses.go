@@ -15,16 +15,16 @@ import (
 // A node records its address in the metadata store as it starts, and the others read it there. But if
 // most of the store's members have new addresses, nobody can write to it until they have found each
 // other. So a node that cannot reach another also takes that node's own word for where it is: from its
-// card, or as it connects. That holds until the store has a new record for it.
+// node info, or as it connects. That holds until the store has a new record for it.
 
 // An addressBook says where each node is. All but shared must be used on the loop.
 type addressBook struct {
 	transport *mesh.Mesh
 	// recorded has the addresses in the metadata store, as last heard, and moved those that differ.
 	recorded, moved map[string]string
-	// shared is a copy of moved, for this node's card.
+	// shared is a copy of moved, for this node's [nodeInfo].
 	shared atomic.Pointer[map[string]string]
-	// leads are the addresses at which the last cards said that other nodes are.
+	// leads are the addresses at which other nodes were last said to be.
 	leads []string
 }
 
@@ -61,7 +61,7 @@ func (r *run) sighted(name, address string) {
 	}
 }
 
-// lookAround asks for the card at each address that might be that of a node which does not answer.
+// lookAround asks for the node info at each address that might be that of a node which does not answer.
 func (r *run) lookAround(t *loop.Task) {
 	addresses := slices.Concat(r.config.seeds(), r.book.leads)
 	for _, p := range r.engine.Peers.All() {
@@ -77,19 +77,19 @@ func (r *run) lookAround(t *loop.Task) {
 	})
 }
 
-// askAt learns what it can from the card at an address.
+// askAt learns what it can from the node info at an address.
 func (r *run) askAt(t *loop.Task, address string) {
-	card, err := loop.Block(t, cardTimeout, func(ctx context.Context) (card, error) { return r.fetchCard(ctx, address) })
-	if err != nil || card.Cluster != r.folder.get().Cluster || !r.members.Lost() {
+	nodeInfo, err := loop.Block(t, nodeInfoTimeout, func(ctx context.Context) (nodeInfo, error) { return r.fetchNodeInfo(ctx, address) })
+	if err != nil || nodeInfo.Cluster != r.folder.get().Cluster || !r.members.Lost() {
 		return
 	}
-	r.sighted(card.Node, card.Address)
-	for _, name := range slices.Sorted(maps.Keys(card.Nodes)) {
-		if lead := cmp.Or(card.Moved[name], card.Nodes[name]); lead != r.addressOf(name) {
+	r.sighted(nodeInfo.Node, nodeInfo.Address)
+	for _, name := range slices.Sorted(maps.Keys(nodeInfo.Nodes)) {
+		if lead := cmp.Or(nodeInfo.Moved[name], nodeInfo.Nodes[name]); lead != r.addressOf(name) {
 			r.book.leads = append(r.book.leads, lead)
 		}
 	}
-	r.members.Hear(card.Memberships)
+	r.members.Hear(nodeInfo.Memberships)
 }
 
 // addressProblems tells the operator what to do for a node that has moved, and cannot say so in the store.

@@ -196,7 +196,7 @@ func (f *folder) renew() error {
 	if err != nil {
 		return err
 	}
-	return f.markSegments(labelFile, f.get().label())
+	return f.labelSegments(labelFile, f.get().label())
 }
 
 // checkSegments fails if the segments are another node's, or another cluster's. This node would take them for
@@ -221,7 +221,7 @@ func (f *folder) checkSegments() (cluster string, _ error) {
 }
 
 func (f *folder) claimSegments(cluster string) error {
-	return f.markSegments(ownerFile, fmt.Appendln(nil, f.get().Node, cluster))
+	return f.labelSegments(ownerFile, fmt.Appendln(nil, f.get().Node, cluster))
 }
 
 // adoptSegments is called once the folder has a cluster, which a new one did not when it was opened.
@@ -236,10 +236,10 @@ func (f *folder) adoptSegments() error {
 	if label, err := os.ReadFile(f.path(labelFile)); err == nil && bytes.Equal(label, m.label()) {
 		return nil
 	}
-	return f.markSegments(labelFile, m.label())
+	return f.labelSegments(labelFile, m.label())
 }
 
-func (f *folder) markSegments(file string, text []byte) error {
+func (f *folder) labelSegments(file string, text []byte) error {
 	if err := os.MkdirAll(f.path(segmentsDir), 0o700); err != nil {
 		return err
 	}

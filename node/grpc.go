@@ -14,10 +14,10 @@ import (
 	"github.com/switchyard-log/switchyard/internal/serve/grpcapi"
 )
 
-// statusPatience is how long a status waits for the node to be ready, before it says why it is not.
-const statusPatience = 500 * time.Millisecond
+// statusTimeout is how long a status waits for the node to be ready, before it says why it is not.
+const statusTimeout = 500 * time.Millisecond
 
-// serveGRPC opens the door before the node is ready, since that is when an operator needs it most.
+// serveGRPC opens the port before the node is ready, since that is when an operator needs it most.
 func (r *run) serveGRPC() error {
 	listener, err := r.listen(clientPort)
 	if err != nil {
@@ -73,7 +73,7 @@ func (r *run) admit(ctx context.Context, method string) error {
 		select {
 		case <-r.ready:
 		case <-ctx.Done():
-		case <-time.After(statusPatience):
+		case <-time.After(statusTimeout):
 		}
 	default:
 		return status.Errorf(codes.Unavailable, "node %s has not reached the metadata store yet; see 'switchyard status'", r.config.Name)

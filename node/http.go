@@ -19,7 +19,7 @@ func (r *run) serveHTTP() error {
 	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
 	r.site = httpapi.New(httpapi.Config{
 		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Logger: r.config.Logger,
-		Identity: r.identity, Keyring: r.keyring, Gate: &r.gate, Card: nodesOnly(r.serveCard),
+		Identity: r.identity, Keyring: r.keyring, Gate: &r.gate, NodeInfo: nodesOnly(r.serveNodeInfo),
 	})
 	httpServer := r.site.Server()
 	httpServer.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {

@@ -24,15 +24,15 @@ import (
 )
 
 const (
-	cardTimeout  = time.Second
-	maxCardBytes = 1 << 20
+	nodeInfoTimeout  = time.Second
+	maxNodeInfoBytes = 1 << 20
 	// A node that cannot find its cluster asks again every meetPause, and says so every complainEvery.
 	meetPause     = 20 * time.Millisecond
 	complainEvery = 5 * time.Second
 )
 
-// A card is what a node tells another that may be looking for its cluster.
-type card struct {
+// A nodeInfo is what a node tells another that may be looking for its cluster.
+type nodeInfo struct {
 	Node    string `json:"node"`
 	Ticket  uint64 `json:"ticket"`
 	Process uint64 `json:"process"`
@@ -45,29 +45,29 @@ type card struct {
 	Moved map[string]string `json:"moved,omitempty"`
 }
 
-func (r *run) serveCard(w http.ResponseWriter, _ *http.Request) {
+func (r *run) serveNodeInfo(w http.ResponseWriter, _ *http.Request) {
 	self := r.folder.get()
 	w.Header().Set("Content-Type", "application/json")
-	c := card{self.Node, self.Ticket, r.folder.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Memberships, nil}
+	c := nodeInfo{self.Node, self.Ticket, r.folder.process, r.config.Advertise, self.charter, self.Members.Size, self.Members.Memberships, nil}
 	if moved := r.book.shared.Load(); moved != nil {
 		c.Moved = *moved
 	}
 	_ = json.NewEncoder(w).Encode(c)
 }
 
-func (r *run) fetchCard(ctx context.Context, address string) (c card, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+shift(address, httpPort)+httpapi.CardPath, nil)
+func (r *run) fetchNodeInfo(ctx context.Context, address string) (c nodeInfo, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+shift(address, httpPort)+httpapi.NodeInfoPath, nil)
 	if err != nil {
 		return c, err
 	}
 	request.Host = "localhost" // The node need not know the name that led to it.
 	// TLS, if there is any, comes with the connection.
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, cardTimeout)
+		ctx, cancel := context.WithTimeout(ctx, nodeInfoTimeout)
 		defer cancel()
 		return r.identity.DialNode(ctx, address)
 	}
-	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: cardTimeout}
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}, Timeout: nodeInfoTimeout}
 	response, err := client.Do(request)
 	if err != nil {
 		return c, err
@@ -77,7 +77,7 @@ func (r *run) fetchCard(ctx context.Context, address string) (c card, err error)
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 200))
 		return c, fmt.Errorf("%s answers %s: %s", address, response.Status, strings.TrimSpace(string(reason)))
 	}
-	err = json.NewDecoder(io.LimitReader(response.Body, maxCardBytes)).Decode(&c)
+	err = json.NewDecoder(io.LimitReader(response.Body, maxNodeInfoBytes)).Decode(&c)
 	return c, err
 }
 
@@ -108,7 +108,7 @@ func (r *run) meet() error {
 	}
 	if address := r.folder.get().Nodes[c.Name]; address != "" && address != c.Advertise {
 		// The old address may lead to this very process.
-		if other, err := r.fetchCard(r.ctx, address); err == nil && other.Node == c.Name && other.Process != r.folder.process {
+		if other, err := r.fetchNodeInfo(r.ctx, address); err == nil && other.Node == c.Name && other.Process != r.folder.process {
 			return fmt.Errorf("node %s is already running, at %s: give this one another name", c.Name, address)
 		}
 	}
@@ -124,19 +124,19 @@ func (r *run) findCluster() error {
 	c, seeds, backup := &r.config, r.config.seeds(), r.folder.get().Backup
 	complained, pause := time.Now(), meetPause
 	for {
-		cards, errs := r.gatherCards(seeds)
-		if i := slices.IndexFunc(cards, r.suits); i >= 0 {
-			return r.adopt(cards[i])
+		nodeInfos, errs := r.gatherNodeInfos(seeds)
+		if i := slices.IndexFunc(nodeInfos, r.suits); i >= 0 {
+			return r.adopt(nodeInfos[i])
 		}
 		var silent []string
 		tickets := map[string]uint64{}
-		for i, card := range cards {
+		for i, nodeInfo := range nodeInfos {
 			if errs[i] != nil {
 				silent = append(silent, seeds[i])
-			} else if card.Backup != backup {
-				errs[i] = fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", card.Node)
+			} else if nodeInfo.Backup != backup {
+				errs[i] = fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", nodeInfo.Node)
 			} else {
-				tickets[card.Node] = card.Ticket
+				tickets[nodeInfo.Node] = nodeInfo.Ticket
 			}
 		}
 		if _, founder := c.Founders[c.Name]; founder && len(tickets) == len(c.Founders) {
@@ -153,38 +153,38 @@ func (r *run) findCluster() error {
 	}
 }
 
-// suits reports whether a card has a cluster that this node may join. One that has
+// suits reports whether the info names a cluster that this node may join. One that has
 // been restored must not fall back into the cluster that it has left.
-func (r *run) suits(c card) bool {
+func (r *run) suits(c nodeInfo) bool {
 	backup := r.folder.get().Backup
 	return c.Cluster != "" && (backup == "" || backup == c.Backup)
 }
 
-// gatherCards asks all the addresses at once, and stops at the first card that suits.
-func (r *run) gatherCards(addresses []string) ([]card, []error) {
+// gatherNodeInfos asks all the addresses at once, and stops at the first answer that suits.
+func (r *run) gatherNodeInfos(addresses []string) ([]nodeInfo, []error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	cards, errs := make([]card, len(addresses)), make([]error, len(addresses))
+	nodeInfos, errs := make([]nodeInfo, len(addresses)), make([]error, len(addresses))
 	var asking sync.WaitGroup
 	for i, address := range addresses {
 		asking.Go(func() {
-			if card, err := r.fetchCard(ctx, address); err != nil {
+			if nodeInfo, err := r.fetchNodeInfo(ctx, address); err != nil {
 				errs[i] = err
-			} else if founders := r.config.Founders; len(founders) > 0 && founders[card.Node] != address {
-				errs[i] = fmt.Errorf("%s is node %s, which the founders do not have there", address, card.Node)
-			} else if cards[i] = card; r.suits(card) {
+			} else if founders := r.config.Founders; len(founders) > 0 && founders[nodeInfo.Node] != address {
+				errs[i] = fmt.Errorf("%s is node %s, which the founders do not have there", address, nodeInfo.Node)
+			} else if nodeInfos[i] = nodeInfo; r.suits(nodeInfo) {
 				cancel()
 			}
 		})
 	}
 	asking.Wait()
-	return cards, errs
+	return nodeInfos, errs
 }
 
 // found describes the cluster of the founders that hold those tickets. Each of
 // them works out the same.
-func found(founders map[string]string, tickets map[string]uint64, backup string) card {
-	c := card{charter: charter{Backup: backup, Tickets: tickets, Nodes: founders}, Size: len(founders)}
+func found(founders map[string]string, tickets map[string]uint64, backup string) nodeInfo {
+	c := nodeInfo{charter: charter{Backup: backup, Tickets: tickets, Nodes: founders}, Size: len(founders)}
 	sum := sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(founders)) {
 		fmt.Fprintln(sum, name, founders[name], tickets[name])
@@ -194,9 +194,9 @@ func found(founders map[string]string, tickets map[string]uint64, backup string)
 	return c
 }
 
-// adopt makes a card's cluster this node's. Only the very folder that helped to
+// adopt makes the cluster in a [nodeInfo] this node's. Only the very folder that helped to
 // found it may start one of the first members.
-func (r *run) adopt(c card) error {
+func (r *run) adopt(c nodeInfo) error {
 	return r.folder.update(func(m *memory) {
 		m.charter = c.charter
 		m.Members = members.State{Size: c.Size, Memberships: c.Memberships, Founding: c.Tickets[m.Node] == m.Ticket}

@@ -173,7 +173,7 @@ func (r *run) checkOldCluster() error {
 			continue
 		}
 		asking.Go(func() error {
-			if c, err := r.fetchCard(r.ctx, n.Address); err != nil || c.Cluster != backup.Cluster {
+			if c, err := r.fetchNodeInfo(r.ctx, n.Address); err != nil || c.Cluster != backup.Cluster {
 				return nil
 			}
 			return fmt.Errorf("the backup's cluster is still running, at %s: stop every node of it first; if this is a rehearsal, "+

@@ -34,10 +34,10 @@ import (
 )
 
 const (
-	// drainPatience bounds how long a node that is told to stop waits for its logs
-	// to move, and callPatience how long it then waits for its clients' calls.
-	drainPatience = 4 * time.Second
-	callPatience  = 300 * time.Millisecond
+	// drainTimeout bounds how long a node that is told to stop waits for its logs
+	// to move, and callTimeout how long it then waits for its clients' calls.
+	drainTimeout = 4 * time.Second
+	callTimeout  = 300 * time.Millisecond
 )
 
 // A run is a node from a start to a stop, with one identity for its folder.
@@ -119,13 +119,13 @@ func (r *run) drain(ctx context.Context) {
 	}
 	_ = r.loop.Do(ctx, func(t *loop.Task) error {
 		_ = loop.Each(t, []*members.Host{r.members, r.etcdCluster.Host()}, func(t *loop.Task, _ int, h *members.Host) error {
-			h.Leave(t, drainPatience)
+			h.Leave(t, drainTimeout)
 			return nil
 		})
-		r.engine.Drain(t, drainPatience)
+		r.engine.Drain(t, drainTimeout)
 		return nil
 	})
-	defer time.AfterFunc(callPatience, r.grpc.Stop).Stop()
+	defer time.AfterFunc(callTimeout, r.grpc.Stop).Stop()
 	r.grpc.GracefulStop()
 }
 

@@ -54,7 +54,7 @@ func (r *Replica[R]) overcome(obstacle error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.recovering = false; err != nil {
-		r.spoiled = err
+		r.corrupt = err
 	}
 	r.publish()
 	return err
@@ -73,7 +73,7 @@ func (r *Replica[R]) replay() error {
 }
 
 // applyAll gathers commands into batches. A batch ends with the chunk, or at an
-// entry that needs the state as it is there. Meanwhile the bookmark runs ahead of
+// entry that needs the state as it is there. Meanwhile the applied position runs ahead of
 // the machine, which nobody sees, since the lock is held throughout.
 func (r *Replica[R]) applyAll(chunk client.Chunk) error {
 	r.mu.Lock()
@@ -91,7 +91,7 @@ func (r *Replica[R]) applyAll(chunk client.Chunk) error {
 		}
 		err := r.step(k, body, xxhash.Sum64(entry.Data), entry.Time)
 		if err == nil && k == kindClaim { // The log may soon be trimmed to here.
-			err = r.saveBookmark()
+			err = r.saveAppliedPosition()
 		}
 		if err != nil {
 			return err
@@ -158,8 +158,8 @@ func (r *Replica[R]) flush() error {
 	return r.applyBatch()
 }
 
-// saveBookmark has a durable machine save its bookmark, with no command to apply.
-func (r *Replica[R]) saveBookmark() error {
+// saveAppliedPosition has a durable machine save its applied position, with no command to apply.
+func (r *Replica[R]) saveAppliedPosition() error {
 	if _, durable := r.machine.(Durable); !durable {
 		return nil
 	}
@@ -172,7 +172,7 @@ func (r *Replica[R]) applyBatch() error {
 		clear(b.commands)
 		*b = Batch[R]{commands: b.commands[:0]}
 	}()
-	b.mark, r.SinceSnapshot = &r.bookmark, r.turn.bytes
+	b.applied, r.SinceSnapshot = &r.appliedPosition, r.turn.bytes
 	if err := r.callApply(b); err != nil {
 		failure := &EntryError{max(r.Position, 1) - 1, r.Position, err}
 		if n := len(b.commands); n > 0 {
@@ -182,11 +182,11 @@ func (r *Replica[R]) applyBatch() error {
 			}
 			r.Position = b.commands[0].Position
 		}
-		r.spoiled = failure
+		r.corrupt = failure
 		return failure
 	}
 	r.digest = r.machine.Digest()
-	doubt := r.doubt()
+	doubt := r.distrust()
 	for i := range b.commands {
 		if c := &b.commands[i]; c.Awaited {
 			r.proposals.finish(c.sequence, c.Result, doubt)

@@ -80,7 +80,7 @@ type slot struct {
 	name   string
 	link   badLink
 	faults machineFaults
-	stored *storedLedger // nil if the state is in memory
+	stored *storedChaosMachine // nil if the state is in memory
 
 	// down ends the replica's life. wipe deletes its state at the next start.
 	down, wipe atomic.Bool
@@ -96,7 +96,7 @@ type slot struct {
 
 type life struct {
 	*replica.Replica[answer]
-	ledger *ledger
+	ledger *chaosMachine
 }
 
 func (l *life) look(w *witness, s *slot) answer {
@@ -131,7 +131,7 @@ func startChaos(t *testing.T) *chaos {
 	for i := range 4 {
 		s := &slot{name: fmt.Sprint("r", i+1)}
 		if i%2 == 1 {
-			s.stored = &storedLedger{ledger: &ledger{witness: c.witness, faults: &s.faults}}
+			s.stored = &storedChaosMachine{chaosMachine: &chaosMachine{witness: c.witness, faults: &s.faults}}
 		}
 		c.slots = append(c.slots, s)
 		c.running.Go(func() { c.supervise(s) })
@@ -166,11 +166,11 @@ func (c *chaos) live(s *slot) error {
 		return err
 	}
 	defer cluster.Close()
-	config, l := c.config, &ledger{witness: c.witness, faults: &s.faults}
+	config, l := c.config, &chaosMachine{witness: c.witness, faults: &s.faults}
 	config.Log, config.Name = cluster.Log(config.Log.Name()), s.name
 	var machine replica.StateMachine[answer] = l
 	if s.stored != nil {
-		if machine, l = s.stored, s.stored.ledger; s.wipe.Swap(false) {
+		if machine, l = s.stored, s.stored.chaosMachine; s.wipe.Swap(false) {
 			s.stored.Reset()
 		} else if rand.N(3) == 0 {
 			s.stored.losePower()
@@ -255,7 +255,7 @@ func (c *chaos) readBehindACursor() {
 // expect waits for what a promise says must come. It ends the test at the first broken one.
 func (c *chaos) expect(promise, what string, condition func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(patience); !condition() && !c.Failed(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !condition() && !c.Failed(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			c.witness.violation(promise, "this never came: %s", what)
 		}
@@ -453,7 +453,7 @@ func (c *chaos) wipeNode(*slot) {
 func (c *chaos) finish() {
 	c.endLoad()
 	c.running.Wait()
-	fresh := &ledger{witness: c.witness, faults: new(machineFaults)}
+	fresh := &chaosMachine{witness: c.witness, faults: new(machineFaults)}
 	machines := map[string]replica.StateMachine[answer]{"fresh": fresh}
 	for _, s := range c.slots {
 		if s.stored != nil {

@@ -89,7 +89,7 @@ func (r *Replica[R]) readReports(ctx context.Context, from uint64, hear func(pos
 }
 
 // mayWrite says why a replica with these checks must not write a snapshot or trim,
-// if it has had any doubt since it took the trust.
+// if it has had any reason for distrust since it took the trust.
 func (cs checks) mayWrite(trust context.Context) error {
 	switch dispute := cs.dispute(); {
 	case trust.Err() != nil:

@@ -20,7 +20,7 @@ type correction struct {
 	// MadeAt is how far the author had read the log. The correction is void if another
 	// has landed since, so of several replicas that decide at once, the first wins.
 	MadeAt uint64
-	// Position is the entry's own. The log does not hold it, but a bookmark does.
+	// Position is the entry's own. The log does not hold it, but an applied position does.
 	Position uint64 `json:",omitempty"`
 }
 
@@ -78,8 +78,8 @@ func (p plan) fits(position uint64) bool {
 	return true
 }
 
-// A survey reads the log ahead of the state, across gaps, and applies nothing.
-type survey struct {
+// A lookahead reads the log ahead of the state, across gaps, and applies nothing.
+type lookahead struct {
 	next            uint64
 	afterCorrection uint64
 	corrections     []correction
@@ -87,7 +87,7 @@ type survey struct {
 }
 
 // extend reads on to the tail. It passes the other messages to hear, unless that is nil.
-func (s *survey) extend(ctx context.Context, log *client.Log, hear func(position uint64, k kind, body []byte)) error {
+func (s *lookahead) extend(ctx context.Context, log *client.Log, hear func(position uint64, k kind, body []byte)) error {
 	for e, err := range log.Read(ctx, client.From(s.next), client.Borrow()) {
 		if lost, _ := errors.AsType[*api.Error](err); errors.Is(err, client.ErrLost) {
 			s.gaps, s.next = append(s.gaps, span{s.next, lost.Value}), lost.Value
@@ -110,7 +110,7 @@ func (s *survey) extend(ctx context.Context, log *client.Log, hear func(position
 
 // plan drops the corrections that later ones leave out. That is the way back from
 // a correction that was a mistake, or that no replica can carry out.
-func (s *survey) plan() (p plan) {
+func (s *lookahead) plan() (p plan) {
 	for _, c := range slices.Backward(s.corrections) {
 		if !p.omits(c.Position) {
 			p = append(p, c)
@@ -120,8 +120,8 @@ func (s *survey) plan() (p plan) {
 	return p
 }
 
-func (r *Replica[R]) newSurvey() *survey {
-	return &survey{next: r.Position, afterCorrection: r.AfterCorrection}
+func (r *Replica[R]) newLookahead() *lookahead {
+	return &lookahead{next: r.Position, afterCorrection: r.AfterCorrection}
 }
 
 // adopt makes the state obey a plan, and reports whether the plan held anything new.
@@ -134,7 +134,7 @@ func (r *Replica[R]) adopt(p plan) (changed bool, err error) {
 	r.mu.Lock()
 	r.Plan = p
 	r.mu.Unlock()
-	if r.spoiled == nil && !withdrawn && added.fits(r.Position) {
+	if r.corrupt == nil && !withdrawn && added.fits(r.Position) {
 		return true, nil
 	}
 	if err := r.rebuild(0); err != nil {
@@ -168,7 +168,7 @@ func (r *Replica[R]) passCorrection(body []byte, hash uint64) error {
 
 // obeyCorrection takes in the correction that the replica has come to, and all later ones.
 func (r *Replica[R]) obeyCorrection() error {
-	ahead := r.newSurvey()
+	ahead := r.newLookahead()
 	if err := ahead.extend(r.ctx, r.config.Log, nil); err != nil {
 		return unlessTrimmed(err)
 	}
@@ -179,7 +179,7 @@ func (r *Replica[R]) obeyCorrection() error {
 // lookForSkip goes on after a failure if the log has a correction that is new to
 // this replica. If that does not help, the replica fails again and finds none.
 func (r *Replica[R]) lookForSkip(failure *EntryError) error {
-	ahead := r.newSurvey()
+	ahead := r.newLookahead()
 	if err := ahead.extend(r.ctx, r.config.Log, nil); err != nil {
 		return failure
 	}
@@ -187,7 +187,7 @@ func (r *Replica[R]) lookForSkip(failure *EntryError) error {
 	if len(p.without(r.Plan)) == 0 {
 		return failure
 	}
-	if r.spoiled != nil {
+	if r.corrupt != nil {
 		if _, err := r.reopen(r.ctx); err != nil {
 			return errors.Join(failure, err)
 		}

@@ -13,7 +13,7 @@ import (
 // A disk is a tally that outlives its replica, and applies each batch as one transaction.
 type disk struct {
 	*tally
-	bookmark []byte
+	appliedPosition []byte
 }
 
 func (d *disk) Apply(batch *replica.Batch[uint64]) error {
@@ -22,16 +22,16 @@ func (d *disk) Apply(batch *replica.Batch[uint64]) error {
 		d.count = before
 		return err
 	}
-	d.bookmark = batch.Bookmark()
+	d.appliedPosition = batch.AppliedPosition()
 	return nil
 }
 
 func (d *disk) Reset() error {
-	d.bookmark = nil
+	d.appliedPosition = nil
 	return d.tally.Reset()
 }
 
-func (d *disk) Bookmark() ([]byte, error) { return d.bookmark, nil }
+func (d *disk) AppliedPosition() ([]byte, error) { return d.appliedPosition, nil }
 
 func (db *database) tryDisk(name string, d *disk) (member, error) {
 	config := db.config
@@ -94,7 +94,7 @@ func TestARestartDoesNotClearADurableReplicaThatWasOutvoted(t *testing.T) {
 	a, b, wrong := db.start(new(tally)), db.start(new(tally)), db.startDisk("d", d)
 	a.add(10)
 	wrong.awaitOutvoted()
-	a.add(1) // The bookmark is now beyond the reports.
+	a.add(1) // The applied position is now beyond the reports.
 	a.Close()
 	b.Close()
 	require.ErrorIs(t, wrong.Sync(db.ctx), replica.ErrDiverged)

@@ -58,7 +58,7 @@ func (r *Replica[R]) help(other stuck) {
 type crossing[R any] struct {
 	*Replica[R]
 	gap   span
-	ahead *survey
+	ahead *lookahead
 	since uint64
 
 	// base is the snapshot that the replica would choose, and lost is what the log
@@ -85,7 +85,7 @@ func (r *Replica[R]) crossGap() error {
 		r.Position = min(omitted.To, next)
 		return nil
 	}
-	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newSurvey(), agrees: map[string]bool{}}
+	c := &crossing[R]{Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}}
 	if err := c.ahead.extend(r.ctx, r.config.Log, nil); err != nil {
 		return unlessTrimmed(err)
 	}
@@ -150,7 +150,7 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 	switch {
 	case err == nil:
 		return true, nil
-	case c.spoiled != nil:
+	case c.corrupt != nil:
 		return true, c.rebuild(0)
 	case !errors.Is(err, ErrNoSnapshot) && !errors.Is(err, errDamaged) && !errors.Is(err, errWrongDigest):
 		return false, err
@@ -175,11 +175,11 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 		base = c.Position
 	}
 	if c.lost == nil || base != c.base {
-		fromBase := survey{next: base}
+		fromBase := lookahead{next: base}
 		if err := fromBase.extend(c.ctx, c.config.Log, nil); err != nil {
 			return false, err
 		}
-		// The survey may have asked a node that had not heard of the loss.
+		// The lookahead may have asked a node that had not heard of the loss.
 		if c.base, c.lost = base, fromBase.gaps; !(plan{{Omit: c.lost}}).omits(c.gap.From) {
 			c.lost = append(c.lost, c.gap)
 		}

@@ -87,7 +87,7 @@ func TestSnapshotsWaitForAReplicaThatIsFetchingOneAndCommandsDoNot(t *testing.T)
 	defer joined.Close()
 	require.Equal(t, 1, joined.Status().Restores)
 	require.Equal(t, files.content(t), fresh.content(t))
-	require.Eventually(t, func() bool { return db.snapshotCount() == 2 }, patience*3/4, 10*time.Millisecond, "the request was not taken back")
+	require.Eventually(t, func() bool { return db.snapshotCount() == 2 }, testTimeout*3/4, 10*time.Millisecond, "the request was not taken back")
 }
 
 func TestAFetchOutlastsBrokenTransfersAndBlocksNoCaller(t *testing.T) {
@@ -145,7 +145,7 @@ func TestCommandsCountTowardsASnapshotAcrossRestarts(t *testing.T) {
 			m.Close()
 		}
 	}
-	require.Eventually(t, func() bool { return db.snapshotCount() == 1 }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return db.snapshotCount() == 1 }, testTimeout, 10*time.Millisecond)
 }
 
 // A clock is a tally whose result is the command's time.

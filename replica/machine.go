@@ -42,13 +42,13 @@ type StateMachine[R any] interface {
 }
 
 // A Durable state machine keeps its state across restarts, and the replica resumes
-// where it stopped. Its Apply saves [Batch.Bookmark] in the same transaction as
+// where it stopped. Its Apply saves [Batch.AppliedPosition] in the same transaction as
 // the batch, and leaves nothing of a batch that fails. It need not fsync: after a
-// power cut, the replica applies again whatever came after the bookmark.
+// power cut, the replica applies again whatever came after the applied position.
 type Durable interface {
-	// Bookmark returns the bookmark that was saved last, or nothing if the machine
+	// AppliedPosition returns the applied position that was saved last, or nothing if the machine
 	// is in its initial state.
-	Bookmark() ([]byte, error)
+	AppliedPosition() ([]byte, error)
 }
 
 // A Digest summarizes a state.
@@ -72,7 +72,7 @@ type Batch[R any] struct {
 	// finished counts the commands that the machine has moved on from.
 	finished int
 	started  bool
-	mark     *bookmark
+	applied  *appliedPosition
 }
 
 // A Command is one proposal, as it comes out of the log.
@@ -102,10 +102,10 @@ func (b *Batch[R]) Commands() iter.Seq[*Command[R]] {
 	}
 }
 
-// Bookmark says how far the state has come once the batch is applied, with the
+// AppliedPosition says how far the state has come once the batch is applied, with the
 // checksum of the commands so far. It is a few hundred bytes, for a [Durable]
 // machine to save.
-func (b *Batch[R]) Bookmark() []byte { return b.mark.encode() }
+func (b *Batch[R]) AppliedPosition() []byte { return b.applied.encode() }
 
 // An Image is a captured state, which is written out while commands go on.
 type Image struct {

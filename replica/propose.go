@@ -31,7 +31,7 @@ func (r *Replica[R]) Propose(ctx context.Context, command []byte) (result R, err
 	if err := r.Err(); err != nil {
 		return result, err
 	}
-	if err := r.doubt(); err != nil {
+	if err := r.distrust(); err != nil {
 		return result, fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
 	sequence, p := r.proposals.add()
@@ -110,7 +110,7 @@ func (ps *proposals[R]) awaited(sequence uint64) bool {
 	return ps.waiting[sequence] != nil
 }
 
-// finish hands over a result, unless the replica doubts the state that gave it.
+// finish hands over a result, unless the replica distrusts the state that gave it.
 func (ps *proposals[R]) finish(sequence uint64, result R, doubt error) {
 	switch p := ps.take(sequence); {
 	case p == nil:

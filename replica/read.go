@@ -29,7 +29,7 @@ func (r *Replica[R]) ReadStale(read func()) error {
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if err := r.doubt(); err != nil {
+	if err := r.distrust(); err != nil {
 		return err
 	}
 	read()
@@ -45,7 +45,7 @@ func (r *Replica[R]) Sync(ctx context.Context) error {
 	if err := r.reachTail(ctx); err != nil {
 		return err
 	}
-	return r.doubt()
+	return r.distrust()
 }
 
 func (r *Replica[R]) reachTail(ctx context.Context) error {

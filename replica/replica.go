@@ -116,11 +116,11 @@ type Replica[R any] struct {
 	// mu is held for writing to apply and restore, and for reading to read. The
 	// goroutine that follows the log reads what only it changes without the lock.
 	mu sync.RWMutex
-	bookmark
+	appliedPosition
 	digest Digest
 	batch  Batch[R]
-	// spoiled says why the machine's state is not the one that the bookmark describes.
-	spoiled    error
+	// corrupt says why the machine's state is not the one that the applied position describes.
+	corrupt    error
 	recovering bool
 	// unchecked says that the state has changed since the last check, which was at checked.
 	unchecked bool

@@ -25,8 +25,8 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-// patience only keeps a failed test from hanging.
-const patience = time.Minute
+// testTimeout only keeps a failed test from hanging.
+const testTimeout = time.Minute
 
 // A tally counts its commands. Its hooks let a test hold it up or make it wrong.
 type tally struct {
@@ -108,7 +108,7 @@ func newDatabase(t *testing.T, cluster *client.Client, config replica.Config) *d
 }
 
 func newDatabaseWith(t *testing.T, cluster *client.Client, config replica.Config, layout *api.Layout) *database {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	name := strings.ToLower(rand.Text())
 	require.NoError(t, cluster.CreateLog(ctx, name, layout, client.Confirmed))
@@ -142,7 +142,7 @@ func (db *database) tail() uint64 {
 
 func (db *database) await(what string, condition func() bool) {
 	db.Helper()
-	require.Eventually(db, condition, patience, time.Millisecond, what)
+	require.Eventually(db, condition, testTimeout, time.Millisecond, what)
 }
 
 func (m member) add(n int) {
@@ -228,7 +228,7 @@ func TestDivergenceIsExposed(t *testing.T) {
 	for name, want := range map[string][]string{"a": {"faulty"}, "b": {"faulty"}, "faulty": {"a", "b"}} {
 		require.Eventually(t, func() bool {
 			return slices.Equal(want, slices.Sorted(maps.Keys(members[name].Status().Diverged)))
-		}, patience, time.Millisecond)
+		}, testTimeout, time.Millisecond)
 	}
 }
 

@@ -95,11 +95,11 @@ func (r *Replica[R]) restoreOrReset(ctx context.Context, least uint64) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.Position == 0 && r.spoiled == nil {
+	if r.Position == 0 && r.corrupt == nil {
 		return nil
 	}
 	if err := r.machine.Reset(); err != nil {
-		r.spoiled = err
+		r.corrupt = err
 		return fmt.Errorf("reset the state machine: %w", err)
 	}
 	r.startFrom(point{LogID: r.logID})
@@ -158,7 +158,7 @@ func (r *Replica[R]) open(ctx context.Context, name string) (h header, _ *Source
 }
 
 func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
-	if r.misfits[name] { // To try again would spoil the state again.
+	if r.misfits[name] { // To try again would corrupt the state again.
 		return errWrongDigest
 	}
 	r.catchingUp.Add(1)
@@ -179,7 +179,7 @@ func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
 	// A replica restores only when it has no more use for its state. One in memory goes
 	// first, or a replica that the log was trimmed past would need room for two.
 	if _, durable := r.machine.(Durable); !durable && r.Position > 0 {
-		r.spoiled = errDropped
+		r.corrupt = errDropped
 		if err := r.machine.Reset(); err != nil {
 			return fmt.Errorf("reset the state machine: %w", err)
 		}
@@ -189,20 +189,20 @@ func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
 	}
 	if digest := r.machine.Digest(); digest.Version == h.Digest.Version && digest != h.Digest {
 		// A durable machine would resume from the wrong state at its next start.
-		r.spoiled = errors.Join(errWrongDigest, r.machine.Reset())
+		r.corrupt = errors.Join(errWrongDigest, r.machine.Reset())
 		r.misfits[name] = true
-		return r.spoiled
+		return r.corrupt
 	}
 	r.restores++
 	r.startFrom(h.Point)
 	r.proposals.skipTo(r.Position, ErrResultLost)
-	return r.saveBookmark() // in place of that of the replica which wrote the snapshot
+	return r.saveAppliedPosition() // in place of that of the replica which wrote the snapshot
 }
 
 // startFrom notes that the machine's state has been replaced. The lock is held for writing.
 func (r *Replica[R]) startFrom(p point) {
-	r.bookmark = bookmark{point: p, Plan: r.Plan.from(p.Position), SnapshotSize: r.SnapshotSize}
-	r.digest, r.spoiled, r.unchecked = r.machine.Digest(), nil, true
+	r.appliedPosition = appliedPosition{point: p, Plan: r.Plan.from(p.Position), SnapshotSize: r.SnapshotSize}
+	r.digest, r.corrupt, r.unchecked = r.machine.Digest(), nil, true
 	r.turn = turn{since: time.Now()}
 	clear(r.diverged)
 	r.publish()

@@ -13,7 +13,7 @@ import (
 // could apply the entry there, and their clients may have seen its effect. The
 // remedy for the others is then a repair or an upgrade, rather than [Skip].
 func AppliedBy(ctx context.Context, log *client.Log, position uint64) (names []string, err error) {
-	s := survey{next: position}
+	s := lookahead{next: position}
 	err = s.extend(ctx, log, func(_ uint64, k kind, body []byte) {
 		if k != kindReport {
 			return
@@ -47,7 +47,7 @@ func Skip(ctx context.Context, log *client.Log, from, to uint64) (position uint6
 		if err != nil {
 			return 0, err
 		}
-		s := survey{next: bounds.Tail}
+		s := lookahead{next: bounds.Tail}
 		if err := s.extend(ctx, log, nil); err != nil {
 			return 0, fmt.Errorf("the skip is at position %d, but another may have made it void: %w", position, err)
 		}

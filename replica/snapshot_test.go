@@ -46,7 +46,7 @@ func (db *database) awaitTrim(position uint64) {
 	require.Eventually(db, func() bool {
 		bounds, err := db.config.Log.Bounds(db.ctx)
 		return err == nil && bounds.TrimPoint >= position
-	}, patience, time.Millisecond)
+	}, testTimeout, time.Millisecond)
 }
 
 func TestNewReplicaStartsFromASnapshot(t *testing.T) {
@@ -146,7 +146,7 @@ func TestOvertakenReplicaRestoresBeforeItAnswers(t *testing.T) {
 		_, err := behind.Propose(db.ctx, nil)
 		proposed <- err
 	}()
-	require.Eventually(t, func() bool { return ahead.count() == 1 }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return ahead.count() == 1 }, testTimeout, time.Millisecond)
 	ahead.add(9)
 	trimPoint := ahead.snapshot()
 	ahead.add(10)
@@ -346,7 +346,7 @@ func TestReplicasTakeTurnsToSnapshot(t *testing.T) {
 	for round, m := range members {
 		_, err := m.Propose(db.ctx, make([]byte, 1000))
 		require.NoError(t, err)
-		require.Eventually(t, func() bool { return int(writes.Load()) > round }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return int(writes.Load()) > round }, testTimeout, time.Millisecond)
 	}
 	for _, m := range members {
 		m.Close()

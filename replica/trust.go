@@ -14,7 +14,7 @@ var (
 	ErrRecovering = errors.New("the replica is recovering")
 )
 
-// A trust is one period in which the replica has no reason to doubt its state.
+// A trust is one period in which the replica has no reason to distrust its state.
 type trust struct {
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -29,14 +29,14 @@ type trust struct {
 // context has not ended since.
 func (r *Replica[R]) Trust() context.Context { return r.trust.Load().ctx }
 
-func (r *Replica[R]) doubt() error { return context.Cause(r.Trust()) }
+func (r *Replica[R]) distrust() error { return context.Cause(r.Trust()) }
 
 // judge brings the trust up to date. The lock is held for writing.
 func (r *Replica[R]) judge() {
 	var why error
 	switch {
-	case r.spoiled != nil:
-		why = r.spoiled
+	case r.corrupt != nil:
+		why = r.corrupt
 	case r.recovering, len(r.Plan) > 0:
 		why = ErrRecovering
 	case r.Checks.dispute().outvoted():
@@ -63,7 +63,7 @@ func (r *Replica[R]) judge() {
 // publish lets reads see the state as it now is. The lock is held for writing.
 func (r *Replica[R]) publish() {
 	r.judge()
-	if r.spoiled == nil && !r.recovering && len(r.Plan) == 0 {
+	if r.corrupt == nil && !r.recovering && len(r.Plan) == 0 {
 		r.progress.advance(r.Position)
 	}
 }

@@ -4,7 +4,7 @@
  * tokens that are retried.
  *
  * The loglet is its contract and nothing more, so the result holds for every
- * protocol that keeps it: a seal returns any tail from the commit mark to the
+ * protocol that keeps it: a seal returns any tail from the commit point to the
  * last batch, two seals may differ, and commits go on up to the lowest of them.
  *
  * Each BUG_ switch plants one mistake, which check.sh expects to be caught.
@@ -48,13 +48,13 @@ typedef Segment {
 	byte checkpoint[TOKENS] = NONE;
 	Batch batch[APPENDS];
 	byte appended;
-	byte mark;             /* committed */
+	byte commit_point;             /* committed */
 	byte ceiling = NONE;   /* the lowest tail that a seal has returned */
 	/* The sequencer. */
 	mtype state = Named;
-	byte table[TOKENS] = NONE; /* the writers' table: each token's position */
-	byte published;        /* the mark that readers and standbys follow */
-	byte tail;             /* the position at that mark */
+	byte table[TOKENS] = NONE; /* the deduplication table: each token's position */
+	byte published;        /* the commit point that readers and standbys follow */
+	byte tail;             /* the position at that commit point */
 	byte next;             /* the position of the next entry */
 	/* The chain. */
 	byte start;
@@ -104,7 +104,7 @@ inline acknowledge(asked, answer) {
 }
 
 /*
- * The sequencer of s rebuilds the writers' table from the segments before it.
+ * The sequencer of s rebuilds the deduplication table from the segments before it.
  * As a standby it may already have applied all that was published, and cannot
  * take that back. A checkpoint replaces the table, and only its last batch
  * completes it.
@@ -129,7 +129,7 @@ inline replay(s) {
 	}
 }
 
-/* A sequencer that has stopped keeps only its mark, which spares the search equal states. */
+/* A sequencer that has stopped keeps only its commit point, which spares the search equal states. */
 inline stop(s, why) {
 #ifndef BUG_RESUME_AFTER_CLOSE
 	seg.next = 0;
@@ -198,21 +198,21 @@ end:	do
 
 	/* A batch commits, perhaps after a seal. The sequencer publishes it and answers. */
 	:: d_step {
-		seg.state == Open && seg.mark < min(seg.appended, seg.ceiling) ->
-		seg.mark++;
+		seg.state == Open && seg.commit_point < min(seg.appended, seg.ceiling) ->
+		seg.commit_point++;
 #ifdef BUG_PUBLISH_HALF_CHECKPOINT
-		seg.published = seg.mark;
+		seg.published = seg.commit_point;
 #else
-		seg.published = (seg.mark < CHECKPOINT -> 0 : seg.mark);
+		seg.published = (seg.commit_point < CHECKPOINT -> 0 : seg.commit_point);
 #endif
 		if
-		:: seg.mark > CHECKPOINT ->
-			read(s, seg.mark - 1);
-			seg.tail = seg.tail + !at(seg.mark - 1).duplicate;
-			acknowledge(at(seg.mark - 1).token, at(seg.mark - 1).position)
+		:: seg.commit_point > CHECKPOINT ->
+			read(s, seg.commit_point - 1);
+			seg.tail = seg.tail + !at(seg.commit_point - 1).duplicate;
+			acknowledge(at(seg.commit_point - 1).token, at(seg.commit_point - 1).position)
 		:: else
 		fi;
-		promise(fixed_position, s == version || seg.mark <= max(seg.length, CHECKPOINT - 1))
+		promise(fixed_position, s == version || seg.commit_point <= max(seg.length, CHECKPOINT - 1))
 	}
 
 	/* The node restarts. Its new run is not the one that the segment names. */
@@ -231,7 +231,7 @@ end:	do
 	/* Seal the loglet. */
 	:: atomic {
 		version < SEGMENTS - 1 ->
-		select (tail : last.mark .. last.appended);
+		select (tail : last.commit_point .. last.appended);
 		d_step {
 			last.ceiling = min(last.ceiling, tail);
 #ifndef BUG_KEEP_HALF_CHECKPOINT
@@ -242,7 +242,7 @@ end:	do
 		}
 	}
 
-	/* Ask the sequencer to close at its own mark. It may not have opened yet. */
+	/* Ask the sequencer to close at its own commit point. It may not have opened yet. */
 	:: d_step {
 		version < SEGMENTS - 1 && last.state != Restarted ->
 		proposed = proposed | only(last.published);
@@ -272,7 +272,7 @@ end:	do
 		d_step {
 			if
 			:: contains(proposed, length) ->
-				promise(fixed_position, last.mark <= max(length, CHECKPOINT - 1));
+				promise(fixed_position, last.commit_point <= max(length, CHECKPOINT - 1));
 				last.length = length;
 				segment[version + 1].start = last.start;
 				for (i : CHECKPOINT .. length - 1) {

@@ -49,14 +49,14 @@ typedef Replica {
 	byte streamed; /* batches of the stream that this run is done with */
 	/* On disk. */
 	byte holds;    /* the set of synced offsets */
-	byte commit;   /* the highest commit mark that was synced with one */
+	byte commit;   /* the highest commit point that was synced with one */
 	mtype disk = Intact;
 	/* On the wire. */
 	byte acked     /* an acknowledgement stands for every offset before it too */
 };
 
 Replica replica[REPLICAS];
-byte mark; /* the appender's: everything below it is committed */
+byte commit_point; /* the appender's: everything below it is committed */
 
 /* What the seals have returned. Any of these tails may enter the chain. */
 #define NO_SEAL 255
@@ -78,8 +78,8 @@ byte highest;
 hidden byte shown, own; /* scratch, within one d_step */
 
 inline check_promises() {
-	shown = below(max(mark, highest));
-	promise(fixed_position, mark <= lowest);
+	shown = below(max(commit_point, highest));
+	promise(fixed_position, commit_point <= lowest);
 	promise(durable, (in_most(held(0), held(1), held(2)) & shown) == shown);
 	promise(reads_finish, (anywhere & shown) == shown || disks(Intact) < MAJORITY)
 }
@@ -88,8 +88,8 @@ inline check_promises() {
 active proctype Appender() {
 end:	do
 	:: d_step {
-		(replica[0].acked > mark) + (replica[1].acked > mark) + (replica[2].acked > mark) >= MAJORITY ->
-		mark++;
+		(replica[0].acked > commit_point) + (replica[1].acked > commit_point) + (replica[2].acked > commit_point) >= MAJORITY ->
+		commit_point++;
 		check_promises()
 	}
 	od
@@ -98,7 +98,7 @@ end:	do
 /*
  * A replica takes the stream in order. Every batch may have arrived before any
  * seal, so the check on receipt protects nothing and is left out: what counts
- * is the check after the sync. A batch carries any mark reached so far.
+ * is the check after the sync. A batch carries any commit point reached so far.
  */
 proctype Stream(byte r) {
 	byte carried;
@@ -109,7 +109,7 @@ end:	do
 #else
 		replica[r].streamed < BATCHES && !replica[r].stranger ->
 #endif
-		select (carried : replica[r].commit .. max(mark, replica[r].commit));
+		select (carried : replica[r].commit .. max(commit_point, replica[r].commit));
 		d_step {
 			replica[r].holds = replica[r].holds | only(replica[r].streamed);
 			replica[r].commit = carried;

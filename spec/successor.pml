@@ -77,7 +77,7 @@ inline follow(y, x, n) {
 	segment[y].boundary = (n > 0 || bug(NAMES_EMPTY) -> n : segment[x].boundary)
 }
 
-/* The run rebuilds the writers' table from the last whole copy below the boundary, and writes begin. */
+/* The run rebuilds the deduplication table from the last whole copy below the boundary, and writes begin. */
 inline begin(s) {
 	at = seg.before;
 	reach = (bug(TABLE_WITHOUT_FLIGHT) -> segment[at].published : (bug(TABLE_PAST_END) -> segment[at].sent : seg.boundary));
@@ -193,7 +193,7 @@ end:	do
 		seg.published = seg.committed;
 		expose(s, seg.published);
 		if
-		:: bug(MARK_WITHOUT_BOUNDARY) && seg.published > 1 && s == standby -> expose(seg.old, prev.durable)
+		:: bug(COMMIT_WITHOUT_BOUNDARY) && seg.published > 1 && s == standby -> expose(seg.old, prev.durable)
 		:: else
 		fi
 	}

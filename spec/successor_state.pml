@@ -26,7 +26,7 @@ typedef Segment {
 	unsigned ceiling : 3 = UNSEALED; /* the lowest tail that a seal has returned */
 	unsigned tails : 4;              /* with RACES, all that seals and closes have returned */
 	unsigned entries : 3;            /* the offsets that hold an entry */
-	unsigned table_at : 2;           /* the offset that completes a copy of the writers' table, or 0 */
+	unsigned table_at : 2;           /* the offset that completes a copy of the deduplication table, or 0 */
 	bit lost;
 	bit deleted;
 	/* The begin. */
@@ -38,7 +38,7 @@ typedef Segment {
 	/* The run. */
 	unsigned state : 3;
 	unsigned published : 2; /* its commit point: all below is answered, and may be read */
-	unsigned sequence : 5;  /* the writers' table at the begin: the writer's next number */
+	unsigned sequence : 5;  /* the deduplication table at the begin: the writer's next number */
 	unsigned offer : 2;     /* the boundary that the old sequencer has handed to it, or 0 */
 	unsigned watches : 3;   /* the same, unless it has heard that the chain dropped it */
 	bit usable;             /* no standby that can still begin is unaware of it */

@@ -73,7 +73,7 @@ mtype = {
 	TAIL_AFTER_HAND,          /* the old sequencer answers tail checks after handing its boundary on */
 	TAIL_ONCE_CLOSED,         /* or after closing */
 	TAIL_WITHOUT_ROUND,       /* or without CheckOpen */
-	MARK_WITHOUT_BOUNDARY,    /* a reader takes a successor's commit point for the old segment's */
+	COMMIT_WITHOUT_BOUNDARY,    /* a reader takes a successor's commit point for the old segment's */
 	RECORD_BEFORE_COMMIT,     /* a planned handover is recorded before its begin has committed */
 	RECORD_BEFORE_OLD,        /* or before the old sequencer has published all below it */
 	RECORD_UNNAMED,           /* a handover is recorded on a chain that no longer names the successor */

@@ -59,8 +59,8 @@ groups:
         annotations:
           summary: No node reaches a majority of the metadata store, so no log can be handed over.
 
-      - alert: SwitchyardDiskSick
-        expr: switchyard_disk_sick > 0
+      - alert: SwitchyardDiskDegraded
+        expr: switchyard_disk_degraded > 0
         for: 1m
         labels: {severity: critical}
         annotations:

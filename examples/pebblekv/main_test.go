@@ -29,8 +29,8 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-// patience only keeps a failed test from hanging.
-const patience = time.Minute
+// testTimeout only keeps a failed test from hanging.
+const testTimeout = time.Minute
 
 var kills = flag.Int("kills", 9, "how many times to kill a replica")
 
@@ -122,7 +122,7 @@ func TestReplicasAgreeThroughKillsAndSwaps(t *testing.T) {
 	}
 	progress := func(n int64) {
 		goal := answers.Load() + n
-		require.Eventually(t, func() bool { return answers.Load() >= goal }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return answers.Load() >= goal }, testTimeout, time.Millisecond)
 	}
 	for kill := range *kills {
 		progress(rand.N[int64](200))
@@ -135,13 +135,13 @@ func TestReplicasAgreeThroughKillsAndSwaps(t *testing.T) {
 		require.NoError(t, err)
 		victim.start(t)
 		if kill%3 == 0 { // Otherwise the next kill may find it still catching up.
-			require.Eventually(t, func() bool { _, ok := victim.call(ctx, http.MethodPut, "ping", ""); return ok }, patience, 10*time.Millisecond)
+			require.Eventually(t, func() bool { _, ok := victim.call(ctx, http.MethodPut, "ping", ""); return ok }, testTimeout, 10*time.Millisecond)
 		}
 	}
 	require.Eventually(t, func() bool {
 		bounds, _ := log.Bounds(ctx)
 		return bounds.GetTrimPoint() > 0
-	}, patience, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 	stop()
 	clients.Wait()
 

@@ -16,8 +16,8 @@ import (
 
 // Users' keys begin with a slash, so they cannot collide with these.
 var (
-	bookmarkKey = []byte("bookmark")
-	digestKey   = []byte("digest")
+	appliedPositionKey = []byte("applied")
+	digestKey          = []byte("digest")
 )
 
 // A command is an operation, the key's length as a varint, the key and the value.
@@ -88,7 +88,7 @@ func hashOf(key, value []byte) uint64 {
 	return xxhash.Sum64(encode(opPut, key, value))
 }
 
-// Apply commits the commands, the digest and the bookmark as one. It does not fsync,
+// Apply commits the commands, the digest and the applied position as one. It does not fsync,
 // because the log has the commands: after a power cut the replica applies them again.
 func (s *store) Apply(commands *replica.Batch[[]byte]) error {
 	batch, digest := s.db.NewIndexedBatch(), s.digest
@@ -117,7 +117,7 @@ func (s *store) Apply(commands *replica.Batch[[]byte]) error {
 		digest += hashOf(key, value) - hashOf(key, old)
 		c.Result = old
 	}
-	err := errors.Join(batch.Set(bookmarkKey, commands.Bookmark(), nil), batch.Set(digestKey, binary.LittleEndian.AppendUint64(nil, digest), nil))
+	err := errors.Join(batch.Set(appliedPositionKey, commands.AppliedPosition(), nil), batch.Set(digestKey, binary.LittleEndian.AppendUint64(nil, digest), nil))
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
@@ -127,7 +127,7 @@ func (s *store) Apply(commands *replica.Batch[[]byte]) error {
 	return err
 }
 
-func (s *store) Bookmark() ([]byte, error) { return get(s.db, bookmarkKey) }
+func (s *store) AppliedPosition() ([]byte, error) { return get(s.db, appliedPositionKey) }
 
 func (s *store) Digest() replica.Digest { return replica.Digest{Version: 1, Sum: s.digest} }
 

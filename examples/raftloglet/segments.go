@@ -58,7 +58,7 @@ func (r refusal) err() error {
 	case sealed:
 		return loglet.ErrSealed
 	case deleted:
-		return loglet.ErrSpoiled
+		return loglet.ErrCorrupt
 	}
 	return errors.New(string(r))
 }

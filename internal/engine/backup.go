@@ -11,15 +11,15 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// marksMethod returns the marks that a node knows, by the ID of their segments.
-var marksMethod = rpc.Method[rpc.Nothing, map[uint64]batch.Edge]{Name: "engine.marks"}
+// commitPointsMethod returns the commit points that a node knows, by the ID of their segments.
+var commitPointsMethod = rpc.Method[rpc.Nothing, map[uint64]batch.Boundary]{Name: "engine.commitpoints"}
 
-func (e *Engine) serveMarks(_ string, _ *rpc.Nothing, reply func(*map[uint64]batch.Edge, error)) {
-	marks := map[uint64]batch.Edge{}
+func (e *Engine) serveCommitPoints(_ string, _ *rpc.Nothing, reply func(*map[uint64]batch.Boundary, error)) {
+	commitPoints := map[uint64]batch.Boundary{}
 	for _, c := range e.Store.Chains() {
-		marks[c.Open().ID] = e.Logs.Get(c.Name).Mark()
+		commitPoints[c.Open().ID] = e.Logs.Get(c.Name).CommitPoint()
 	}
-	reply(&marks, nil)
+	reply(&commitPoints, nil)
 }
 
 // Backup copies the metadata. It covers every append that was acknowledged before
@@ -28,7 +28,7 @@ func (e *Engine) serveMarks(_ string, _ *rpc.Nothing, reply func(*map[uint64]bat
 // With storeLost it needs no majority, and also finds out which chains are whole:
 // a tail check succeeds only if the open segment has no successor.
 func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error) {
-	marks := e.gatherMarks(t)
+	commitPoints := e.gatherCommitPoints(t)
 	switch err := e.Store.Sync(t); {
 	case err != nil && !storeLost:
 		return nil, api.Errorf(api.Error_UNKNOWN, "%v; if a majority of its members is gone for good, see --store-lost", metastore.ErrUnreachable)
@@ -40,13 +40,13 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 		}
 	}
 	backup := e.Store.Backup()
-	if err := e.Store.AddFeeds(t, backup, storeLost); err != nil {
+	if err := e.Store.AddCursorsAndTokens(t, backup, storeLost); err != nil {
 		return nil, err
 	}
 	return backup, loop.Each(t, backup.Logs, func(t *loop.Task, i int, backedUp metastore.BackedUpLog) error {
 		c := backedUp.Chain
-		if mark := marks[c.Open().ID]; mark.Offset > 0 {
-			backup.Logs[i].Mark = mark
+		if commitPoint := commitPoints[c.Open().ID]; commitPoint.Offset > 0 {
+			backup.Logs[i].CommitPoint = commitPoint
 		}
 		if log := e.Logs.Get(c.Name); storeLost && log != nil {
 			backup.Logs[i].Last = e.works(t, log) && log.Chain.Open().ID == c.Open().ID
@@ -55,16 +55,16 @@ func (e *Engine) Backup(t *loop.Task, storeLost bool) (*metastore.Backup, error)
 	})
 }
 
-func (e *Engine) gatherMarks(t *loop.Task) map[uint64]batch.Edge {
-	highest := map[uint64]batch.Edge{}
+func (e *Engine) gatherCommitPoints(t *loop.Task) map[uint64]batch.Boundary {
+	highest := map[uint64]batch.Boundary{}
 	_ = loop.Each(t, slices.Clone(e.Peers.All()), func(t *loop.Task, _ int, p *health.Peer) error {
-		marks, err := marksMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, lossPatience)
+		commitPoints, err := commitPointsMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, lossTimeout)
 		if err != nil {
-			return err // A lower mark is as true.
+			return err // A lower commit point is as true.
 		}
-		for id, mark := range *marks {
-			if mark.Offset > highest[id].Offset {
-				highest[id] = mark
+		for id, commitPoint := range *commitPoints {
+			if commitPoint.Offset > highest[id].Offset {
+				highest[id] = commitPoint
 			}
 		}
 		return nil

@@ -13,7 +13,7 @@ import (
 
 // Suppose that three of five nodes are down. Every log has then lost its sequencer, every segment lacks a copy, and the
 // metadata store has no majority. Each of those findings has its own advice, and none of it can work until the nodes are
-// back. So a survey lists the deepest cause as the problem, and what follows from it as consequences.
+// back. So a status report lists the deepest cause as the problem, and what follows from it as consequences.
 
 // A Depth says what can explain a finding.
 type Depth int
@@ -38,8 +38,8 @@ func (f *findings) say(depth Depth, format string, args ...any) {
 	f.add(depth, fmt.Sprintf(format, args...))
 }
 
-// diagnose sorts a survey's findings into problems and consequences.
-func (e *Engine) diagnose(t *loop.Task, s *Survey, down []*health.Peer, storeAnswers bool) {
+// diagnose sorts a status report's findings into problems and consequences.
+func (e *Engine) diagnose(t *loop.Task, s *ClusterStatus, down []*health.Peer, storeAnswers bool) {
 	var outages []string
 	for _, p := range down {
 		if away := e.Since(p.Since).Round(time.Second); storeAnswers && e.replaced(t, p.Name) {
@@ -83,10 +83,10 @@ func (e *Engine) lacksMajority(down []*health.Peer) bool {
 
 // replaced reports whether a node has been away for long, and all its copies and memberships have gone to others.
 func (e *Engine) replaced(t *loop.Task, name string) bool {
-	if n, _ := e.Store.Node(name); n.Metadata || n.EtcdMember || !e.Keeper.Leaving(name) {
+	if n, _ := e.Store.Node(name); n.Metadata || n.EtcdMember || !e.Repairer.Leaving(name) {
 		return false
 	}
-	for c, s := range e.Keeper.Segments(t) {
+	for c, s := range e.Repairer.Segments(t) {
 		if c.Held() || !s.Empty() && slices.Contains(s.Nodes(), name) {
 			return false
 		}

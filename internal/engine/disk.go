@@ -97,16 +97,16 @@ func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, n
 	var noticedAfter time.Duration
 	switch {
 	case stalled > hungAfter:
-		r.DiskState, r.Sick, noticedAfter = health.DiskFailed, "an fsync has hung", stalled
+		r.DiskState, r.Degraded, noticedAfter = health.DiskFailed, "an fsync has hung", stalled
 	case j.err != nil && !noSpace(j.err):
-		r.DiskState, r.Sick = health.DiskFailed, j.err.Error()
+		r.DiskState, r.Degraded = health.DiskFailed, j.err.Error()
 	case j.err != nil || noSpace(status.Err):
-		r.DiskState, r.Sick = health.DiskFull, disk.ErrFull.Error()
+		r.DiskState, r.Degraded = health.DiskFull, disk.ErrFull.Error()
 	case !j.slowSince.IsZero() && now.Sub(j.slowSince) > slowFor:
-		r.DiskState, r.Sick, noticedAfter = health.DiskSlow, "its fsyncs are far slower than those of other nodes", slowFor
+		r.DiskState, r.Degraded, noticedAfter = health.DiskSlow, "its fsyncs are far slower than those of other nodes", slowFor
 	case status.Err != nil:
-		// One failed write spoils one copy. That is no reason to move all the others.
-		r.Sick = status.Err.Error()
+		// One failed write corrupts one copy. That is no reason to move all the others.
+		r.Degraded = status.Err.Error()
 	}
 
 	if j.state = r.DiskState; j.state != health.DiskFailed && j.state != health.DiskSlow {
@@ -125,7 +125,7 @@ func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, n
 func slowLimit(run uint64, nodes []*health.Peer) time.Duration {
 	var others []time.Duration
 	for _, p := range nodes {
-		if p.Up && p.Run != run && p.Sick == "" && !p.Draining && p.Fsync > 0 {
+		if p.Up && p.Run != run && p.Degraded == "" && !p.Draining && p.Fsync > 0 {
 			others = append(others, p.Fsync)
 		}
 	}

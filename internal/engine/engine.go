@@ -43,7 +43,7 @@ type Config struct {
 	Offload func(work, done func())
 	// Manifest is where the node keeps what it must know if the metadata store is lost.
 	Manifest recovery.File
-	// SaveUnproven is for [repair.Keeper].
+	// SaveUnproven is for [repair.Repairer].
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// Witness, if set, tells a restore whether the disk may be an older copy.
 	Witness recovery.Witness
@@ -65,7 +65,7 @@ type Engine struct {
 	Gateway    *gateway.Gateway
 	Placer     *placement.Placer
 	Controller *controller.Controller
-	Keeper     *repair.Keeper
+	Repairer   *repair.Repairer
 	Recorder   *recovery.Recorder
 
 	// OnFsync, if set, is told how long each fsync for the node's count took.
@@ -74,12 +74,12 @@ type Engine struct {
 	config           Config
 	disk             diskJudge
 	joined, draining bool
-	// problems and warnings are the sources of what this node has to say in a survey.
+	// problems and warnings are the sources of what this node has to say in a status report.
 	problems [depths][]func() []string
 	warnings []func() []string
 	passing  []func() string
 	margins  []func(*loop.Task) error
-	// storeAnswered is when the metadata store last passed a survey's check, and checked
+	// storeAnswered is when the metadata store last passed a status report's check, and checked
 	// has the placements that have passed theirs since checkedSince.
 	storeAnswered, checkedSince time.Time
 	checked                     map[uint64]bool
@@ -100,13 +100,13 @@ func New(config Config) *Engine {
 	e.Placer = placement.New(endpoint, e.Logs, e.Peers)
 	e.Controller = controller.New(endpoint, e.Logs, e.Peers, e.Placer, e.Sequencers, config.Logger)
 	e.Controller.Witnesses = func() int { return min(len(e.Witnesses()), vouch.Holders) }
-	e.Keeper = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Placer, e.Controller.Handovers, config.Disk, config.Upkeep, config.Logger)
+	e.Repairer = repair.New(endpoint, e.Logs, e.Peers, e.Sequencers, e.Placer, e.Controller.Handovers, config.Disk, config.Upkeep, config.Logger)
 	e.Recorder = recovery.OpenRecorder(endpoint, e.Logs, e.Peers, config.Self.Disk, config.Manifest, config.Logger)
-	e.Controller.BeforeDelete, e.Keeper.BeforeDelete = e.Recorder.AnnounceDeletion, e.Recorder.Flush
-	e.Keeper.BeforeSharedDelete, e.Keeper.SaveUnproven = e.Recorder.FlushEverywhere, config.SaveUnproven
+	e.Controller.BeforeDelete, e.Repairer.BeforeDelete = e.Recorder.AnnounceDeletion, e.Recorder.Flush
+	e.Repairer.BeforeSharedDelete, e.Repairer.SaveUnproven = e.Recorder.FlushEverywhere, config.SaveUnproven
 	e.sweepCursors()
 	e.sweepAccessTokens()
-	e.AddWarnings(e.Keeper.Warnings)
+	e.AddWarnings(e.Repairer.Warnings)
 	e.AddProblems(Fault, recovery.Start(e.Recorder, config.Disk, config.Witness).Problems)
 
 	e.Store.OnNodes(func() {
@@ -116,8 +116,8 @@ func New(config Config) *Engine {
 		}
 		e.Peers.SetNodes(names)
 	})
-	marksMethod.Handle(endpoint, e.serveMarks)
-	testifyMethod.Serve(endpoint, e.testify)
+	commitPointsMethod.Handle(endpoint, e.serveCommitPoints)
+	reportMethod.Serve(endpoint, e.serveReport)
 	return e
 }
 
@@ -160,8 +160,8 @@ func (e *Engine) Join(t *loop.Task) (err error) {
 	return err
 }
 
-// Drain has the logs move off this node, and waits until they have or patience runs out.
-func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
+// Drain has the logs move off this node, and waits until they have or the timeout passes.
+func (e *Engine) Drain(t *loop.Task, timeout time.Duration) {
 	e.draining = true
 	e.Peers.Refresh()
 	// A node that stops at the same time as this one is no reason to wait.
@@ -171,11 +171,11 @@ func (e *Engine) Drain(t *loop.Task, patience time.Duration) {
 			absent = append(absent, p.Name)
 		}
 	}
-	for began := t.Now(); t.Since(began) < patience && (e.needed() || e.sharesWith(absent)); {
+	for began := t.Now(); t.Since(began) < timeout && (e.needed() || e.sharesWith(absent)); {
 		t.Sleep(10 * time.Millisecond)
 	}
 	// If the metadata store is lost, the logs could not move, and their commit points are worth keeping.
-	_ = t.Within(patience/4, func(t *loop.Task) error { e.Recorder.Flush(t); return nil })
+	_ = t.Within(timeout/4, func(t *loop.Task) error { e.Recorder.Flush(t); return nil })
 }
 
 // sharesWith reports whether this node and one that is absent may have acknowledged appends to an
@@ -191,10 +191,10 @@ func (e *Engine) sharesWith(absent []string) bool {
 func (e *Engine) needed() bool {
 	var fit, well int // of the others
 	for _, c := range e.Placer.Candidates() {
-		if c.Fit() {
+		if c.Eligible() {
 			fit++
 		}
-		if c.Well() {
+		if c.Usable() {
 			well++
 		}
 	}

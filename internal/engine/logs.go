@@ -14,8 +14,8 @@ import (
 
 // CreateLog makes a log with the wish's layout, and waits until it takes appends.
 func (e *Engine) CreateLog(t *loop.Task, name string, wish chain.Wish) error {
-	if e.Store.Crowded() && e.Logs.Get(name) == nil {
-		return e.Store.Overcrowding()
+	if e.Store.NearlyFull() && e.Logs.Get(name) == nil {
+		return e.Store.OverShareError()
 	}
 	log, err := e.Controller.Create(t, name, wish)
 	if err == nil {
@@ -106,12 +106,12 @@ func (e *Engine) CancelTrim(t *loop.Task, ref Ref) (batch.Position, error) {
 
 // reached fails if a position is past the tail.
 func (e *Engine) reached(t *loop.Task, log *virtuallog.Log, p batch.Position) error {
-	if p <= log.Mark().Position {
+	if p <= log.CommitPoint().Position {
 		return nil
 	}
 	tail, err := e.Gateway.Tail(t, log)
-	if err == nil && p > tail.Mark.Position {
-		return gateway.PastTail(log, p, tail.Mark.Position)
+	if err == nil && p > tail.CommitPoint.Position {
+		return gateway.PastTail(log, p, tail.CommitPoint.Position)
 	}
 	return err
 }

@@ -16,18 +16,18 @@ func (e *Engine) Redundancy(t *loop.Task) repair.Progress {
 	if err := e.Store.Sync(t); err != nil {
 		return repair.Progress{Stuck: []string{"the metadata store does not answer"}}
 	}
-	p := e.Keeper.Repair(t)
+	p := e.Repairer.Repair(t)
 	for _, check := range e.margins {
 		if err := check(t); err != nil {
 			p.Done, p.Stuck = false, append(p.Stuck, err.Error())
 		}
 	}
-	if why, forGood := e.Keeper.TooFewCopies(t); forGood {
+	if why, forGood := e.Repairer.TooFewCopies(t); forGood {
 		p.Impossible = why
 	} else if why != "" {
 		p.Done, p.Stuck = false, append(p.Stuck, why)
 	}
-	if p.Impossible = cmp.Or(e.Keeper.TooFewNodes(false), p.Impossible); p.Impossible != "" {
+	if p.Impossible = cmp.Or(e.Repairer.TooFewNodes(false), p.Impossible); p.Impossible != "" {
 		p.Done = false
 	}
 	return p
@@ -36,7 +36,7 @@ func (e *Engine) Redundancy(t *loop.Task) repair.Progress {
 // Retirement is done when a node has retired, and the cluster could lose any one of the others.
 // An operator who removes the next machine as soon as this one is "safe to remove" loses nothing.
 func (e *Engine) Retirement(t *loop.Task, name string) (repair.Progress, error) {
-	p, err := e.Keeper.Retirement(t, name)
+	p, err := e.Repairer.Retirement(t, name)
 	if err != nil {
 		return p, err
 	}
@@ -45,7 +45,7 @@ func (e *Engine) Retirement(t *loop.Task, name string) (repair.Progress, error) 
 		p, state = e.Redundancy(t), name+" has retired"
 	}
 	// A log with one copy does not hold up the retirement, so that is said only at its end.
-	if why := cmp.Or(e.Keeper.TooFewNodes(true), p.Impossible); why != "" {
+	if why := cmp.Or(e.Repairer.TooFewNodes(true), p.Impossible); why != "" {
 		p.Done, p.Impossible = false, fmt.Sprintf("%s, but %s", state, why)
 	}
 	return p, nil

@@ -19,23 +19,23 @@ import (
 // maxLines bounds the problems, and the warnings, since one fault can hit a thousand logs.
 const maxLines = 100
 
-// A Survey is the state of the whole cluster, as one node and those that it reaches see it.
-// `status`, /healthz and the metrics all show a survey, which is why they agree.
+// A ClusterStatus is the state of the whole cluster, as one node and those that it reaches see it.
+// `status`, /healthz and the metrics all show a status report, which is why they agree.
 // It needs no metadata store: without one, the chains are those that the node last heard of.
-type Survey struct {
+type ClusterStatus struct {
 	// Problems make the cluster unhealthy. Warnings are about what will go wrong, or would at
 	// the next fault, and no waiting cures them. Each is one line that says what to do.
 	Problems, Warnings []string
 	// Consequences are what else is wrong, but follows from the problems. See [Depth].
 	Consequences []string
-	Logs         map[string]*LogSurvey
+	Logs         map[string]*LogStatus
 	Repair       repair.Progress
 
 	found findings
 }
 
-// A LogSurvey is one log's part of a [Survey].
-type LogSurvey struct {
+// A LogStatus is one log's part of a [ClusterStatus].
+type LogStatus struct {
 	// Tail is the sequencer's commit point, or nil if the sequencer did not answer.
 	Tail *batch.Position
 	// Load is that of all gateways together.
@@ -47,22 +47,22 @@ type LogSurvey struct {
 }
 
 // Healthy reports whether there are no problems.
-func (s *Survey) Healthy() bool { return len(s.Problems) == 0 }
+func (s *ClusterStatus) Healthy() bool { return len(s.Problems) == 0 }
 
-// Problems is those of a [Engine.Survey], and then their consequences.
+// Problems is those of a [Engine.ClusterStatus], and then their consequences.
 func (e *Engine) Problems(t *loop.Task) []string {
-	s := e.Survey(t)
+	s := e.ClusterStatus(t)
 	return append(s.Problems, s.Consequences...)
 }
 
-// Survey asks the store and every node that is up, all at once. It takes
+// ClusterStatus asks the store and every node that is up, all at once. It takes
 // about a second if the store does not answer, and two if a node answers only pings.
-func (e *Engine) Survey(t *loop.Task) *Survey {
-	s := &Survey{Logs: map[string]*LogSurvey{}}
+func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
+	s := &ClusterStatus{Logs: map[string]*LogStatus{}}
 	store := loop.Spawn(t, func(t *loop.Task) (bool, error) { return e.checkStore(t) == nil, nil })
 	store.DoneWithin(t, stuckAfter/10) // It may tell of new nodes and logs.
 	nodes := slices.Clone(e.Peers.All())
-	heard := make([]*testimony, len(nodes))
+	heard := make([]*nodeReport, len(nodes))
 	_ = loop.Each(t, nodes, func(t *loop.Task, i int, p *health.Peer) error {
 		heard[i] = e.hear(t, p)
 		return nil
@@ -75,33 +75,33 @@ func (e *Engine) Survey(t *loop.Task) *Survey {
 	if disabled := len(e.Store.DisabledAccessTokens(t)); disabled > 0 {
 		s.found.say(Fault, "%d access tokens come from a backup, and are disabled: revoke those that were revoked after it, and run 'switchyard access confirm'", disabled)
 	}
-	down := e.surveyNodes(s, nodes, heard)
+	down := e.describeNodes(s, nodes, heard)
 	for i, h := range heard {
 		if h != nil && h.NoStore && storeAnswers {
 			s.found.say(Cause, "node %s cannot reach the metadata store, though others can, so it can take over no log: "+
 				"check the network and the certificates between it and the members", nodes[i].Name)
 		}
 	}
-	heard = slices.DeleteFunc(heard, func(h *testimony) bool { return h == nil })
-	e.surveyLogs(s, heard)
+	heard = slices.DeleteFunc(heard, func(h *nodeReport) bool { return h == nil })
+	e.describeLogs(s, heard)
 	for _, h := range heard {
 		for depth, lines := range h.Found {
 			s.found.add(Depth(depth), lines...)
 		}
 		s.Warnings = append(s.Warnings, h.Warnings...)
 	}
-	e.surveyCopies(t, s)
+	e.describeCopies(t, s)
 	e.diagnose(t, s, down, storeAnswers)
 	return s
 }
 
-// hear returns a node's testimony, or nil. It waits for no node that is down.
-func (e *Engine) hear(t *loop.Task, p *health.Peer) *testimony {
+// hear returns a node's report, or nil. It waits for no node that is down.
+func (e *Engine) hear(t *loop.Task, p *health.Peer) *nodeReport {
 	if p.Down {
 		return nil
 	}
-	call := loop.Spawn(t, func(t *loop.Task) (*testimony, error) {
-		return testifyMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, 2*stuckAfter)
+	call := loop.Spawn(t, func(t *loop.Task) (*nodeReport, error) {
+		return reportMethod.Call(t, e.Endpoint, p.Name, &rpc.Nothing{}, 2*stuckAfter)
 	})
 	for !call.DoneWithin(t, stuckAfter/20) {
 		e.Peers.Quicken()
@@ -113,8 +113,8 @@ func (e *Engine) hear(t *loop.Task, p *health.Peer) *testimony {
 	return heard
 }
 
-// surveyNodes returns those that are down.
-func (e *Engine) surveyNodes(s *Survey, nodes []*health.Peer, heard []*testimony) (down []*health.Peer) {
+// describeNodes returns those that are down.
+func (e *Engine) describeNodes(s *ClusterStatus, nodes []*health.Peer, heard []*nodeReport) (down []*health.Peer) {
 	const checkLink = "check the network, the addresses and the certificates between them"
 	for i, p := range nodes {
 		switch {
@@ -125,11 +125,11 @@ func (e *Engine) surveyNodes(s *Survey, nodes []*health.Peer, heard []*testimony
 		case heard[i] == nil:
 			s.found.say(Cause, "node %s answers pings but not questions: see its log, and restart it if that lasts", p.Name)
 		case p.DiskState == health.DiskSlow || p.DiskState == health.DiskFailed:
-			s.found.say(Cause, "the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Sick)
+			s.found.say(Cause, "the disk of node %s is bad, as %s: its work moves to other nodes, if there are any to spare; replace the disk, or retire the node", p.Name, p.Degraded)
 		case p.DiskState == health.DiskFull:
-			s.found.say(Fault, "node %s gets no new segments: %s", p.Name, p.Sick)
-		case p.Sick != "":
-			s.found.say(Fault, "node %s gets no new segments for now, after %s: check its disk", p.Name, p.Sick)
+			s.found.say(Fault, "node %s gets no new segments: %s", p.Name, p.Degraded)
+		case p.Degraded != "":
+			s.found.say(Fault, "node %s gets no new segments for now, after %s: check its disk", p.Name, p.Degraded)
 		}
 		if heard[i] == nil {
 			continue
@@ -141,15 +141,15 @@ func (e *Engine) surveyNodes(s *Survey, nodes []*health.Peer, heard []*testimony
 		}
 	}
 	s.found.add(Fault, e.Peers.ClockProblems()...)
-	if e.Store.Crowded() {
-		s.found.add(Fault, e.Store.Overcrowding().Error())
+	if e.Store.NearlyFull() {
+		s.found.add(Fault, e.Store.OverShareError().Error())
 	}
 	return down
 }
 
-func (e *Engine) surveyLogs(s *Survey, heard []*testimony) {
+func (e *Engine) describeLogs(s *ClusterStatus, heard []*nodeReport) {
 	for _, c := range e.Store.Chains() {
-		s.Logs[c.Name] = new(LogSurvey)
+		s.Logs[c.Name] = new(LogStatus)
 	}
 	faults, commits := map[string]string{}, map[string]bool{}
 	for _, h := range heard {
@@ -207,14 +207,14 @@ func TableFull(log string) string {
 		"or run 'switchyard log policy %[1]s' with more --dedup-bytes or a shorter --dedup-window", log)
 }
 
-func (e *Engine) surveyCopies(t *loop.Task, s *Survey) {
-	s.Repair = e.Keeper.Repair(t)
+func (e *Engine) describeCopies(t *loop.Task, s *ClusterStatus) {
+	s.Repair = e.Repairer.Repair(t)
 	s.found.add(Fault, s.Repair.Stuck...)
 	if !s.Repair.Done {
 		s.found.say(Symptom, "%d segments are under-replicated, with %s to repair: bring back any node that is down, or wait for the repair",
 			s.Repair.Segments, humanize.IBytes(s.Repair.Bytes))
 	}
-	redundancy := e.Keeper.Redundancy(t)
+	redundancy := e.Repairer.Redundancy(t)
 	s.found.add(Fault, redundancy.SingleCopies...)
 	s.found.add(Symptom, redundancy.Exposures...)
 	s.Warnings = append(s.Warnings, redundancy.Warnings...)

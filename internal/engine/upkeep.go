@@ -13,10 +13,10 @@ import (
 )
 
 // A log that answers no tail check for this long is not working.
-const lossPatience = 2 * time.Second
+const lossTimeout = 2 * time.Second
 
 func (e *Engine) works(t *loop.Task, log *virtuallog.Log) bool {
-	_, err := loop.Within(t, lossPatience, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
+	_, err := loop.Within(t, lossTimeout, func(t *loop.Task) (any, error) { return e.Gateway.Tail(t, log) })
 	return err == nil
 }
 
@@ -31,11 +31,11 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 	if to == (chain.Destination{}) {
 		return 0, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetGoal(chain.Goal{}), nil })
 	}
-	if err := e.Keeper.Check(log, to); err != nil {
+	if err := e.Repairer.Check(log, to); err != nil {
 		return 0, err
 	}
 	if before != nil && *before <= log.Chain.Open().Start {
-		return e.Keeper.Send(t, log, to, *before)
+		return e.Repairer.Send(t, log, to, *before)
 	}
 
 	// The open segment is sealed for the purpose only if all of it is to go. A log that swaps
@@ -48,7 +48,7 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 		if err != nil {
 			return 0, err
 		}
-		tail := checked.Mark.Position
+		tail := checked.CommitPoint.Position
 		if before != nil && *before > tail {
 			return 0, gateway.PastTail(log, *before, tail)
 		}
@@ -60,19 +60,19 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 			return 0, err
 		}
 	}
-	return e.Keeper.Send(t, log, to, *cmp.Or(before, &open.Start))
+	return e.Repairer.Send(t, log, to, *cmp.Or(before, &open.Start))
 }
 
 // SetPolicy replaces a log's policy.
 func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
 	log, err := e.latest(t, ref)
 	if err == nil && policy.Archive != (chain.Destination{}) {
-		err = e.Keeper.Check(log, policy.Archive)
+		err = e.Repairer.Check(log, policy.Archive)
 	}
 	if err != nil {
 		return err
 	}
-	e.Keeper.Reserve(log.Chain, policy.Archive)
+	e.Repairer.Reserve(log.Chain, policy.Archive)
 	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetPolicy(policy), nil })
 }
 
@@ -90,7 +90,7 @@ func (e *Engine) ConfirmLog(t *loop.Task, ref Ref) error {
 	return log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.Confirm(), nil })
 }
 
-// AcceptLoss is [keeper.Keeper.AcceptLoss] for the segment with a number. Nothing
+// AcceptLoss is [repair.Repairer.AcceptLoss] for the segment with a number. Nothing
 // is lost of one that has been trimmed away, or is open and works.
 func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position) (lost repair.Loss, err error) {
 	log, err := e.latest(t, ref)
@@ -99,7 +99,7 @@ func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.
 	}
 	works := number == log.Chain.Open().Number && (!log.Chain.Held() && e.works(t, log) || decided(log.Chain))
 	if s := log.Chain.Segment(number); s != nil && !works {
-		if lost, err = e.Keeper.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
+		if lost, err = e.Repairer.AcceptLoss(t, log, s, giveUp); err == nil && giveUp != nil && s.End == nil {
 			e.works(t, log) // It may need more nodes first, which is for status to say.
 		}
 	}

@@ -29,7 +29,7 @@ func (e *Engine) Witnesses() vouch.Witnesses {
 		}
 	}
 	serving := slices.DeleteFunc(slices.Clone(nodes), func(n metastore.Node) bool { return n.State != metastore.Serving })
-	chosen := slices.DeleteFunc(nodes, func(n metastore.Node) bool { return !n.Metadata && e.Keeper.Leaving(n.Name) })
+	chosen := slices.DeleteFunc(nodes, func(n metastore.Node) bool { return !n.Metadata && e.Repairer.Leaving(n.Name) })
 	if memberCount == 0 && len(chosen) < manyNodes {
 		chosen = serving // The store is an operator's own, and says nothing of which nodes must serve.
 	}

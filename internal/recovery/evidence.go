@@ -148,7 +148,9 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 	for _, l := range e.logs {
 		slices.SortStableFunc(l.records, LogRecord.compare)
 	}
-	slices.SortStableFunc(e.spares, func(a, b string) int { return compareBools(r.peers.Get(a).Sick != "", r.peers.Get(b).Sick != "") })
+	slices.SortStableFunc(e.spares, func(a, b string) int {
+		return compareBools(r.peers.Get(a).Degraded != "", r.peers.Get(b).Degraded != "")
+	})
 	return e
 }
 

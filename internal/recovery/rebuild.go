@@ -1,6 +1,6 @@
 // Package recovery makes the logs' chains again after the metadata store was lost.
 //
-// Every segment's first batch describes it, and names its predecessor with the edge at
+// Every segment's first batch describes it, and names its predecessor with the boundary at
 // which the chain ended that. So a chain can be walked backwards from its last segment,
 // wherever the copies are by now. A backup is one more source of the same facts.
 //

@@ -255,7 +255,7 @@ func TestWhileANodeIsSilentTheLogEndsAtItsCommitPointAndNothingIsCollected(t *te
 		s.expect("4-8", "b may hold a later part")
 		require.Len(t, s.archive.shelves, 2)
 
-		require.NoError(t, s.engine.Keeper.Retire(s.Task, "b"))
+		require.NoError(t, s.engine.Repairer.Retire(s.Task, "b"))
 		s.expect("4-8", "b may hold a later part") // Retiring a node is not its answer.
 	})
 }
@@ -337,7 +337,7 @@ func TestADiskThatWasReplacedIsNoAnswer(t *testing.T) {
 func TestALogDoesNotGoOnBelowWhatANodeSawCommitted(t *testing.T) {
 	tell(t, func(s *scenario) {
 		s.write(chain.Description{}, 5)
-		s.manifest.Logs[0].Open = chain.Link{Number: 1, ID: 77, End: batch.Edge{Offset: 3, Position: 7}}
+		s.manifest.Logs[0].Open = chain.Link{Number: 1, ID: 77, End: batch.Boundary{Offset: 3, Position: 7}}
 		s.restore()
 		s.expect("0-4", "it had reached position 7")
 	})

@@ -274,7 +274,7 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Goal: c.Goal,
 	}
 	if log := b.logs.Get(c.Name); log != nil && log.Chain.Open().ID == open.ID {
-		record.Open.End = log.Mark()
+		record.Open.End = log.CommitPoint()
 	}
 	if old.Open.ID == open.ID && old.Open.End.Offset > record.Open.End.Offset {
 		record.Open = old.Open // An earlier run had heard more.

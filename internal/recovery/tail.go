@@ -110,7 +110,7 @@ func (w *walk) endLast(last *chain.Segment) {
 	if w.hold.Doubt != "" {
 		return
 	}
-	tail, err := w.edgeAt(last, a.tail(1))
+	tail, err := w.boundaryAt(last, a.tail(1))
 	if err == nil && tail.Position < max(w.reached(), w.head.Trim) {
 		w.leaveUnresolved("it had reached position %d, and its copies end at %d", max(w.reached(), w.head.Trim), tail.Position)
 		return
@@ -194,12 +194,12 @@ func (e *evidence) sound(p loglet.Placement, committed bool) bool {
 	})
 }
 
-// committed returns the highest edge of a segment that is known to have been in the chain.
-func (w *walk) committed(s *chain.Segment) batch.Edge {
+// committed returns the highest boundary of a segment that is known to have been in the chain.
+func (w *walk) committed(s *chain.Segment) batch.Boundary {
 	end := s.Beginning()
-	raise := func(edge *batch.Edge) {
-		if edge != nil && edge.Offset > end.Offset {
-			end = *edge
+	raise := func(boundary *batch.Boundary) {
+		if boundary != nil && boundary.Offset > end.Offset {
+			end = *boundary
 		}
 	}
 	if known := w.inKnown(s.Number, s.ID); known != nil {
@@ -216,16 +216,16 @@ func (w *walk) committed(s *chain.Segment) batch.Edge {
 			copied := *s
 			copied.End = nil
 			copied.Placement, _ = w.e.place(a, commit, w.head.Layout.Replicas, w.NewID)
-			if edge, err := w.edgeAt(&copied, commit); err == nil { // A lower one is as true.
-				raise(&edge)
+			if boundary, err := w.boundaryAt(&copied, commit); err == nil { // A lower one is as true.
+				raise(&boundary)
 			}
 		}
 	}
 	return end
 }
 
-// edgeAt reads the edge before an offset.
-func (w *walk) edgeAt(s *chain.Segment, offset loglet.Offset) (batch.Edge, error) {
+// boundaryAt reads the boundary before an offset.
+func (w *walk) boundaryAt(s *chain.Segment, offset loglet.Offset) (batch.Boundary, error) {
 	if offset == 0 {
 		return s.Beginning(), nil
 	}

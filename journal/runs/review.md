@@ -6,7 +6,7 @@
 - **Commits.** The first review is recorded in `e2a2124`, and the second in `42c425e`.
 
 The parts that the model and `verify` reach least were read line by line, looking for an order of events that loses,
-repeats or hides an entry, or waits for ever: the keeper, the metadata store's mirror, vouching, members, a node's start
+repeats or hides an entry, or waits for ever: the repairer, the metadata store's mirror, vouching, members, a node's start
 and restore, the `archive`, `striped` and `etcd` loglets, the server's streams and the client's tokens.
 
 Moves, garbage and the compare-and-swaps held up against late winners, stale mirrors and paused movers. Every bug was in
@@ -64,7 +64,7 @@ stop trims on a log whose disks are full. Forbidding segments on a retiring node
 ## A second review, of lines and the work on latency
 
 Another reader took `internal/transport/direct`, the senders that start on demand at both ends, the disk's buffers, the windows, the rules
-for slow machines, the chain's trie, the keeper's lanes and the log IDs. No order of events was found that loses, repeats or
+for slow machines, the chain's trie, the repairer's lanes and the log IDs. No order of events was found that loses, repeats or
 reorders an entry, or that passes the gate. Three smaller faults were, each with a test that failed first.
 
 | What happened | Fix | Test |

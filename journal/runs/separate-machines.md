@@ -115,7 +115,7 @@ The line that a node logs for each handover now gives the time of each step. Mos
 
 | What was seen | Cause | Change |
 |---|---|---|
-| Some swaps paused for about 470 ms. We suspected etcd's 500 ms retry | Not the store: `warm=1s start=470ms`. The successor read the log more slowly than it grew, gave up after a second, sealed, and replayed the rest in the pause | It fetches the writers' table just before the seal. Reads also spare the sequencer's link. Four such pauses in 20 swaps became none in 25 |
+| Some swaps paused for about 470 ms. We suspected etcd's 500 ms retry | Not the store: `warm=1s start=470ms`. The successor read the log more slowly than it grew, gave up after a second, sealed, and replayed the rest in the pause | It fetches the deduplication table just before the seal. Reads also spare the sequencer's link. Four such pauses in 20 swaps became none in 25 |
 | One takeover spent 981 ms after the chain was written | Probably a standby that had fallen a segment behind. It was not seen again in 20 tries | A standby that is 16 MiB behind fetches the table |
 | After a cut, the worst latency was about 100 ms more than the pause | Clients scattered over the gateways, so their backlog crossed two links, and again when they moved | A busy writer goes straight to the standby. In ten cuts on the same machines the median went from 284 to 242 and the worst from 790 to 333, together with the next change and a new transport |
 | Silences of 200–300 ms, in runs whose TCP counters showed timeouts | Linux waits 200 ms before it resends a burst's last packet | Sockets ask for 50 ms, which needs Linux 6.15. With 0.2% loss the worst latency in a run was 142 before, and 59 in a trial with 20 ms |
@@ -147,7 +147,7 @@ At 60,000 appends/s (3b58540) p50 was 8 ms, and p99 31 over a run with eight swa
 A node used 1.2–1.7 cores and 625–690 MiB, which is about 56 KiB for each connection, all told.
 
 **120,000/s was not carried** (c9655de). About 86,000/s was, waits grew to 50 s, and there were 20 handovers that nobody asked for.
-The nodes used only 2–2.4 cores each while the sequencers choked, so the tunnels are the likely limit. Nothing acknowledged was lost.
+The nodes used only 2–2.4 cores each while the sequencers were saturated, so the tunnels are the likely limit. Nothing acknowledged was lost.
 
 ## Stripes, where disks are the limit
 

@@ -60,7 +60,7 @@ Seeds 24 to 26 were cut short because seed 23 was filling the disk.
 
 ### Seed 23: repair on a saturated machine
 
-After a wipe, 2.6 GiB were to be copied, and 1.7 were left when the 60 s of patience ran out. The cluster was taking about 50,000 of
+After a wipe, 2.6 GiB were to be copied, and 1.7 were left when the 60 s timeout ran out. The cluster was taking about 50,000 of
 the 150,000 appends/s. Repair was not stuck but yielding, at 20 MiB/s in all, and `--repair-rate` could not have raised that: a copy
 rested up to 100 ms after each MiB. It was given a floor.
 
@@ -150,7 +150,7 @@ The simulator found a way to lose an acknowledged batch, which is fixed. Two of 
 | Found | By | Now |
 |---|---|---|
 | A full disk kept a sidecar from being written, and the file was closed. Damage to its last write then passed for a tear, with no crash, and a seal missed a committed batch | Seed 3006927 | Fixed |
-| A keeper that saw no node up sent a message to the empty name | Seeds 3246699, 4432989, 4447329 | Fixed |
+| A repairer that saw no node up sent a message to the empty name | Seeds 3246699, 4432989, 4447329 | Fixed |
 | `migrate` got `INVALID`, "the cluster has 4", while one of five nodes was down | The recorder | Fixed, with a test of its own |
 | A read that names no end takes the tail anew at each reconnection. Two that began at position 1.5 million were at 3.0 and 5.2 million when the time ran out | The recorder | Fixed in the clients, in `470fdfe`: see [below](#after-the-last-fix) |
 
@@ -226,7 +226,7 @@ A fourth reader checked `b4d7454`, and then **`dc9cf6f`**, after the last fix. *
 | `dc9f62d` | 800,000 from 30000000 | 0 | | | | | |
 | **`dc9cf6f`** | 600,000 from 40000000 | 0 | 30 | 223 | 3,354 | 4 | 30.6 |
 
-Seed 20128926 needs 238 s at its own copying rate, and passes with just [the keepers' new limit](../simulator.md#two-seeds-with-large-entries). In 20427766 a disk went back by 345 ms of writes, its only witness in reach
+Seed 20128926 needs 238 s at its own copying rate, and passes with just [the repairers' new limit](../simulator.md#two-seeds-with-large-entries). In 20427766 a disk went back by 345 ms of writes, its only witness in reach
 had been killed meanwhile, and a seal missed committed batches. The guarantees leave that out. With [the change to the count](../vouching.md#a-count-that-rested) the seed takes another course, so its passing proves nothing.
 The cause was then traced. The witness had heard the newer count at 472 ms, was due to save it at 685, and was killed at 652. With the change switched on at 200 ms of that seed, it has saved a newer count by 386.
 
@@ -248,7 +248,7 @@ a sector from the same place in another copy passes for a tear, so does damage t
 |---|---|---|
 | Four that flipped a bit for a tear, `FuzzRecovery`, and the search for an entry in `e2e` | Yes, for the new format | Yes. Twelve bugs were planted in both commits, and the four catch what they did. The fuzzer excuses less |
 | `TestCloseProvesTheLastGroup`, at first left alone | It could no longer fail | Yes: it fails again without the sidecar |
-| The keepers' 90 s | Yes: the plan's rate could forbid it | Yes, unless the rate alone takes over 70 s. Keepers that are 30% slow, or copy half as much again, still fail |
+| The repairers' 90 s | Yes: the plan's rate could forbid it | Yes, unless the rate alone takes over 70 s. Repairers that are 30% slow, or copy half as much again, still fail |
 | The runbook for a lost majority, which now vouches | Yes: on `c2c3192` it fails if the two nodes stop 4 s apart | It asks for the same results, and passes with that gap |
 
 ### What this check does not cover

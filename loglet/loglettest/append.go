@@ -7,7 +7,7 @@ import (
 )
 
 // Two segments take appends side by side, and are read while they are open.
-func checkAppendInOrder(c *trial) {
+func checkAppendInOrder(c *testCase) {
 	writers := []*writer{c.open(small()), c.open(small())}
 	for _, burst := range []int{1, 2, 500, 1} {
 		for _, w := range writers {
@@ -21,14 +21,14 @@ func checkAppendInOrder(c *trial) {
 	}
 }
 
-func checkAppendLargest(c *trial) {
+func checkAppendLargest(c *testCase) {
 	w := c.open(largest())
 	w.commit(7)
 	w.expectSealed(c.seal(c.away, w.p))
 }
 
 // An appender is closed with appends outstanding: at once, and from inside a done.
-func checkCloseSilences(c *trial) {
+func checkCloseSilences(c *testCase) {
 	early, late := c.open(small()), c.open(small())
 	c.do(c.home, func() {
 		early.appendOne()
@@ -46,7 +46,7 @@ func checkCloseSilences(c *trial) {
 	c.expect(late.p, late.data, tail)
 }
 
-func checkDeleteOpen(c *trial) {
+func checkDeleteOpen(c *testCase) {
 	idle, busy := c.open(small()), c.open(small())
 	idle.commit(5)
 	busy.stream(100)
@@ -62,7 +62,7 @@ func checkDeleteOpen(c *trial) {
 }
 
 // A node that was slow to prepare a placement does not bring it back.
-func checkDeleteBeforePrepare(c *trial) {
+func checkDeleteBeforePrepare(c *testCase) {
 	p := c.place()
 	c.delete(c.away, p)
 	if c.try(c.home, "Prepare", func(t *loop.Task) error { return c.home.loglet().Prepare(t, p) }) == nil {
@@ -70,7 +70,7 @@ func checkDeleteBeforePrepare(c *trial) {
 	}
 }
 
-func checkDeleteOpenUnder(c *trial, fault Fault) {
+func checkDeleteOpenUnder(c *testCase, fault Fault) {
 	w := c.open(small())
 	w.commit(20)
 	c.deleteUnder(fault, w.p)

@@ -31,7 +31,7 @@ func small() content { return sized(100, 1, 700, 4096, 17, 1000, 33) }
 func largest() content { return sized(loglet.MaxBatch, loglet.MaxBatch, 1, loglet.MaxBatch, 600<<10) }
 
 // source hands out data in pages of uneven length, and waits before each as a real one would.
-func (c *trial) source(data content, length loglet.Offset) loglet.Source {
+func (c *testCase) source(data content, length loglet.Offset) loglet.Source {
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 		if from >= to || to > length {
 			c.errorf("Fill asked its source for [%d, %d) of %d batches", from, to, length)
@@ -48,7 +48,7 @@ func (c *trial) source(data content, length loglet.Offset) loglet.Source {
 
 // read makes one successful Read, checks all that it promises, and returns how
 // many batches came.
-func (c *trial) read(n Node, p loglet.Placement, data content, from, to loglet.Offset, limit int) loglet.Offset {
+func (c *testCase) read(n Node, p loglet.Placement, data content, from, to loglet.Offset, limit int) loglet.Offset {
 	var batches [][]byte
 	c.must(n, "Read", func(t *loop.Task) (err error) {
 		batches, err = n.Store.Read(t, p, loglet.Range{From: from, To: to, Limit: limit})
@@ -72,11 +72,11 @@ func (c *trial) read(n Node, p loglet.Placement, data content, from, to loglet.O
 }
 
 // expect checks that every node reads data from p, up to length.
-func (c *trial) expect(p loglet.Placement, data content, length loglet.Offset) {
+func (c *testCase) expect(p loglet.Placement, data content, length loglet.Offset) {
 	c.onEach(func(_ int, n Node) { c.expectOn(n, p, data, length) })
 }
 
-func (c *trial) expectOn(n Node, p loglet.Placement, data content, length loglet.Offset) {
+func (c *testCase) expectOn(n Node, p loglet.Placement, data content, length loglet.Offset) {
 	for from := loglet.Offset(0); from < length; {
 		from += c.read(n, p, data, from, length, 1<<20)
 	}
@@ -84,7 +84,7 @@ func (c *trial) expectOn(n Node, p loglet.Placement, data content, length loglet
 
 // expectEveryCopy checks that each member alone is enough to read from. The members
 // of a composed placement hold only parts, so there it checks the whole.
-func (c *trial) expectEveryCopy(p loglet.Placement, data content, length loglet.Offset) {
+func (c *testCase) expectEveryCopy(p loglet.Placement, data content, length loglet.Offset) {
 	c.expect(p, data, length)
 	if len(p.Children) > 0 {
 		return
@@ -95,7 +95,7 @@ func (c *trial) expectEveryCopy(p loglet.Placement, data content, length loglet.
 }
 
 // expectGone checks that no node reads anything from p.
-func (c *trial) expectGone(p loglet.Placement) {
+func (c *testCase) expectGone(p loglet.Placement) {
 	c.onEach(func(_ int, n Node) {
 		err := c.try(n, "Read", func(t *loop.Task) error {
 			_, err := n.Store.Read(t, p, loglet.Range{To: 1, Limit: 1})

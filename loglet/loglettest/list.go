@@ -8,7 +8,7 @@ import (
 )
 
 // extent returns what a [loglet.Lister] says that p holds, which is nothing if it does not list p.
-func (c *trial) extent(lister loglet.Lister, p loglet.Placement) (extent loglet.Extent) {
+func (c *testCase) extent(lister loglet.Lister, p loglet.Placement) (extent loglet.Extent) {
 	c.must(c.away, "List", func(t *loop.Task) error {
 		locations := lister.Locations()
 		if p.Location != "" {
@@ -28,7 +28,7 @@ func (c *trial) extent(lister loglet.Lister, p loglet.Placement) (extent loglet.
 	return extent
 }
 
-func checkListFilled(c *trial) {
+func checkListFilled(c *testCase) {
 	lister, ok := c.away.Store.(loglet.Lister)
 	if !ok {
 		return
@@ -45,7 +45,7 @@ func checkListFilled(c *trial) {
 }
 
 // An appender is closed from inside a done. What it had written beyond that may be cut off by the chain.
-func checkListOpen(c *trial) {
+func checkListOpen(c *testCase) {
 	lister, ok := c.away.Store.(loglet.Lister)
 	if !ok {
 		return

@@ -77,7 +77,7 @@ func (h Harness) test(t *testing.T, checks []check) {
 
 type check struct {
 	name string
-	body func(*trial)
+	body func(*testCase)
 }
 
 func (h Harness) storeChecks() []check {
@@ -120,10 +120,10 @@ func (h Harness) logletChecks() []check {
 }
 
 // under makes one check for each fault.
-func under(faults []Fault, name string, body func(*trial, Fault)) []check {
+func under(faults []Fault, name string, body func(*testCase, Fault)) []check {
 	var checks []check
 	for _, fault := range faults {
-		checks = append(checks, check{name + "/" + fault.Name, func(c *trial) { body(c, fault) }})
+		checks = append(checks, check{name + "/" + fault.Name, func(c *testCase) { body(c, fault) }})
 	}
 	return checks
 }

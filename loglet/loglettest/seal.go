@@ -14,14 +14,14 @@ import (
 const rounds = 8
 
 // sealAll seals p from every node at once.
-func (c *trial) sealAll(p loglet.Placement) []loglet.Offset {
+func (c *testCase) sealAll(p loglet.Placement) []loglet.Offset {
 	tails := make([]loglet.Offset, len(c.Nodes))
 	c.onEach(func(i int, n Node) { tails[i] = c.seal(n, p) })
 	return tails
 }
 
 // expectNotOpen asks about a sealed segment until the answer is that it is sealed.
-func (c *trial) expectNotOpen(n Node, p loglet.Placement) {
+func (c *testCase) expectNotOpen(n Node, p loglet.Placement) {
 	c.must(n, "CheckOpen of a sealed segment", func(t *loop.Task) error {
 		err := n.loglet().CheckOpen(t, p)
 		if err == nil {
@@ -33,12 +33,12 @@ func (c *trial) expectNotOpen(n Node, p loglet.Placement) {
 	})
 }
 
-func (c *trial) expectOpen(p loglet.Placement) {
+func (c *testCase) expectOpen(p loglet.Placement) {
 	c.must(c.home, "CheckOpen of an open segment", func(t *loop.Task) error { return c.home.loglet().CheckOpen(t, p) })
 }
 
 // An empty segment is sealed after it is opened, and before.
-func checkSealEmpty(c *trial) {
+func checkSealEmpty(c *testCase) {
 	w := c.open(small())
 	w.expectSealed(c.sealAll(w.p)...)
 
@@ -47,7 +47,7 @@ func checkSealEmpty(c *trial) {
 	c.openOn(p, small()).expectSealed(tail)
 }
 
-func checkSealIdle(c *trial) {
+func checkSealIdle(c *testCase) {
 	for _, n := range []Node{c.home, c.away} {
 		w := c.open(small())
 		w.commit(20)
@@ -56,7 +56,7 @@ func checkSealIdle(c *trial) {
 	}
 }
 
-func checkSealInFlight(c *trial) {
+func checkSealInFlight(c *testCase) {
 	for round := range rounds {
 		w := c.open(small())
 		w.stream(loglet.Offset(round * 20))
@@ -64,7 +64,7 @@ func checkSealInFlight(c *trial) {
 	}
 }
 
-func checkSealRacing(c *trial) {
+func checkSealRacing(c *testCase) {
 	for round := range rounds {
 		w := c.open(small())
 		w.stream(loglet.Offset(round * 20))
@@ -72,7 +72,7 @@ func checkSealRacing(c *trial) {
 	}
 }
 
-func checkSealSparesOthers(c *trial) {
+func checkSealSparesOthers(c *testCase) {
 	before, w, after := c.open(small()), c.open(small()), c.open(small())
 	c.seal(c.away, w.p)
 	c.delete(c.away, w.p)
@@ -84,7 +84,7 @@ func checkSealSparesOthers(c *trial) {
 
 // The appender's node keeps asking while another seals, with no append to tell
 // it. Several checks overlap, so that one cannot borrow the answer to an earlier.
-func checkCheckOpen(c *trial) {
+func checkCheckOpen(c *testCase) {
 	for round := range rounds {
 		w := c.open(small())
 		w.commit(round)
@@ -112,7 +112,7 @@ func checkCheckOpen(c *trial) {
 }
 
 // A sealed segment is filled in place, which leaves it sealed, and then moved.
-func checkFillSealed(c *trial) {
+func checkFillSealed(c *testCase) {
 	w := c.open(small())
 	w.stream(200)
 	tail := c.seal(c.away, w.p)
@@ -130,7 +130,7 @@ func checkFillSealed(c *trial) {
 
 // The seal happens during the fault. What was away must not reopen the segment,
 // all below the tail must survive a second fault, and a fill repairs the first.
-func checkSealUnder(c *trial, fault Fault) {
+func checkSealUnder(c *testCase, fault Fault) {
 	w := c.open(small())
 	w.stream(100)
 	undo := c.inject(fault, w.p)
@@ -149,7 +149,7 @@ func checkSealUnder(c *trial, fault Fault) {
 }
 
 // The seal meets a part that has missed some appends.
-func checkSealAfterReturn(c *trial, fault Fault) {
+func checkSealAfterReturn(c *testCase, fault Fault) {
 	w := c.open(small())
 	w.stream(100)
 	undo := c.inject(fault, w.p)
@@ -159,7 +159,7 @@ func checkSealAfterReturn(c *trial, fault Fault) {
 }
 
 // In an outage every call ends, and a seal that claims success holds.
-func checkOutage(c *trial, outage Fault) {
+func checkOutage(c *testCase, outage Fault) {
 	w, unprepared := c.open(small()), c.place()
 	w.stream(100)
 	undo := c.inject(outage, w.p)

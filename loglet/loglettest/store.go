@@ -12,13 +12,13 @@ import (
 )
 
 // filled returns a new placement that holds data.
-func (c *trial) filled(data content, length loglet.Offset) loglet.Placement {
+func (c *testCase) filled(data content, length loglet.Offset) loglet.Placement {
 	p := c.place()
 	c.fill(c.home, p, length, c.source(data, length))
 	return p
 }
 
-func checkPlace(c *trial) {
+func checkPlace(c *testCase) {
 	candidates := c.request().Candidates
 	ids, copies := make(map[uint64]bool), make(map[loglet.Member]bool)
 	for range 10 {
@@ -39,7 +39,7 @@ func checkPlace(c *trial) {
 	}
 }
 
-func checkReadLimits(c *trial) {
+func checkReadLimits(c *testCase) {
 	const length = 600
 	data := small()
 	p := c.filled(data, length)
@@ -54,7 +54,7 @@ func checkReadLimits(c *trial) {
 
 // Offsets come from chains and from other nodes, and a salvage asks for all that there is.
 // So a range may be empty, or lie near where an offset or an int overflows.
-func checkReadAbsurdRanges(c *trial) {
+func checkReadAbsurdRanges(c *testCase) {
 	const length = 10
 	data := small()
 	p := c.filled(data, length)
@@ -83,12 +83,12 @@ func checkReadAbsurdRanges(c *trial) {
 	}
 }
 
-func checkFillLargest(c *trial) {
+func checkFillLargest(c *testCase) {
 	data := largest()
 	c.expectEveryCopy(c.filled(data, 7), data, 7)
 }
 
-func checkFillRepeated(c *trial) {
+func checkFillRepeated(c *testCase) {
 	for _, length := range []loglet.Offset{0, 1, 300} {
 		data := small()
 		p := c.filled(data, length)
@@ -99,7 +99,7 @@ func checkFillRepeated(c *trial) {
 }
 
 // A fill is interrupted by its source, and then by the end of its task.
-func checkFillInterrupted(c *trial) {
+func checkFillInterrupted(c *testCase) {
 	const length = 600
 	data, p := small(), c.place()
 	whole := c.source(data, length)
@@ -122,7 +122,7 @@ func checkFillInterrupted(c *trial) {
 		return t.Wait(func(done func(error)) {
 			stalling := upTo(2*length/3, func(t *loop.Task) error {
 				done(nil)
-				t.Sleep(patience)
+				t.Sleep(testTimeout)
 				return loop.ErrTimeout
 			})
 			loop.Spawn(t, func(t *loop.Task) (any, error) {
@@ -137,7 +137,7 @@ func checkFillInterrupted(c *trial) {
 }
 
 // Whichever fill returns first, everything must be there already.
-func checkFillConcurrent(c *trial) {
+func checkFillConcurrent(c *testCase) {
 	const length = 1000
 	data, p := small(), c.place()
 	c.onEach(func(_ int, n Node) {
@@ -147,7 +147,7 @@ func checkFillConcurrent(c *trial) {
 	c.expectEveryCopy(p, data, length)
 }
 
-func checkDeleteFilled(c *trial) {
+func checkDeleteFilled(c *testCase) {
 	data := small()
 	p, neighbour := c.filled(small(), 50), c.filled(data, 50)
 	c.expect(neighbour, data, 50)
@@ -159,7 +159,7 @@ func checkDeleteFilled(c *trial) {
 }
 
 // The fault strikes in the middle of a fill, and again once it is complete.
-func checkFillUnder(c *trial, fault Fault) {
+func checkFillUnder(c *testCase, fault Fault) {
 	const length = 600
 	data, p := small(), c.place()
 	whole := c.source(data, length)
@@ -197,7 +197,7 @@ func checkFillUnder(c *trial, fault Fault) {
 
 // deleteUnder deletes p, during the fault if that succeeds. Then the part that
 // was away must not bring p back.
-func (c *trial) deleteUnder(fault Fault, p loglet.Placement) {
+func (c *testCase) deleteUnder(fault Fault, p loglet.Placement) {
 	undo := c.inject(fault, p)
 	err := c.try(c.away, "Delete", func(t *loop.Task) error { return c.away.Store.Delete(t, p) })
 	undo()
@@ -206,14 +206,14 @@ func (c *trial) deleteUnder(fault Fault, p loglet.Placement) {
 	}
 }
 
-func checkDeleteUnder(c *trial, fault Fault) {
+func checkDeleteUnder(c *testCase, fault Fault) {
 	p := c.filled(small(), 50)
 	c.deleteUnder(fault, p)
 	c.expectGone(p)
 }
 
 // In an outage every call ends, and one that claims success has had its effect.
-func checkStoreOutage(c *trial, outage Fault) {
+func checkStoreOutage(c *testCase, outage Fault) {
 	const length = 50
 	data := small()
 	kept, doomed, fresh := c.filled(data, length), c.filled(data, length), c.place()

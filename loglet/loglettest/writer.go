@@ -13,7 +13,7 @@ const window = 16
 // A writer drives the appender of one segment from the home node, and checks
 // every callback that it gets.
 type writer struct {
-	c    *trial
+	c    *testCase
 	p    loglet.Placement
 	data content
 
@@ -33,9 +33,9 @@ type progress struct {
 }
 
 // open starts a writer on a new segment.
-func (c *trial) open(data content) *writer { return c.openOn(c.prepare(), data) }
+func (c *testCase) open(data content) *writer { return c.openOn(c.prepare(), data) }
 
-func (c *trial) openOn(p loglet.Placement, data content) *writer {
+func (c *testCase) openOn(p loglet.Placement, data content) *writer {
 	w := &writer{c: c, p: p, data: data}
 	c.do(c.home, func() { w.appender = c.home.loglet().Open(p) })
 	c.cleanups = append(c.cleanups, func() { c.home.Loop.Post(w.close) })
@@ -128,7 +128,7 @@ func (w *writer) await(limit time.Duration, enough func(progress) bool) progress
 }
 
 func (w *writer) awaitCommitted(n loglet.Offset) {
-	now := w.await(patience, func(p progress) bool { return p.committed >= n || p.err != nil })
+	now := w.await(testTimeout, func(p progress) bool { return p.committed >= n || p.err != nil })
 	if now.committed < n {
 		w.c.fatalf("with nothing wrong, only %d of %d appends committed; the error was: %v", now.committed, n, now.err)
 	}

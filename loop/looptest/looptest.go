@@ -13,8 +13,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// patience is how far the clock may go before a test counts as stuck.
-const patience = time.Hour
+// testTimeout is how far the clock may go before a test counts as stuck.
+const testTimeout = time.Hour
 
 // Run runs body as a task, on the test's own goroutine, and then halts the loop.
 func Run(t testing.TB, body func(*loop.Task)) {
@@ -24,7 +24,7 @@ func Run(t testing.TB, body func(*loop.Task)) {
 	l := loop.New(d, rand.NewPCG(1, 2))
 	defer l.Halt()
 	for task := l.Go(body); task.Running(); {
-		if len(d.events) == 0 || d.now.Sub(began) > patience {
+		if len(d.events) == 0 || d.now.Sub(began) > testTimeout {
 			t.Fatal("the test waits for something that never happens")
 		}
 		next := d.events[0]

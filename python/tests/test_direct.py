@@ -93,7 +93,7 @@ def test_vector(vector: dict[str, Any]) -> None:
 
 @pytest.mark.parametrize("only_grpc", [False, True])
 def test_more_calls_than_connections_all_succeed(cluster: Cluster, only_grpc: bool) -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         async with aio.Client(cluster.endpoints()[:1], only_grpc=only_grpc) as client:
             log = await client.create_log(f"many-calls-{only_grpc}".lower())
             writers = [log.writer() for _ in range(3 * _direct.MAX_CONNECTIONS)]
@@ -104,12 +104,12 @@ def test_more_calls_than_connections_all_succeed(cluster: Cluster, only_grpc: bo
             assert isinstance(channel, _direct.Channel) != only_grpc
             assert not getattr(channel, "refused", False)
 
-    asyncio.run(story())
+    asyncio.run(scenario())
 
 
 @pytest.mark.parametrize("only_grpc", [False, True])
 def test_a_status_comes_after_the_entries_that_were_sent_before_it(cluster: Cluster, only_grpc: bool) -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         async with aio.Client(cluster.endpoints()[:1], only_grpc=only_grpc) as client:
             log = await client.create_log(f"overtaken-{only_grpc}".lower())
             for _ in range(96):
@@ -124,4 +124,4 @@ def test_a_status_comes_after_the_entries_that_were_sent_before_it(cluster: Clus
                     await asyncio.sleep(0.02)
             assert f"position {due} of log" in str(trimmed.value)
 
-    asyncio.run(story())
+    asyncio.run(scenario())

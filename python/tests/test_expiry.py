@@ -51,7 +51,7 @@ def test_a_forgotten_writer_takes_a_new_identity() -> None:
     assert asyncio.run(append([EXPIRED])) == 7
 
 
-def test_a_batch_in_doubt_never_takes_a_new_token() -> None:
+def test_a_batch_unresolved_never_takes_a_new_token() -> None:
     with pytest.raises(errors.Expired) as expired:
         asyncio.run(append([UNKNOWN, EXPIRED]))
     assert expired.value.value == 0

@@ -41,7 +41,7 @@ class Load:
 
 
 def test_nothing_is_lost_doubled_or_reordered_through_a_swap_a_kill_and_a_freeze(tmp_path: Path) -> None:
-    async def story(cluster: Cluster) -> None:
+    async def scenario(cluster: Cluster) -> None:
         # The client's node is the first to be killed, and its next one is then frozen.
         async with aio.Client(cluster.endpoints("n4"), in_order=True, timeout=120) as client:
             log = await client.create_log("orders", Layout(protocol="etcd"))
@@ -82,7 +82,7 @@ def test_nothing_is_lost_doubled_or_reordered_through_a_swap_a_kill_and_a_freeze
             assert [entry.position for entry in followed] == list(range(await log.tail()))
 
     with dev(tmp_path) as cluster:
-        asyncio.run(story(cluster))
+        asyncio.run(scenario(cluster))
 
 
 def test_every_kind_of_call_leaves_a_frozen_node(cluster: Cluster) -> None:

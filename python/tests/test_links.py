@@ -116,13 +116,13 @@ def test_no_answer_is_wrong_through_bad_links_swaps_and_services_that_die(
                 await client.log(log.name).swap(Layout(protocol=random.choice(["quorum", "striped", "etcd"])))
                 await asyncio.sleep(random.random())
 
-    async def story() -> None:
+    async def scenario() -> None:
         async with contextlib.AsyncExitStack() as servers:
             endpoints = [await links.open(endpoint, servers) for endpoint in cluster.endpoints()]
             await asyncio.gather(swap(), read(endpoints), read(endpoints), *(serve(endpoints, n) for n in range(10)))
             await asyncio.wait(links.relays, timeout=LONGEST_DELAY)  # What was held back arrives.
 
-    asyncio.run(story())
+    asyncio.run(scenario())
     entries = [entry.data for entry in log.read()]
     where = {entry: position for position, entry in enumerate(entries)}
     assert acknowledged and failed

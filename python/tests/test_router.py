@@ -59,14 +59,14 @@ each_call = pytest.mark.parametrize("call", [*CALLS, follow])
 
 
 def virtually(size: int) -> Callable[[Callable[[Cluster, aio.Log], Awaitable[None]]], None]:
-    """Runs a story at once, with a client that has appended at the first node and has its spare at the second."""
+    """Runs a scenario at once, with a client that has appended at the first node and has its spare at the second."""
 
-    def tell(story: Callable[[Cluster, aio.Log], Awaitable[None]]) -> None:
+    def tell(scenario: Callable[[Cluster, aio.Log], Awaitable[None]]) -> None:
         async def prepared(cluster: Cluster) -> None:
             log = cluster.dial()
             assert await append(log) == 0
             await asyncio.sleep(LINGER + MS)
-            await story(cluster, log)
+            await scenario(cluster, log)
 
         run(size, prepared)
 
@@ -94,7 +94,7 @@ async def insist(call: Call, log: aio.Log, deadline: float) -> int:
 @each_call
 def test_every_call_leaves_a_lost_node_as_soon_as_it_is_told(call: Call) -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         before = cluster.accepted
         cluster.nodes[0].freeze()
         after(20 * MS, cluster.declare_lost, cluster.nodes[0])
@@ -109,7 +109,7 @@ def test_every_call_leaves_a_lost_node_as_soon_as_it_is_told(call: Call) -> None
 @each_call
 def test_every_call_leaves_a_node_that_only_this_client_cannot_reach(call: Call) -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[0].freeze()
         with takes(SILENCE + GRACE):
             assert await call(log) == 1
@@ -118,7 +118,7 @@ def test_every_call_leaves_a_node_that_only_this_client_cannot_reach(call: Call)
 @each_call
 def test_every_call_finds_a_third_node_if_the_spare_is_lost_too(call: Call) -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[0].freeze()
         cluster.nodes[1].freeze()
         # A call that needs a new connection to the frozen node keeps the search waiting for that attempt.
@@ -129,7 +129,7 @@ def test_every_call_finds_a_third_node_if_the_spare_is_lost_too(call: Call) -> N
 @pytest.mark.parametrize("call", CALLS)
 def test_a_caller_that_gives_up_sooner_leaves_in_the_same_time(call: Call) -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[0].freeze()
         with takes(0, SILENCE + GRACE + 13 * MS):
             assert await insist(call, log, 13 * MS) >= 1  # An append is behind those that were given up.
@@ -138,7 +138,7 @@ def test_a_caller_that_gives_up_sooner_leaves_in_the_same_time(call: Call) -> No
 @pytest.mark.parametrize("call", [read, swap])
 def test_a_caller_that_gives_up_sooner_and_calls_rarely_leaves_too(call: Call) -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[0].freeze()
         for _ in range(3):
             with contextlib.suppress(TimeoutError):
@@ -150,7 +150,7 @@ def test_a_caller_that_gives_up_sooner_and_calls_rarely_leaves_too(call: Call) -
 @pytest.mark.parametrize("call", [append, read, follow, swap])
 def test_calls_leave_two_nodes_that_say_they_are_cut_off(call: Call) -> None:
     @virtually(5)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         for node in cluster.nodes[:2]:
             node.isolate()
         with takes(0, SILENCE):
@@ -159,7 +159,7 @@ def test_calls_leave_two_nodes_that_say_they_are_cut_off(call: Call) -> None:
 
 def test_a_silent_node_is_left_even_if_no_other_is_serving() -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[0].freeze()
         for node in cluster.nodes[1:]:
             node.isolate()
@@ -169,7 +169,7 @@ def test_a_silent_node_is_left_even_if_no_other_is_serving() -> None:
 
 def test_a_writer_stays_with_a_node_that_says_it_is_cut_off_if_the_others_are_dead() -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[1].kill()
         cluster.nodes[2].freeze()
         cluster.nodes[0].isolate()
@@ -181,26 +181,26 @@ def test_a_writer_stays_with_a_node_that_says_it_is_cut_off_if_the_others_are_de
 
 def test_a_new_client_tries_the_next_node_soon() -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[0].freeze()
         with takes(CONNECT_TIMEOUT):
             assert await append(cluster.dial()) == 1
 
 
 def test_the_spare_is_up_and_in_another_zone() -> None:
-    async def story(cluster: Cluster) -> None:
+    async def scenario(cluster: Cluster) -> None:
         cluster.nodes[0].same_zone, cluster.up = ["node:1"], ["node:0", "node:1", "node:3"]
         await append(cluster.dial())
         await asyncio.sleep(3600)
         assert (len(cluster.nodes[3].watches), cluster.accepted) == (1, 2)
 
-    run(4, story)
+    run(4, scenario)
 
 
 @pytest.mark.parametrize("killed", [False, True])
 def test_a_spare_that_is_lost_is_replaced(killed: bool) -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         if killed:
             cluster.nodes[1].kill()
         else:
@@ -213,7 +213,7 @@ def test_a_spare_that_is_lost_is_replaced(killed: bool) -> None:
 
 def test_a_search_leaves_no_spare_at_the_active_node() -> None:
     @virtually(2)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         """The writer's own connection is stuck for a while, and the search comes round to a new one."""
         active, spare = cluster.nodes
         (stuck,) = active.pipes
@@ -233,7 +233,7 @@ def test_a_search_leaves_no_spare_at_the_active_node() -> None:
 
 def test_a_client_looks_for_a_spare_less_and_less_often() -> None:
     @virtually(2)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[1].isolate()
         await append(cluster.dial())
         before = cluster.accepted
@@ -243,7 +243,7 @@ def test_a_client_looks_for_a_spare_less_and_less_often() -> None:
 
 def test_a_node_that_is_said_to_be_gone_is_the_last_resort() -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.up = ["node:0", "node:2"]
         await append(log)
         for killed, successor in ((0, 2), (2, 1)):
@@ -254,7 +254,7 @@ def test_a_node_that_is_said_to_be_gone_is_the_last_resort() -> None:
 
 def test_a_slow_cluster_is_not_left() -> None:
     @virtually(3)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         before = cluster.accepted
         cluster.nodes[0].answering.clear()
         after(20.5, cluster.nodes[0].answering.set)
@@ -265,7 +265,7 @@ def test_a_slow_cluster_is_not_left() -> None:
 
 def test_after_a_pause_of_every_node_the_own_has_time_to_catch_up() -> None:
     @virtually(2)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         for node, pause in zip(cluster.nodes, (2 * SPARE_TIMEOUT, SPARE_TIMEOUT - MS), strict=True):
             node.freeze()
             after(SILENCE + pause, node.awake.set)
@@ -275,7 +275,7 @@ def test_after_a_pause_of_every_node_the_own_has_time_to_catch_up() -> None:
 
 def test_a_call_that_is_stuck_beside_others_that_are_answered_is_made_again() -> None:
     @virtually(2)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[0].answering.clear()
         cluster.nodes[0].tails_stick = True
         appending = asyncio.create_task(append(log))
@@ -284,7 +284,7 @@ def test_a_call_that_is_stuck_beside_others_that_are_answered_is_made_again() ->
 
 
 def test_a_client_with_one_endpoint_keeps_its_spare_behind_the_balancer() -> None:
-    async def story(cluster: Cluster) -> None:
+    async def scenario(cluster: Cluster) -> None:
         cluster.balancer = itertools.cycle([0, 0, 1, 1])
         log = cluster.dial("balancer:1")
         await append(log)
@@ -294,12 +294,12 @@ def test_a_client_with_one_endpoint_keeps_its_spare_behind_the_balancer() -> Non
         with takes(0):
             assert await append(log) == 1
 
-    run(2, story)
+    run(2, scenario)
 
 
-def test_a_move_leaves_the_first_attempt_in_doubt() -> None:
+def test_a_move_leaves_the_first_attempt_unresolved() -> None:
     @virtually(2)
-    async def story(cluster: Cluster, log: aio.Log) -> None:
+    async def scenario(cluster: Cluster, log: aio.Log) -> None:
         cluster.nodes[0].freeze()
         cluster.nodes[1].outcome = log_pb2.Outcome(error=log_pb2.Error(code=log_pb2.Error.EXPIRED, value=1))
         with pytest.raises(errors.Expired) as expired:
@@ -309,7 +309,7 @@ def test_a_move_leaves_the_first_attempt_in_doubt() -> None:
 
 @each_call
 def test_every_call_ends_at_the_clients_timeout_and_blames_nobody_for_it(call: Call) -> None:
-    async def story(cluster: Cluster) -> None:
+    async def scenario(cluster: Cluster) -> None:
         log = cluster.dial(timeout=0.5)
         await append(log)
         await asyncio.sleep(LINGER + MS)
@@ -319,16 +319,16 @@ def test_every_call_ends_at_the_clients_timeout_and_blames_nobody_for_it(call: C
         cluster.nodes[0].awake.set()
         assert await tail(log) == 0
 
-    run(2, story)
+    run(2, scenario)
 
 
 def test_an_idle_follower_outlasts_the_clients_timeout() -> None:
-    async def story(cluster: Cluster) -> None:
+    async def scenario(cluster: Cluster) -> None:
         log = cluster.dial(timeout=0.5)
         with takes(60), pytest.raises(TimeoutError):
             await asyncio.wait_for(follow(log), 60)
 
-    run(2, story)
+    run(2, scenario)
 
 
 FLEET = 300
@@ -358,7 +358,7 @@ def test_a_pause_of_the_whole_cluster_costs_each_client_three_connections_at_mos
         await asyncio.sleep(random.random())
         await insist(call, log, 0.5)
 
-    async def story(cluster: Cluster) -> None:
+    async def scenario(cluster: Cluster) -> None:
         members = await fleet(cluster)
         for log, dials in members:
             DIALS.set(dials)
@@ -373,11 +373,11 @@ def test_a_pause_of_the_whole_cluster_costs_each_client_three_connections_at_mos
         assert max(dials.count for _, dials in members) <= 3
         assert max(dials.most_at_once for _, dials in members) == 1
 
-    run(9, story)
+    run(9, scenario)
 
 
 def test_a_lost_nodes_clients_move_at_once_and_replace_their_spares_slowly() -> None:
-    async def story(cluster: Cluster) -> None:
+    async def scenario(cluster: Cluster) -> None:
         members = await fleet(cluster)
         before = cluster.accepted
         cluster.nodes[0].freeze()
@@ -392,7 +392,7 @@ def test_a_lost_nodes_clients_move_at_once_and_replace_their_spares_slowly() -> 
             assert cluster.accepted - before <= FLEET / 10
         assert sum(len(node.watches) for node in cluster.nodes[1:]) == FLEET
 
-    run(9, story)
+    run(9, scenario)
 
 
 def test_attempts_at_a_dead_cluster_thin_out() -> None:
@@ -405,10 +405,10 @@ def test_attempts_at_a_dead_cluster_thin_out() -> None:
             await asyncio.wait_for(insist(tail, log, 50 * MS), 10)
         assert 3 <= dials.count <= 10
 
-    async def story(cluster: Cluster) -> None:
+    async def scenario(cluster: Cluster) -> None:
         members = await fleet(cluster, 30)
         for node in cluster.nodes:
             node.kill()
         await asyncio.gather(*itertools.starmap(caller, members))
 
-    run(9, story)
+    run(9, scenario)

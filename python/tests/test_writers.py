@@ -37,7 +37,7 @@ def contents(log: switchyard.Log) -> list[bytes]:
 def test_a_pipeline_stays_stopped_until_its_caller_is_told(
     cluster: Cluster, log: switchyard.Log, name: str | None
 ) -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         async with aio.Client(cluster.endpoints()) as client, client.log(log.name).writer(name) as writer:
             # The first expects an empty log. Each of the others would land if it were judged by itself.
             answers = [await writer.send(b"record", expect_tail=tail) for tail in range(10_000)]
@@ -54,7 +54,7 @@ def test_a_pipeline_stays_stopped_until_its_caller_is_told(
             assert await writer.append(b"aware") == 1
 
     log.append(b"a stranger's")
-    asyncio.run(story())
+    asyncio.run(scenario())
     assert contents(log) == [b"a stranger's", b"aware"]
     if name is not None:  # Only the two failed conditions used tokens.
         assert log.writer(name, 2).append(b"aware") == 1
@@ -66,12 +66,12 @@ def test_leaving_a_block_raises_a_failure_that_nobody_has_seen(log: switchyard.L
 
 
 def test_callers_of_log_append_never_fail_each_other(cluster: Cluster, log: switchyard.Log) -> None:
-    async def story() -> list[int | BaseException]:
+    async def scenario() -> list[int | BaseException]:
         async with aio.Client(cluster.endpoints()) as client:
             appends = [client.log(log.name).append(b"x", expect_tail=999 if i % 2 else None) for i in range(100)]
             return await asyncio.gather(*appends, return_exceptions=True)
 
-    outcomes = asyncio.run(story())
+    outcomes = asyncio.run(scenario())
     assert outcomes[::2] == list(range(50))
     assert all(isinstance(outcome, errors.WrongTail) for outcome in outcomes[1::2])
 
@@ -139,7 +139,7 @@ def test_only_a_shared_writer_goes_on_to_a_log_that_was_made_again(cluster: Clus
 
         client.delete_log("remade")
         client.create_log("remade")
-        assert log.tail() == 0  # A node that has not heard yet would try the deleted log first, and leave a doubt.
+        assert log.tail() == 0  # A node that has not heard yet would try the deleted log first, and be left unresolved.
         assert log.append(b"f") == 0
         with pytest.raises(errors.NoSuchLog):
             pipeline.append(b"its predecessors are gone")

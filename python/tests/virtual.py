@@ -245,8 +245,8 @@ class Cluster:
         return near, _Pipe(far, near)
 
 
-def run(size: int, story: Callable[[Cluster], Awaitable[None]]) -> None:
-    """Tells a story, and then checks that closing its clients leaves nothing behind, and that nothing has crashed."""
+def run(size: int, scenario: Callable[[Cluster], Awaitable[None]]) -> None:
+    """Runs a scenario, and then checks that closing its clients leaves nothing behind, and that nothing has crashed."""
     crashes: list[dict[str, Any]] = []
 
     async def main(patch: pytest.MonkeyPatch) -> None:
@@ -254,7 +254,7 @@ def run(size: int, story: Callable[[Cluster], Awaitable[None]]) -> None:
         cluster = Cluster(size)
         patch.setattr("asyncio.open_connection", cluster.open_connection)
         patch.setattr("grpc.aio.insecure_channel", lambda endpoint, _: _Shared(cluster, endpoint))
-        await story(cluster)
+        await scenario(cluster)
         for client in cluster.clients:
             await client.close()
         await asyncio.sleep(0.001)

@@ -20,8 +20,8 @@ import (
 )
 
 var (
-	rows, meta             = []byte("rows"), []byte("meta")
-	digestKey, bookmarkKey = []byte("digest"), []byte("bookmark")
+	rows, meta                    = []byte("rows"), []byte("meta")
+	digestKey, appliedPositionKey = []byte("digest"), []byte("applied")
 )
 
 // A boltMachine is a durable table on bbolt. A command is a key of keyBytes and its new value.
@@ -78,7 +78,7 @@ func (m *boltMachine) Apply(b *replica.Batch[bool]) error {
 				return err
 			}
 		}
-		return errors.Join(tx.Bucket(meta).Put(digestKey, binary.AppendUvarint(nil, digest)), tx.Bucket(meta).Put(bookmarkKey, b.Bookmark()))
+		return errors.Join(tx.Bucket(meta).Put(digestKey, binary.AppendUvarint(nil, digest)), tx.Bucket(meta).Put(appliedPositionKey, b.AppliedPosition()))
 	})
 	if err == nil {
 		m.digest = digest
@@ -86,12 +86,12 @@ func (m *boltMachine) Apply(b *replica.Batch[bool]) error {
 	return err
 }
 
-func (m *boltMachine) Bookmark() (bookmark []byte, err error) {
+func (m *boltMachine) AppliedPosition() (appliedPosition []byte, err error) {
 	err = m.db.View(func(tx *bolt.Tx) error {
-		bookmark = bytes.Clone(tx.Bucket(meta).Get(bookmarkKey))
+		appliedPosition = bytes.Clone(tx.Bucket(meta).Get(appliedPositionKey))
 		return nil
 	})
-	return bookmark, err
+	return appliedPosition, err
 }
 
 func (m *boltMachine) Digest() replica.Digest { return replica.Digest{Sum: m.digest} }
@@ -132,11 +132,11 @@ func TestBbolt(t *testing.T) {
 
 // Each of these machines has one mistake.
 type (
-	countsBatches     struct{ *boltMachine }
-	resetsOnlyDigest  struct{ *boltMachine }
-	capturesLate      struct{ *boltMachine }
-	resetsThenRestore struct{ *boltMachine }
-	forgetsBookmark   struct{ *boltMachine }
+	countsBatches          struct{ *boltMachine }
+	resetsOnlyDigest       struct{ *boltMachine }
+	capturesLate           struct{ *boltMachine }
+	resetsThenRestore      struct{ *boltMachine }
+	forgetsAppliedPosition struct{ *boltMachine }
 )
 
 func (m countsBatches) Apply(b *replica.Batch[bool]) error {
@@ -156,7 +156,7 @@ func (m resetsThenRestore) Restore(from *replica.Source) error {
 	return errors.Join(m.Reset(), m.boltMachine.Restore(from))
 }
 
-func (m forgetsBookmark) Bookmark() ([]byte, error) { return nil, nil }
+func (m forgetsAppliedPosition) AppliedPosition() ([]byte, error) { return nil, nil }
 
 func TestEachRuleCatchesItsMistake(t *testing.T) {
 	type machine = replica.StateMachine[bool]
@@ -168,7 +168,7 @@ func TestEachRuleCatchesItsMistake(t *testing.T) {
 		"ResetReturnsToTheInitialState":        {func(m *boltMachine) machine { return resetsOnlyDigest{m} }, "has outlived Reset"},
 		"AnImageDoesNotChangeWithTheState":     {func(m *boltMachine) machine { return capturesLate{m} }, "does not restore the state that was captured"},
 		"RestoreReplacesEverythingOrNothing":   {func(m *boltMachine) machine { return resetsThenRestore{m} }, "has changed the state"},
-		"ADurableMachineResumesWhereItStopped": {func(m *boltMachine) machine { return forgetsBookmark{m} }, fmt.Sprint("made it apply ", 250)},
+		"ADurableMachineResumesWhereItStopped": {func(m *boltMachine) machine { return forgetsAppliedPosition{m} }, fmt.Sprint("made it apply ", 250)},
 	}
 	cluster := switchyardtest.Start(t).Client()
 	for _, rule := range rules[bool]() {

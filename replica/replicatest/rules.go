@@ -64,8 +64,8 @@ func (d *database[R]) resetReturnsToInitialState() error {
 		return errors.New("the digest after Reset is not the initial one")
 	}
 	if durable, ok := m.machine.(replica.Durable); ok {
-		if bookmark, err := durable.Bookmark(); err != nil || len(bookmark) > 0 {
-			return errors.Join(errors.New("the bookmark has outlived Reset"), err)
+		if appliedPosition, err := durable.AppliedPosition(); err != nil || len(appliedPosition) > 0 {
+			return errors.Join(errors.New("the applied position has outlived Reset"), err)
 		}
 	}
 	m.Replica, err = replica.Start(d.ctx, m.machine, replica.Config{Log: d.log, Name: m.dir})
@@ -216,7 +216,7 @@ func (d *database[R]) durableMachineResumes() error {
 		return err
 	}
 	if applied := counter.applied.Load(); applied != missed {
-		return fmt.Errorf("the machine missed %d commands, and its bookmark made it apply %d", missed, applied)
+		return fmt.Errorf("the machine missed %d commands, and its applied position made it apply %d", missed, applied)
 	}
 	return d.agree(witness, m, "the state is another after a restart")
 }

@@ -54,7 +54,7 @@ const second = time.Second
 
 var cases = []benchmark{
 	{
-		name: "headline", about: "Kestrel's story: 60,000 clients and 12 readers, from etcd to quorum, up to peak, and through swaps and faults",
+		name: "headline", about: "Kestrel's scenario: 60,000 clients and 12 readers, from etcd to quorum, up to peak, and through swaps and faults",
 		load:   load{rate: peak / 10, clients: many, readers: true, flags: uneven},
 		before: []phase{startOn("etcd", "etcd")},
 		phases: []phase{
@@ -79,7 +79,7 @@ var cases = []benchmark{
 	{name: "light", about: "1,000 appends a second, and then none", load: load{rate: 1000}, phases: steady(30 * second), after: []phase{idle("idle", 3*second)}},
 	{name: "quiet", about: "10 appends a second", load: load{rate: 10}, phases: steady(30 * second)},
 	{name: "cost", about: "peak without readers", load: load{rate: peak, untrimmed: true}, phases: steady(10 * second)},
-	{name: "flat-out", about: "maximum throughput", load: load{clients: 4}, phases: steady(time.Minute)},
+	{name: "max-throughput", about: "maximum throughput", load: load{clients: 4}, phases: steady(time.Minute)},
 	{name: "one-down", about: "the same with one machine down", load: load{clients: 4}, before: []phase{down("n5")}, phases: steady(time.Minute)},
 	{name: "etcd", about: "the same on the etcd loglet", before: []phase{startOn("", "etcd")}, phases: steady(15 * second)},
 	{name: "tails", about: "100,000 tail checks a second beside peak", load: load{rate: peak, flags: "--tail-rate 100000"}, phases: steady(30 * second)},

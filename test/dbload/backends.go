@@ -207,8 +207,8 @@ func (b etcdBackend) ask(member *localcluster.Process, call func(pb.MaintenanceC
 	return call(pb.NewMaintenanceClient(conn))
 }
 
-// survey returns the leader, and the ID of a follower.
-func (b etcdBackend) survey(ctx context.Context) (leader *localcluster.Process, follower uint64, err error) {
+// findLeader returns the leader, and the ID of a follower.
+func (b etcdBackend) findLeader(ctx context.Context) (leader *localcluster.Process, follower uint64, err error) {
 	for _, member := range b.servers {
 		err = errors.Join(err, b.ask(member, func(c pb.MaintenanceClient) error {
 			status, err := c.Status(ctx, &pb.StatusRequest{})
@@ -227,7 +227,7 @@ func (b etcdBackend) survey(ctx context.Context) (leader *localcluster.Process, 
 }
 
 func (b etcdBackend) swap(ctx context.Context) error {
-	leader, follower, err := b.survey(ctx)
+	leader, follower, err := b.findLeader(ctx)
 	if err != nil {
 		return err
 	}
@@ -238,7 +238,7 @@ func (b etcdBackend) swap(ctx context.Context) error {
 }
 
 func (b etcdBackend) orderer(ctx context.Context) (*localcluster.Process, error) {
-	leader, _, err := b.survey(ctx)
+	leader, _, err := b.findLeader(ctx)
 	return leader, err
 }
 

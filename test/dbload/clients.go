@@ -20,7 +20,7 @@ const (
 	readInterval = 10 * time.Second
 )
 
-// A size is how large a story is.
+// A size is how large a scenario is.
 type size struct{ replicas, connections, keys, calmRate, peakRate, putsPerRequest int }
 
 func (s settings) size() size {

@@ -60,7 +60,7 @@ func (c *comparison) measureEtcd(ctx context.Context, binary string) error {
 	if err := site.startEtcd(ctx, binary); err != nil {
 		return err
 	}
-	t := &trial{comparison: c, ctx: ctx, site: site, system: "etcd"}
+	t := &measurement{comparison: c, ctx: ctx, site: site, system: "etcd"}
 	t.mostPuts(site.servers)
 	t.mostPuts(t.leader()) // which spares the followers' forwarding
 	t.visibility(1_000, 10_000)
@@ -81,7 +81,7 @@ func (c *comparison) measureSwitchyard(ctx context.Context) error {
 	}
 	// Three replicas stand for etcd's three members.
 	three := site.servers[:3]
-	t := &trial{comparison: c, ctx: ctx, site: site, system: "switchyard"}
+	t := &measurement{comparison: c, ctx: ctx, site: site, system: "switchyard"}
 	t.try(func() error { return start(ctx, three...) })
 	t.mostPuts(three)
 	t.mostReads(three)
@@ -97,8 +97,8 @@ func (c *comparison) measureSwitchyard(ctx context.Context) error {
 	return t.err
 }
 
-// A trial is the measurements of one system. After one fails, the rest do nothing.
-type trial struct {
+// A measurement is the figures of one system. After one fails, the rest do nothing.
+type measurement struct {
 	*comparison
 	ctx    context.Context
 	site   *site
@@ -107,13 +107,13 @@ type trial struct {
 	err    error
 }
 
-func (t *trial) try(step func() error) {
+func (t *measurement) try(step func() error) {
 	if t.err == nil {
 		t.err = step()
 	}
 }
 
-func (t *trial) mostPuts(servers []*localcluster.Process) {
+func (t *measurement) mostPuts(servers []*localcluster.Process) {
 	for _, callers := range []int{512, 4096} {
 		callers = t.scaled(callers, 16)
 		result := t.measure(servers, fmt.Sprint(callers, " callers put"), Load{Putters: callers})
@@ -121,7 +121,7 @@ func (t *trial) mostPuts(servers []*localcluster.Process) {
 	}
 }
 
-func (t *trial) mostReads(servers []*localcluster.Process) {
+func (t *measurement) mostReads(servers []*localcluster.Process) {
 	callers := t.scaled(256*max(len(servers), 3), 16)
 	result := t.measure(servers, fmt.Sprint(callers, " callers read"), Load{Readers: callers})
 	if t.cores == 1 {
@@ -129,7 +129,7 @@ func (t *trial) mostReads(servers []*localcluster.Process) {
 	}
 }
 
-func (t *trial) visibility(rates ...int) {
+func (t *measurement) visibility(rates ...int) {
 	for _, rate := range rates {
 		rate = t.scaled(rate, 10)
 		result := t.measure(t.site.servers, fmt.Sprint(rate, " puts/s"), Load{PutRate: float64(rate)})
@@ -139,7 +139,7 @@ func (t *trial) visibility(rates ...int) {
 
 // restart starts every server afresh, as if on a machine of its own with so many
 // cores. Otherwise one could take all of this one, and more would add nothing.
-func (t *trial) restart(cores int) {
+func (t *measurement) restart(cores int) {
 	t.cores = cores
 	for _, p := range t.site.servers {
 		p.Kill()
@@ -148,7 +148,7 @@ func (t *trial) restart(cores int) {
 	t.try(func() error { return start(t.ctx, t.site.servers...) })
 }
 
-func (t *trial) leader() (leader []*localcluster.Process) {
+func (t *measurement) leader() (leader []*localcluster.Process) {
 	for _, p := range t.site.servers {
 		t.try(func() error {
 			conn, err := dial(p.Endpoint)
@@ -167,7 +167,7 @@ func (t *trial) leader() (leader []*localcluster.Process) {
 }
 
 // measure runs one load, warms up for half a phase and measures for one, and adds a row.
-func (t *trial) measure(servers []*localcluster.Process, title string, load Load) (result stretch) {
+func (t *measurement) measure(servers []*localcluster.Process, title string, load Load) (result stretch) {
 	t.try(func() error {
 		ctx, cancel := context.WithTimeout(t.ctx, stepTimeout)
 		defer cancel()

@@ -17,7 +17,7 @@ func newLoadCommand(ctx context.Context, s *settings) *cobra.Command {
 	var duration time.Duration
 	cmd := &cobra.Command{
 		Use:   "load REPLICA...",
-		Short: "Run --scale of the story's services and peak writes against replicas at host:port",
+		Short: "Run --scale of the scenario's services and peak writes against replicas at host:port",
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  func(_ *cobra.Command, endpoints []string) error { return runLoad(ctx, *s, endpoints, duration) },
 	}

@@ -1,10 +1,10 @@
 // Command dbload puts the config database under load.
 //
-//	dbload story       a company's worst day, checked and plotted (make kestrel)
+//	dbload scenario    a company's worst day, checked and plotted (make kestrel)
 //	dbload compare     the database beside a three-member etcd (make compare-etcd)
 //	dbload kubernetes  an API server on each of the two, through faults (make kubernetes)
 //	dbload capacity    one replica with 16 GB (make db-capacity)
-//	dbload load        the story's clients alone, for replicas on other machines
+//	dbload load        the scenario's clients alone, for replicas on other machines
 //
 // The load comes from copies of this program, since one process cannot hold enough
 // connections. They speak only etcd's API.
@@ -30,7 +30,7 @@ type settings struct {
 	scale float64
 	// phase is how long each steady stretch of load lasts.
 	phase time.Duration
-	// batch is how many puts the story's writers send in one request.
+	// batch is how many puts the scenario's writers send in one request.
 	batch int
 }
 
@@ -48,7 +48,7 @@ func main() {
 	root.PersistentFlags().Float64Var(&s.scale, "scale", min(1, float64(runtime.NumCPU())/32), "the share of the full size")
 	root.PersistentFlags().DurationVar(&s.phase, "phase", 10*time.Second, "how long each steady stretch of load lasts")
 
-	story := &cobra.Command{Use: "story", Short: "Run Kestrel's story", RunE: func(*cobra.Command, []string) error { return runStory(ctx, s) }}
+	scenario := &cobra.Command{Use: "scenario", Short: "Run Kestrel's scenario", RunE: func(*cobra.Command, []string) error { return runScenario(ctx, s) }}
 	compare := &cobra.Command{Use: "compare ETCD", Short: "Compare with the given etcd binary", Args: cobra.ExactArgs(1), RunE: func(_ *cobra.Command, args []string) error {
 		return runComparison(ctx, s, args[0])
 	}}
@@ -57,12 +57,12 @@ func main() {
 	}}
 	worker := &cobra.Command{Use: "worker", Hidden: true, RunE: func(*cobra.Command, []string) error { return serveWorker() }}
 	load := newLoadCommand(ctx, &s)
-	for _, cmd := range []*cobra.Command{story, load} {
+	for _, cmd := range []*cobra.Command{scenario, load} {
 		// A request costs its replica and its client far more than the put in it does.
 		// With one to a request, the full size needs more than one machine.
 		cmd.Flags().IntVar(&s.batch, "batch", 10, "how many puts go in one request, up to 128")
 	}
-	root.AddCommand(story, compare, kubernetes, newCapacityCommand(ctx, &s), load, worker)
+	root.AddCommand(scenario, compare, kubernetes, newCapacityCommand(ctx, &s), load, worker)
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "dbload:", err)
 		os.Exit(1)

@@ -12,7 +12,7 @@ import (
 	"gonum.org/v1/plot/vg"
 )
 
-// A chart is some curves over the story's time, with its chapters marked.
+// A chart is some curves over the scenario's time, with its chapters marked.
 type chart struct {
 	file, title string
 	logarithmic bool

@@ -36,8 +36,8 @@ func (s Sample) findings() string {
 		s.StaleReads, s.Reads.count(), s.MissedEvents, s.Events, s.Moves, s.Compacted)
 }
 
-// report writes and prints what happened. It fails if the story did, or if a promise was broken.
-func (s *story) report(failure error) error {
+// report writes and prints what happened. It fails if the scenario did, or if a promise was broken.
+func (s *scenario) report(failure error) error {
 	var (
 		whole, peak stretch
 		rows        = []string{"Chapter\tSeconds\tPuts/s\tPut latency\tVisible on all\tReads/s\tRead latency\tEvents/s\tEvent lag\tCores: nodes, replicas, load"}
@@ -66,7 +66,7 @@ func (s *story) report(failure error) error {
 
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
-	line("# Kestrel's story\n")
+	line("# Kestrel's scenario\n")
 	line("Latencies are p50 / p99 / max in milliseconds, from when a request was due.\n\n%s", table(rows...))
 	line("- Size: %.2f of full, on %d cores: %d replicas, %d services, %d keys of %d bytes", s.scale, runtime.NumCPU(), s.replicas, s.connections, s.keys, valueBytes)
 	line("- Peak: %.0f puts/s carried of %d offered, %d to a request; %d shed in the whole run", peak.perSecond(peak.Puts.count()), s.peakRate, s.putsPerRequest, whole.Shed)
@@ -75,7 +75,7 @@ func (s *story) report(failure error) error {
 	line("- Checksums of %d replicas: %s", len(s.checksums), strings.Join(checksums, "; "))
 	line("- Verdict: %s", verdict)
 
-	path := filepath.Join(s.out, "story.md")
+	path := filepath.Join(s.out, "scenario.md")
 	fmt.Printf("\nThe report, with plots, is %s.\n\n%s", path, &text)
 	for _, chart := range charts {
 		line("\n![%s](%s)", chart.title, chart.file)

@@ -10,7 +10,7 @@ import (
 
 const tickInterval = 500 * time.Millisecond
 
-// A stretch is what happened between two times, in seconds from the story's start.
+// A stretch is what happened between two times, in seconds from the scenario's start.
 type stretch struct {
 	title    string // of a chapter
 	from, to float64
@@ -31,12 +31,12 @@ func (s *stretch) extend(next stretch) {
 
 func (s stretch) perSecond(n int64) float64 { return float64(n) / (s.to - s.from) }
 
-// A timeline divides a story twice: into ticks, and into chapters.
+// A timeline divides a scenario twice: into ticks, and into chapters.
 type timeline struct {
-	story   *story
-	started time.Time
-	stop    chan struct{}
-	ticker  sync.WaitGroup
+	scenario *scenario
+	started  time.Time
+	stop     chan struct{}
+	ticker   sync.WaitGroup
 
 	mu              sync.Mutex
 	cpu             localcluster.CPUMeter
@@ -45,8 +45,8 @@ type timeline struct {
 	err             error
 }
 
-func startTimeline(s *story) *timeline {
-	t := &timeline{story: s, started: time.Now(), stop: make(chan struct{}), cpu: localcluster.CPUMeter{}}
+func startTimeline(s *scenario) *timeline {
+	t := &timeline{scenario: s, started: time.Now(), stop: make(chan struct{}), cpu: localcluster.CPUMeter{}}
 	t.ticker.Go(func() {
 		for {
 			select {
@@ -72,7 +72,7 @@ func (t *timeline) end() error {
 func (t *timeline) cut(current *stretch, finished *[]stretch, title string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := t.story
+	s := t.scenario
 	sample, err := s.everyone().take()
 	latest := stretch{to: time.Since(t.started).Seconds(), Sample: sample}
 	latest.nodeTime, _ = t.cpu.Used(localcluster.PIDs(s.cluster.Processes()))

@@ -174,14 +174,14 @@ func TestAlertsForDisks(t *testing.T) {
 
 	p.since = nil
 	require.NoError(t, c.Node("n3").Disk.Hang())
-	p.await(2*time.Minute, "Unhealthy", "DiskSick")
+	p.await(2*time.Minute, "Unhealthy", "DiskDegraded")
 	require.NoError(t, c.Node("n3").Disk.Heal())
 	p.await(long)
 
 	require.NoError(t, c.Node("n3").Disk.Fill())
 	await(t, "the full disk raises its alerts", func() bool {
 		firing := p.firing(long)
-		return slices.Contains(firing, "DiskFilling") && slices.Contains(firing, "DiskSick") && slices.Contains(firing, "Unhealthy")
+		return slices.Contains(firing, "DiskFilling") && slices.Contains(firing, "DiskDegraded") && slices.Contains(firing, "Unhealthy")
 	})
 }
 

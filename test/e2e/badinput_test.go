@@ -139,7 +139,7 @@ func sendGarbage(t *testing.T, address string, message []byte) {
 	conn, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	defer conn.Close()
-	require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	// Each of these may fail, since the other end may hang up at any point.
 	_, _ = conn.Write(message)
 	_ = conn.(*net.TCPConn).CloseWrite()

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// patience bounds every wait. It tells stuck from slow, and is no claim of speed.
-	patience = time.Minute
+	// testTimeout bounds every wait. It tells stuck from slow, and is no claim of speed.
+	testTimeout = time.Minute
 	// maxOutage is how long the sixth promise lets a fault stop a log.
 	maxOutage = 10 * time.Second
 	poll      = 10 * time.Millisecond
@@ -42,7 +42,7 @@ func start(t *testing.T, config localcluster.Config) *cluster {
 
 // bounded returns a context for one step of a test.
 func bounded(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -156,7 +156,7 @@ func follow(t *testing.T, log *client.Log) func() string {
 	t.Cleanup(stop)
 	return func() string {
 		t.Helper()
-		defer time.AfterFunc(patience, cancel).Stop()
+		defer time.AfterFunc(testTimeout, cancel).Stop()
 		entry, err, _ := next()
 		require.NoError(t, err)
 		return string(entry.Data)
@@ -184,7 +184,7 @@ func requireError(t *testing.T, code api.Error_Code, err error) uint64 {
 // goroutine, so the condition may fail the test.
 func await(t *testing.T, what string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(poll) {
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(poll) {
 		require.True(t, time.Now().Before(deadline), "gave up waiting until %s", what)
 	}
 }

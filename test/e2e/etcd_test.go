@@ -131,13 +131,13 @@ func TestALostMemberOfTheEtcdProtocolIsReportedAndThenReplaced(t *testing.T) {
 	await(t, "the segment on etcd is under-replicated", func() bool { return chain(t, log)[0].UnderReplicated })
 	awaitProblem(t, c.client, "the etcd protocol's members")
 
-	heir := c.join(t, c.Node("n1"))
+	successor := c.join(t, c.Node("n1"))
 	await(t, "the segment is on n4", func() bool { return slices.Equal(chain(t, log)[0].Nodes, []string{"n1", "n2", "n4"}) })
 	c.awaitEtcdWhole(t)
 	c.awaitMembers(t, "n1", "n2", "n4")
 
 	c.Node("n1").Kill()
-	swap(t, at(t, heir).Log("orders"), "etcd")
+	swap(t, at(t, successor).Log("orders"), "etcd")
 	requireAppend(t, log, "with the vote of n4", 1)
 	c.requireAgreement(t, "orders", []string{"on etcd", "with the vote of n4"})
 }

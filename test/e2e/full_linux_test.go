@@ -130,7 +130,7 @@ func TestTrimmingRevivesALogThatHasFilledEveryDisk(t *testing.T) {
 			squeeze(t, node, reserve+32<<20)
 		}
 		allFull := func() bool {
-			return !slices.ContainsFunc(c.status(t).Nodes, func(n *api.NodeStatus) bool { return n.State != "sick" })
+			return !slices.ContainsFunc(c.status(t).Nodes, func(n *api.NodeStatus) bool { return n.State != "degraded" })
 		}
 		var want []string
 		try := func() bool {

@@ -223,7 +223,7 @@ func writersOfAStuckLog(t *testing.T, binary string) {
 		return response.StatusCode
 	}
 
-	// By each door the stuck log is offered more than a node may hold, again and again.
+	// By each endpoint the stuck log is offered more than a node may hold, again and again.
 	ctx, stop := context.WithCancel(bounded(t))
 	var (
 		writers sync.WaitGroup

@@ -55,27 +55,27 @@ func TestEveryFounderIsReplacedUnderLoad(t *testing.T) {
 	for range founders {
 		c.Join(founders[2])
 	}
-	heirs := c.Nodes()[4:]
+	successors := c.Nodes()[4:]
 	c.client = dial(t, c.Endpoints())
 	c.createLog(t, "orders", nil)
 	load := startLoad(t, c.Endpoints(), "orders")
 
 	members := []string{"n1", "n2", "n3"}
 	for i, founder := range founders {
-		c.restart(t, heirs[i])
+		c.restart(t, successors[i])
 		founder.Kill()
 		require.NoError(t, founder.Wipe())
-		members = append(members[1:], heirs[i].Name)
+		members = append(members[1:], successors[i].Name)
 		c.awaitMembers(t, members...)
 		load.advance()
 	}
 	want := load.finish()
 
 	// The founders' addresses now lead nowhere, for a newcomer or after a restart.
-	c.join(t, heirs[0])
+	c.join(t, successors[0])
 	c.Kill()
-	sleeper.Command = append(sleeper.Command, "--join", heirs[1].Endpoint)
-	c.restart(t, append(heirs, sleeper)...)
+	sleeper.Command = append(sleeper.Command, "--join", successors[1].Endpoint)
+	c.restart(t, append(successors, sleeper)...)
 	requireAppend(t, at(t, sleeper).Log("orders"), "last", len(want))
 }
 

@@ -20,7 +20,7 @@ import (
 // An operator "repairs" a member with a copy of a healthy one's data. etcd would run it as that other member.
 func TestAMemberDoesNotRunOnAnotherMembersData(t *testing.T) {
 	t.Parallel()
-	c := start(t, patient(3))
+	c := start(t, tolerantCluster(3))
 	c.awaitAllHealthy(t)
 	log := c.createLog(t, "orders", onEtcd, "first")
 	c.awaitEtcdWhole(t)
@@ -44,7 +44,7 @@ func TestAMemberDoesNotRunOnAnotherMembersData(t *testing.T) {
 // Two machines come back with each other's volumes of segments. No chain names those copies on them, so each would delete them.
 func TestANodeRefusesAnotherNodesSegments(t *testing.T) {
 	t.Parallel()
-	c := start(t, patient(3))
+	c := start(t, tolerantCluster(3))
 	c.awaitAllHealthy(t)
 	c.createLog(t, "orders", nil, "first")
 	n1, n2 := c.Node("n1"), c.Node("n2")
@@ -68,7 +68,7 @@ func TestANodeRefusesAnotherNodesSegments(t *testing.T) {
 // Staging and production both have a node n1. The same goes for a volume that is attached to a new machine of the wrong cluster.
 func TestANodeRefusesTheSegmentsOfItsNamesakeInAnotherCluster(t *testing.T) {
 	t.Parallel()
-	c, staging := start(t, patient(3)), start(t, small)
+	c, staging := start(t, tolerantCluster(3)), start(t, small)
 	c.awaitAllHealthy(t)
 	c.createLog(t, "orders", nil, "first")
 	c.Kill()

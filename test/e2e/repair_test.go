@@ -233,7 +233,7 @@ func TestOnlyAnOperatorAcceptsALoss(t *testing.T) {
 	alone := func(node string) *api.Layout { return &api.Layout{Replicas: 1, Nodes: []string{node}} }
 	log := c.createLog(t, "orders", alone("n1"))
 	want := grow(t, log, grow(t, log, grow(t, log, nil, alone("n6")), alone("n1")), alone("n1"))
-	c.Node("n6").Kill() // before the log wants three copies, or the keepers might make them in time
+	c.Node("n6").Kill() // before the log wants three copies, or the repairers might make them in time
 
 	// Two of the three copies of the open segment go too, with its sequencer.
 	_, err := log.Swap(bounded(t), &api.Layout{Replicas: 3, Nodes: []string{"n4", "n5", "n1"}})
@@ -301,7 +301,7 @@ func TestALossIncludesTheSegmentsThatHadNoEntries(t *testing.T) {
 	}
 	requireAppend(t, log, "lost", 1)
 	await(t, "the store has both handovers", func() bool { return len(chain(t, at(t, c.Node("n2")).Log("orders"))) == 3 })
-	c.Kill() // No node has the writers' table any more.
+	c.Kill() // No node has the deduplication table any more.
 	require.NoError(t, c.Node("n3").Wipe())
 	for _, p := range c.Nodes() {
 		require.NoError(t, p.Start())

@@ -18,8 +18,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
 )
 
-// patient is a cluster that gives up on no node, however slow the machine.
-func patient(nodes int) localcluster.Config {
+// tolerantCluster is a cluster that gives up on no node, however slow the machine.
+func tolerantCluster(nodes int) localcluster.Config {
 	return localcluster.Config{Nodes: nodes, NodeArgs: []string{"--repair-after", "1h"}}
 }
 
@@ -44,7 +44,7 @@ func TestADeathDuringARestartNeedsNoOperatorOnFiveNodes(t *testing.T) {
 		for _, protocol := range []string{"quorum", "etcd"} {
 			t.Run(name+", on "+protocol, func(t *testing.T) {
 				t.Parallel()
-				c := start(t, patient(3))
+				c := start(t, tolerantCluster(3))
 				log := c.createLog(t, "orders", &api.Layout{Protocol: protocol, Nodes: []string{"n2", "n1", "n3"}}, "before")
 				c.join(t, c.Node("n1"))
 				c.join(t, c.Node("n1"))
@@ -69,7 +69,7 @@ func TestADeathDuringARestartNeedsNoOperatorOnFiveNodes(t *testing.T) {
 // A rack loses power. The sequencer never returns, and a replica reboots on its own disk.
 func TestASequencerDiesAsItsReplicaRestarts(t *testing.T) {
 	t.Parallel()
-	c := start(t, patient(5))
+	c := start(t, tolerantCluster(5))
 	c.awaitAllHealthy(t)
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n4", "n5", "n1"}}, "before")
 	freeze(t, c.Node("n4"), c.Node("n5"))
@@ -106,7 +106,7 @@ func TestACleanStopFirstDoesWithoutAMachineThatIsDead(t *testing.T) {
 	for _, sequencer := range []string{"n2", "n3"} {
 		t.Run("the sequencer is "+sequencer, func(t *testing.T) {
 			t.Parallel()
-			c := start(t, patient(3))
+			c := start(t, tolerantCluster(3))
 			c.awaitAllHealthy(t)
 			log := c.createLog(t, "orders", &api.Layout{Nodes: []string{sequencer}}, "before")
 			c.Node("n1").Kill()
@@ -123,7 +123,7 @@ func TestACleanStopFirstDoesWithoutAMachineThatIsDead(t *testing.T) {
 // the majority, it would leave n3 in its membership, and could not be vouched for after its restart.
 func TestACleanStopOutlastsAPauseOfTheOtherVoter(t *testing.T) {
 	t.Parallel()
-	c := start(t, patient(3))
+	c := start(t, tolerantCluster(3))
 	c.awaitAllHealthy(t)
 	n1, n2 := c.Node("n1"), c.Node("n2")
 	c.Node("n3").Kill()
@@ -222,7 +222,7 @@ func TestTheNextMachineCanGoAsSoonAsOneIsSafeToRemove(t *testing.T) {
 	for _, nodes := range []int{4, 7} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			t.Parallel()
-			c := start(t, patient(nodes))
+			c := start(t, tolerantCluster(nodes))
 			c.awaitAllHealthy(t)
 			log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}}, "before")
 			destroy := func(name string) {

@@ -100,9 +100,9 @@ func TestARestoreFindsWhatHasMovedOrBeenAppendedSinceTheBackup(t *testing.T) {
 
 	for i, args := range [][]string{{file}, nil} {
 		c.restore(t, c.Nodes(), args...)
-		cmd.ok("metadata", "take-archives", "--yes", "--timeout", patience.String())
+		cmd.ok("metadata", "take-archives", "--yes", "--timeout", testTimeout.String())
 		for _, name := range []string{"archived", "migrated", "new"} {
-			require.Contains(t, cmd.ok("log", "accept-loss", name, "--from", "0", "--timeout", patience.String()), "nothing is lost", "of %s", name)
+			require.Contains(t, cmd.ok("log", "accept-loss", name, "--from", "0", "--timeout", testTimeout.String()), "nothing is lost", "of %s", name)
 			c.requireAgreement(t, name, want)
 			requireAppend(t, c.client.Log(name), fmt.Sprint("after restore ", i), len(want))
 		}
@@ -211,7 +211,7 @@ func TestARestoredLogGivesNoPositionTwice(t *testing.T) {
 // The last node is put back from a snapshot, which lacks the log's latest segment. The rebuild and its witnesses both ask it at once.
 func TestARestoreDoesNotGoOnByTheWordOfAnOlderDisk(t *testing.T) {
 	t.Parallel()
-	c := start(t, patient(5))
+	c := start(t, tolerantCluster(5))
 	c.awaitAllHealthy(t)
 	alone := &api.Layout{Replicas: 1, Nodes: []string{"n4"}}
 	log, n5 := c.createLog(t, "orders", alone, "first"), c.Node("n5")
@@ -308,7 +308,7 @@ func TestARestoreReadsTheLastMemberOfTheEtcdProtocol(t *testing.T) {
 	c.restore(t, c.Nodes())
 	cmd := c.command(t)
 	cmd.ok("node", "vouch", "n1")
-	require.Equal(t, "first\nsecond\n", cmd.ok("read", "orders", "--to", "2", "--timeout", patience.String()))
+	require.Equal(t, "first\nsecond\n", cmd.ok("read", "orders", "--to", "2", "--timeout", testTimeout.String()))
 }
 
 func TestALogThatStillWorksIsRestoredWholeFromALostMajority(t *testing.T) {

@@ -85,7 +85,7 @@ func (c *secureCluster) revoke(t *testing.T, token accessToken) (unconfirmed []s
 	return unconfirmed
 }
 
-// strangers returns what must open no door, by what the refusal says. Each would grant everything.
+// strangers returns what no endpoint may accept, by what the refusal says. Each would grant everything.
 func (c *secureCluster) strangers(t *testing.T) map[string]accessToken {
 	expired, revoked := c.issueFor(t, time.Nanosecond, "late", "cluster"), c.issue(t, "gone", "cluster")
 	await(t, "every node confirms a revocation", func() bool { return len(c.revoke(t, revoked)) == 0 })

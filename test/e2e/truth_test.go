@@ -127,7 +127,7 @@ func TestRunbookForADeadDisk(t *testing.T) {
 	load, bad := startLoad(t, c.Endpoints(), "orders"), c.Node("n1")
 	require.NoError(t, bad.Disk.Die())
 	c.awaitAllSay(t, "the disk of node n1 is bad")
-	require.EqualValues(t, 1, metric(t, bad, "switchyard_disk_sick"))
+	require.EqualValues(t, 1, metric(t, bad, "switchyard_disk_degraded"))
 	load.advance()
 
 	bad.Stop()

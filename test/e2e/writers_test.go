@@ -164,7 +164,7 @@ func TestOnlyASharedWriterGoesOnToALogThatWasMadeAgain(t *testing.T) {
 	remake := func() {
 		require.NoError(t, c.client.DeleteLog(bounded(t), "orders"))
 		require.NoError(t, c.client.CreateLog(bounded(t), "orders", nil))
-		// A node that has not heard yet would try the deleted log first, which leaves the append in doubt.
+		// A node that has not heard yet would try the deleted log first, which leaves the append unresolved.
 		for _, node := range c.Nodes() {
 			must(api.NewLogClient(dialBare(t, node)).Tail(bounded(t), &api.TailRequest{Log: "orders"}))(t)
 		}
@@ -191,7 +191,7 @@ func TestOnlyASharedWriterGoesOnToALogThatWasMadeAgain(t *testing.T) {
 	}
 }
 
-// Here no node is made to hear of the new log first. An append may then be left in doubt, but no more than that.
+// Here no node is made to hear of the new log first. An append may then be left unresolved, but no more than that.
 func TestASharedWriterFindsALogThatHasJustBeenMadeAgain(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)

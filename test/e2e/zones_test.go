@@ -48,7 +48,7 @@ func TestZonesAreSpreadAgainAndAnyOneCanBeLost(t *testing.T) {
 	}
 
 	for i, name := range []string{"c", "a", "b"} {
-		c.command(t).ok("status", "--wait", "--timeout", patience.String())
+		c.command(t).ok("status", "--wait", "--timeout", testTimeout.String())
 		requireSpread()
 		for _, p := range zone(name) {
 			p.Kill()

@@ -40,8 +40,8 @@ type auditor struct {
 	moved map[uint64]bool
 	// lost has the chains of the last store that was lost, by name.
 	lost map[string]*chain.Chain
-	// spoiled has the lossy machines whose copies a rebuild has left out of a stripe, until its segment is whole again.
-	spoiled map[stripeOf][]string
+	// corrupted has the lossy machines whose copies a rebuild has left out of a stripe, until its segment is whole again.
+	corrupted map[stripeOf][]string
 	// older are the machines that went into the last restore on a disk that a sound witness can refute.
 	older []*machine
 	// named has the ID of the log that has each name. A restore that has yet to find that log does not change it.
@@ -70,7 +70,7 @@ func newAuditor(w *world) *auditor {
 	a := &auditor{w: w, versions: map[version]*chain.Chain{}, logs: map[uint64]*auditedLog{}, dossiers: map[uint64]*dossier{}}
 	a.sealTimes, a.named = map[uint64]time.Duration{}, map[string]uint64{}
 	a.bySegment, a.lost = map[uint64]*dossier{}, map[string]*chain.Chain{}
-	a.spoiled, a.moved = map[stripeOf][]string{}, map[uint64]bool{}
+	a.corrupted, a.moved = map[stripeOf][]string{}, map[uint64]bool{}
 	a.watchStore()
 	w.watchRelays()
 	w.net.addRule(func(m *message) bool {
@@ -103,7 +103,7 @@ func (a *auditor) chainChanged(name string) {
 	if s := c.Successor; s != nil && a.dossiers[s.Placement.ID].log == "" {
 		d := a.dossiers[s.Placement.ID]
 		d.log, d.logID, d.segment, d.forStandby = name, c.ID, &s.Segment, s.Origin.Kind == ""
-		w.tracef(Story, name, "records a successor on %s: %s on %v", s.Sequencer, s.Placement.Protocol, s.Placement.Nodes())
+		w.tracef(Outline, name, "records a successor on %s: %s on %v", s.Sequencer, s.Placement.Protocol, s.Placement.Nodes())
 	}
 	if a.restoring(log, c) {
 		return
@@ -118,7 +118,7 @@ func (a *auditor) chainChanged(name string) {
 	log.chain = c
 	w.reachIf(Dropped, c.First > old.First)
 	if c.Trim != old.Trim || c.First != old.First {
-		w.tracef(Story, name, "is trimmed to position %d, and starts with segment %d", c.Trim, c.First)
+		w.tracef(Outline, name, "is trimmed to position %d, and starts with segment %d", c.Trim, c.First)
 	}
 	if c.Trim < old.Trim || c.Segments.At(0).Start > c.Trim {
 		w.violate("log %s went from trim point %d to %d, and its first segment starts at %d", name, old.Trim, c.Trim, c.Segments.At(0).Start)
@@ -160,13 +160,13 @@ func (a *auditor) revised(log string, was, s *chain.Segment) {
 	moved := s.Placement.ID != was.Placement.ID
 	replaced := !moved && !slices.Equal(s.Placement.AllMembers(), was.Placement.AllMembers())
 	if moved || replaced {
-		w.tracef(Story, log, "moves segment %d to %s on %v", s.Number, s.Placement.Protocol, s.Placement.Nodes())
+		w.tracef(Outline, log, "moves segment %d to %s on %v", s.Number, s.Placement.Protocol, s.Placement.Nodes())
 	}
 	if moved {
 		a.moved[s.Placement.ID] = true
 	}
 	if moved || s.Whole {
-		maps.DeleteFunc(a.spoiled, func(stripe stripeOf, _ []string) bool { return stripe.segment == s.ID })
+		maps.DeleteFunc(a.corrupted, func(stripe stripeOf, _ []string) bool { return stripe.segment == s.ID })
 	}
 	if moved || replaced || s.Whole && !was.Whole && w.chance(5*w.plan.Scrutiny) {
 		a.checkDurable(s, s.End.Offset)
@@ -191,7 +191,7 @@ func (a *auditor) opened(log *auditedLog) {
 	a.w.reachIf(PromotedByOther, open.Attempt > 0 && open.Origin.Pause == 0)
 	a.w.reachIf(StandbyTookOver, open.Attempt > 0 && open.Origin.Kind == chain.ForTakeover && d.forStandby)
 	a.w.reachIf(BornSealed, slices.ContainsFunc(open.Placement.AllMembers(), func(m loglet.Member) bool { return m.Run == 0 }))
-	a.w.tracef(Story, d.log, "opens segment %d at position %d: %s on %v, sequencer %s, standby %s (%s)",
+	a.w.tracef(Outline, d.log, "opens segment %d at position %d: %s on %v, sequencer %s, standby %s (%s)",
 		open.Number, open.Start, open.Placement.Protocol, open.Placement.Nodes(), open.Sequencer, open.Standby, open.Origin.Reason)
 }
 
@@ -210,7 +210,7 @@ func (a *auditor) began(d *dossier, first batch.Batch) {
 // checkCheckpoint is called when a segment has written its checkpoint, and when the chain has opened it, in either order.
 func (a *auditor) checkCheckpoint(d *dossier) {
 	if d.checkpointed && d.checkpoint != nil && !bytes.Equal(d.written, d.checkpoint) && !a.logs[d.logID].forfeited {
-		a.w.violate("a segment of log %s opens with a writers' table that a replay of the whole log does not give", d.log)
+		a.w.violate("a segment of log %s opens with a deduplication table that a replay of the whole log does not give", d.log)
 	}
 }
 
@@ -218,7 +218,7 @@ func (a *auditor) checkCheckpoint(d *dossier) {
 func (a *auditor) sealed(log *auditedLog, s *chain.Segment) {
 	w, d, next := a.w, a.dossiers[s.Placement.ID], log.chain.Open()
 	end, sent := s.End.Offset, loglet.Offset(len(d.batches))
-	w.tracef(Story, d.log, "ends segment %d at offset %d: %d batches were sent, %d committed, and seals found %v", s.Number, end, sent, d.committed, d.tails)
+	w.tracef(Outline, d.log, "ends segment %d at offset %d: %d batches were sent, %d committed, and seals found %v", s.Number, end, sent, d.committed, d.tails)
 	if end > sent || end > 0 && d.batches[end-1].End() != *s.End || next.Start != s.End.Position {
 		w.violate("segment %d of log %s ends at %+v, which is not the end of a batch that it was sent", s.Number, d.log, *s.End)
 		return

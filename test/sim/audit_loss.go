@@ -23,7 +23,7 @@ import (
 type remnant struct {
 	segment *chain.Segment
 	// ends has the end of each batch that can be reached from the first, and that was in the log.
-	ends []batch.Edge
+	ends []batch.Boundary
 	// proven is how many of those a commit point on the disks, or the begin of a successor which has one, shows to be final.
 	proven loglet.Offset
 }

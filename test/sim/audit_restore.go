@@ -123,7 +123,7 @@ func (a *auditor) follow(log *auditedLog, c *chain.Chain) bool {
 // rebuilt checks a chain that a rebuild has stored.
 func (a *auditor) rebuilt(c *chain.Chain) {
 	w, open := a.w, c.Open()
-	w.tracef(Story, c.Name, "is rebuilt: segments %d to %d, from position %d to %+v: %v", c.First, open.Number, c.Trim, open.Restored, c.Refusal())
+	w.tracef(Outline, c.Name, "is rebuilt: segments %d to %d, from position %d to %+v: %v", c.First, open.Number, c.Trim, open.Restored, c.Refusal())
 	lost := a.lost[c.Name]
 	if (lost == nil || lost.ID != c.ID) && c.Readable() == nil && (c.Hold == nil || !c.Hold.Confirmed && len(c.Hold.Unanswered) == 0 && !slices.ContainsFunc(w.machines, w.mayBeMissing)) {
 		w.violate("log %s had been deleted, and a restore has enabled it", c.Name)
@@ -148,9 +148,9 @@ func (a *auditor) rebuilt(c *chain.Chain) {
 			w.violate("a rebuild gave log %s a segment %d that it never had", c.Name, s.Number)
 			return
 		}
-		a.noteSpoiled(s, d.placement)
+		a.noteCorrupted(s, d.placement)
 		if lost != nil && lost.Segment(s.Number) != nil && lost.Segment(s.Number).ID == s.ID {
-			a.noteSpoiled(s, lost.Segment(s.Number).Placement)
+			a.noteCorrupted(s, lost.Segment(s.Number).Placement)
 		}
 		end, truth := s.End, d.committed
 		if d.segment.End != nil {
@@ -187,10 +187,10 @@ type stripeOf struct {
 	index   int
 }
 
-// noteSpoiled compares a rebuilt sealed segment with an earlier placement of it. A batch was on a good disk and a
+// noteCorrupted compares a rebuilt sealed segment with an earlier placement of it. A batch was on a good disk and a
 // lossy one, and the lossy copy has become unreadable. The rebuild rightly names an empty copy in its place, for
 // repair to fill. The batch is no less safe than it was, so the lossy disk keeps the benefit of the doubt.
-func (a *auditor) noteSpoiled(s *chain.Segment, earlier loglet.Placement) {
+func (a *auditor) noteCorrupted(s *chain.Segment, earlier loglet.Placement) {
 	now, was := stripes(s.Placement), stripes(earlier)
 	if s.End == nil || len(now) != len(was) {
 		return
@@ -198,16 +198,16 @@ func (a *auditor) noteSpoiled(s *chain.Segment, earlier loglet.Placement) {
 	for i, p := range was {
 		for _, name := range p.Nodes() {
 			stripe := stripeOf{s.ID, i}
-			if a.w.machine(name).lossy && !slices.Contains(now[i].Nodes(), name) && !slices.Contains(a.spoiled[stripe], name) {
-				a.spoiled[stripe] = append(a.spoiled[stripe], name)
+			if a.w.machine(name).lossy && !slices.Contains(now[i].Nodes(), name) && !slices.Contains(a.corrupted[stripe], name) {
+				a.corrupted[stripe] = append(a.corrupted[stripe], name)
 			}
 		}
 	}
 }
 
-// leftOut counts the lossy machines that [auditor.noteSpoiled] has noted for a stripe, and that are not among its members.
+// leftOut counts the lossy machines that [auditor.noteCorrupted] has noted for a stripe, and that are not among its members.
 func (a *auditor) leftOut(stripe stripeOf, p loglet.Placement) int {
-	return len(slices.DeleteFunc(slices.Clone(a.spoiled[stripe]), func(name string) bool { return slices.Contains(p.Nodes(), name) }))
+	return len(slices.DeleteFunc(slices.Clone(a.corrupted[stripe]), func(name string) bool { return slices.Contains(p.Nodes(), name) }))
 }
 
 // tookOver takes note of a handover that the store may never have. Its boundary counts once the begin
@@ -271,7 +271,7 @@ func (a *auditor) resumed(log *auditedLog, s *chain.Segment, forfeited bool) {
 
 // replay takes a log's table to an end of a segment, by way of any handovers that the lost store never
 // had. It fails if the table is further already.
-func (a *auditor) replay(log *auditedLog, d *dossier, end batch.Edge) bool {
+func (a *auditor) replay(log *auditedLog, d *dossier, end batch.Boundary) bool {
 	if link := d.previous; link != nil && !a.replay(log, a.bySegment[link.ID], link.End) {
 		return false
 	}

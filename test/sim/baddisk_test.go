@@ -13,25 +13,25 @@ import (
 )
 
 // uses reports whether any segment that holds something names a node.
-func (s *story) uses(m *machine) bool {
+func (s *scenario) uses(m *machine) bool {
 	return slices.ContainsFunc(slices.Collect(s.chain().Segments.All()), func(segment *chain.Segment) bool {
 		return !segment.Empty() && slices.Contains(segment.Nodes(), m.name)
 	})
 }
 
-func (s *story) diskState(m *machine) health.DiskState {
+func (s *scenario) diskState(m *machine) health.DiskState {
 	return m.node.engine.Peers.Get(m.name).DiskState
 }
 
 // The log is idle, so nothing but the node's own count touches the disk.
 func TestABadDiskLosesItsLogsAtOnceAndItsCopiesAfterRepairAfter(t *testing.T) {
-	for name, harm := range map[string]func(*story) func(){
-		"hung": func(s *story) func() { return s.n1.node.stalled.close(&s.clock) },
-		"dead": func(s *story) func() { return s.n1.killDisk() },
-		"slow": func(s *story) func() { return s.n1.slowDisk(250 * time.Millisecond) },
+	for name, harm := range map[string]func(*scenario) func(){
+		"hung": func(s *scenario) func() { return s.n1.node.stalled.close(&s.clock) },
+		"dead": func(s *scenario) func() { return s.n1.killDisk() },
+		"slow": func(s *scenario) func() { return s.n1.slowDisk(250 * time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: 4}, func(s *story) {
+			tell(t, setting{nodes: 4}, func(s *scenario) {
 				s.swapTo("quorum", "n1", "n2", "n3")
 				s.wait(5 * time.Second)
 				began := s.now
@@ -47,7 +47,7 @@ func TestABadDiskLosesItsLogsAtOnceAndItsCopiesAfterRepairAfter(t *testing.T) {
 }
 
 func TestTwoSlowDisksAreLeftWithoutAStormOfHandovers(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.mending(s.n1.slowDisk(250 * time.Millisecond))
 		s.mending(s.n2.slowDisk(250 * time.Millisecond))
 		s.trickle(s.n3, 12*time.Second)
@@ -58,7 +58,7 @@ func TestTwoSlowDisksAreLeftWithoutAStormOfHandovers(t *testing.T) {
 }
 
 func TestADiskIsSlowOnlyBesideTwoFasterOnes(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		var mends []func()
 		for _, m := range s.machines[:3] {
 			mends = append(mends, s.mending(m.slowDisk(800*time.Millisecond)))
@@ -73,7 +73,7 @@ func TestADiskIsSlowOnlyBesideTwoFasterOnes(t *testing.T) {
 }
 
 func TestStorageThatSlowsDownForEveryNodeMovesNothing(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(5 * time.Second)
 		s.trickle(s.n1, 2*time.Second)
 		for _, m := range s.machines {
@@ -87,11 +87,11 @@ func TestStorageThatSlowsDownForEveryNodeMovesNothing(t *testing.T) {
 }
 
 func TestAPassingFaultMovesNoCopiesAndItsNodeIsPassedOverForAWhile(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		mend := s.mending(s.n3.killDisk())
 		s.trickle(s.n1, 3*time.Second)
 		mend()
-		s.soon(2*time.Second, "n3 is well", func() bool { return s.n1.node.engine.Peers.Get("n3").Sick == "" })
+		s.soon(2*time.Second, "n3 is well", func() bool { return s.n1.node.engine.Peers.Get("n3").Degraded == "" })
 		s.wait(2500 * time.Millisecond)
 		for range 8 {
 			s.swapTo("quorum")
@@ -105,12 +105,12 @@ func TestAPassingFaultMovesNoCopiesAndItsNodeIsPassedOverForAWhile(t *testing.T)
 // A deletion seals the log, has the nodes record it, and then swaps the chain for a tombstone. If it waited
 // for a bad disk in between, the log would be handed over meanwhile, and the deletion would begin again for ever.
 func TestALogIsDeletedThoughOneNodesDiskIsBad(t *testing.T) {
-	for name, harm := range map[string]func(*story) func(){
-		"hung": func(s *story) func() { return s.stallDisk(s.n4) },
-		"slow": func(s *story) func() { return s.n4.slowDisk(800 * time.Millisecond) },
+	for name, harm := range map[string]func(*scenario) func(){
+		"hung": func(s *scenario) func() { return s.stallDisk(s.n4) },
+		"slow": func(s *scenario) func() { return s.n4.slowDisk(800 * time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: 4}, func(s *story) {
+			tell(t, setting{nodes: 4}, func(s *scenario) {
 				s.operate(func(t *loop.Task, e *engine.Engine) error {
 					return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID()})
 				})

@@ -18,7 +18,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// forever is a patience that outlasts any run.
+// forever is a timeout that outlasts any run.
 const forever = time.Hour
 
 var errDown = errors.New("the node is down")
@@ -47,10 +47,10 @@ func (w *world) newClient(name string) *client {
 }
 
 // ask runs f on a machine's node. If the caller gives up first, the node takes a while to notice.
-func ask[T any](t *loop.Task, m *machine, patience time.Duration, f func(*loop.Task, *node) (T, error)) (T, error) {
+func ask[T any](t *loop.Task, m *machine, timeout time.Duration, f func(*loop.Task, *node) (T, error)) (T, error) {
 	var none T
 	if !m.ready() {
-		t.Sleep(min(patience, 20*time.Millisecond))
+		t.Sleep(min(timeout, 20*time.Millisecond))
 		return none, errDown
 	}
 	n := m.node
@@ -62,15 +62,15 @@ func ask[T any](t *loop.Task, m *machine, patience time.Duration, f func(*loop.T
 		}
 	}()
 	return loop.Await(t, func(done func(T, error)) {
-		stop = t.After(patience, func() { done(none, loop.ErrTimeout) })
+		stop = t.After(timeout, func() { done(none, loop.ErrTimeout) })
 		task = n.loop.Go(func(t *loop.Task) { done(f(t, n)) })
 		n.onDeath(task, func() { done(none, errDown) })
 	})
 }
 
 // askLog is ask for a call that needs the log.
-func askLog[T any](t *loop.Task, c *client, m *machine, patience time.Duration, f func(*loop.Task, *node, *virtuallog.Log) (T, error)) (T, error) {
-	return ask(t, m, patience, func(t *loop.Task, n *node) (none T, _ error) {
+func askLog[T any](t *loop.Task, c *client, m *machine, timeout time.Duration, f func(*loop.Task, *node, *virtuallog.Log) (T, error)) (T, error) {
+	return ask(t, m, timeout, func(t *loop.Task, n *node) (none T, _ error) {
 		log, err := n.engine.Logs.Find(t, c.name)
 		if err != nil {
 			return none, err
@@ -84,14 +84,14 @@ func (c *client) create(t *loop.Task, m *machine, wish chain.Wish) error {
 	return err
 }
 
-func (c *client) checkTail(t *loop.Task, m *machine, patience time.Duration) (batch.Position, error) {
+func (c *client) checkTail(t *loop.Task, m *machine, timeout time.Duration) (batch.Position, error) {
 	id, began := c.record.BeginTail(c.now), c.now
-	answer, err := askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (*api.TailResponse, error) {
+	answer, err := askLog(t, c, m, timeout, func(t *loop.Task, n *node, log *virtuallog.Log) (*api.TailResponse, error) {
 		tail, err := owe(t, n, n.engine.Gateway.CheckTail, log)
 		if err != nil {
 			return nil, err
 		}
-		return &api.TailResponse{Tail: uint64(tail.Mark.Position), TrimPoint: uint64(min(log.Chain.Trim, tail.Mark.Position)), Fence: tail.Fence, Birth: tail.Birth}, nil
+		return &api.TailResponse{Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(min(log.Chain.Trim, tail.CommitPoint.Position)), Fence: tail.Fence, Birth: tail.Birth}, nil
 	})
 	c.record.EndTail(id, c.now, answer, err)
 	c.tracef(Calls, c.name, "tail check at %s: %d, error %v", m.name, answer.GetTail(), err)
@@ -116,12 +116,12 @@ func owe[T any](t *loop.Task, n *node, start func(*virtuallog.Log, func(T, error
 }
 
 // read reads a range, and keeps next at the position that is due.
-func (c *client) read(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position) error {
-	return c.readChunks(t, m, r, patience, next, func(gateway.Chunk) bool { return true })
+func (c *client) read(t *loop.Task, m *machine, r gateway.Range, timeout time.Duration, next *batch.Position) error {
+	return c.readChunks(t, m, r, timeout, next, func(gateway.Chunk) bool { return true })
 }
 
 // readChunks is read, which shows each chunk to yield, and ends early if that returns false.
-func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, patience time.Duration, next *batch.Position, yield func(gateway.Chunk) bool) error {
+func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, timeout time.Duration, next *batch.Position, yield func(gateway.Chunk) bool) error {
 	request := &api.ReadRequest{From: (*uint64)(r.From), To: (*uint64)(r.To), Last: r.Last, Limit: r.Limit, Follow: r.Follow}
 	if r.Since != nil {
 		request.Since = timestamppb.New(r.Since.UTC())
@@ -133,7 +133,7 @@ func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, patience 
 		c.record.EndRead(id, c.now, err)
 		c.tracef(Calls, c.name, "read %d at %s: ends before %d, error %v", id, m.name, *next, err)
 	}()
-	_, err = askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+	_, err = askLog(t, c, m, timeout, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
 		for chunk, err := range n.engine.Gateway.Read(t, log, r) {
 			if err != nil || !listening {
 				return nil, err
@@ -163,16 +163,16 @@ func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, patience 
 	return err
 }
 
-func (c *client) swap(t *loop.Task, m *machine, wish chain.Wish, patience time.Duration) error {
+func (c *client) swap(t *loop.Task, m *machine, wish chain.Wish, timeout time.Duration) error {
 	wish.ID = t.NewID()
 	c.tracef(Calls, c.name, "swap at %s to %+v on %v", m.name, wish.Layout, wish.Nodes)
-	_, err := ask(t, m, patience, func(t *loop.Task, n *node) (*chain.Segment, error) { return n.engine.Swap(t, c.name, wish) })
+	_, err := ask(t, m, timeout, func(t *loop.Task, n *node) (*chain.Segment, error) { return n.engine.Swap(t, c.name, wish) })
 	return err
 }
 
-func (c *client) trim(t *loop.Task, m *machine, before batch.Position, patience time.Duration) error {
+func (c *client) trim(t *loop.Task, m *machine, before batch.Position, timeout time.Duration) error {
 	c.record.BeginTrim(c.now, uint64(before))
-	_, err := ask(t, m, patience, func(t *loop.Task, n *node) (batch.Position, error) {
+	_, err := ask(t, m, timeout, func(t *loop.Task, n *node) (batch.Position, error) {
 		return n.engine.Trim(t, engine.Ref{Name: c.name}, before)
 	})
 	return err
@@ -185,9 +185,9 @@ func (c *client) showChain() {
 }
 
 // askChain records the chain as a node gives it to a client.
-func (c *client) askChain(t *loop.Task, m *machine, patience time.Duration) {
+func (c *client) askChain(t *loop.Task, m *machine, timeout time.Duration) {
 	began, confirmed := c.now, false
-	shown, err := ask(t, m, patience, func(t *loop.Task, n *node) (_ *chain.Chain, err error) {
+	shown, err := ask(t, m, timeout, func(t *loop.Task, n *node) (_ *chain.Chain, err error) {
 		var log *virtuallog.Log
 		if log, confirmed, err = n.engine.Chain(t, c.name); err != nil {
 			return nil, err

@@ -49,7 +49,7 @@ func (l *workload) changeCursor(t *loop.Task, held *heldCursor) {
 	if held.position != nil && (change.Delete || change.Position > *held.position) {
 		held.position = nil
 	}
-	_, err := ask(t, l.anyMachine(), l.patience(), func(t *loop.Task, n *node) (any, error) {
+	_, err := ask(t, l.anyMachine(), l.drawTimeout(), func(t *loop.Task, n *node) (any, error) {
 		return nil, change.make(t, n.engine)
 	})
 	l.tracef(Calls, l.name, "cursor change %+v: error %v", change, err)

@@ -9,7 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-func (s *story) changeCursor(t *loop.Task, m *machine, change cursorChange) error {
+func (s *scenario) changeCursor(t *loop.Task, m *machine, change cursorChange) error {
 	change.Log.Name = s.name
 	_, err := ask(t, m, forever, func(t *loop.Task, n *node) (any, error) {
 		return nil, change.make(t, n.engine)
@@ -19,7 +19,7 @@ func (s *story) changeCursor(t *loop.Task, m *machine, change cursorChange) erro
 
 // The transaction of a deletion is held up. The reader retries at another node, and goes on.
 func TestADeletionThatWasHeldUpSparesTheCursorThatIsSetAfterIt(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.succeed(s.changeCursor(s.task, s.n1, cursorChange{Name: "reader"}))
 		arrive := s.hold(messages("store.commit", "n1", ""))
 		s.inBackground(func(t *loop.Task) error { return s.changeCursor(t, s.n1, cursorChange{Name: "reader", Delete: true}) })
@@ -35,7 +35,7 @@ func TestADeletionThatWasHeldUpSparesTheCursorThatIsSetAfterIt(t *testing.T) {
 }
 
 func TestOfATrimAndACursorThatRaceOnlyOneWins(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		arrive, refusal := s.hold(messages("store.commit", "n1", "")), error(nil)
 		s.inBackground(func(t *loop.Task) error {
 			refusal = s.changeCursor(t, s.n1, cursorChange{Name: "reader"})
@@ -50,7 +50,7 @@ func TestOfATrimAndACursorThatRaceOnlyOneWins(t *testing.T) {
 }
 
 func TestASwapDoesNotCompeteWithCursors(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		version, moves := s.chain().Version, 0
 		for i := range 64 {
 			defer s.inBackground(func(t *loop.Task) error {

@@ -25,11 +25,11 @@ func (o *ordeal) holdCuts(t *loop.Task) {
 			if (!inCore(a) || !inCore(b)) && o.chance(share) {
 				way := pick(o.dice, 0, 0, 0, 1, 2)
 				cut[route{from: a, to: b}], cut[route{from: b, to: a}] = way != 1, way != 2
-				o.tracef(Story, "nemesis", "cuts %s %s %s", a, []string{"<->", "<-", "->"}[way], b)
+				o.tracef(Outline, "nemesis", "cuts %s %s %s", a, []string{"<->", "<-", "->"}[way], b)
 			}
 		}
 	}
-	o.tracef(Story, "nemesis", "the core is %v", namesOf(core))
+	o.tracef(Outline, "nemesis", "the core is %v", namesOf(core))
 	mend := o.cut(func(m *message) bool { return cut[route{from: m.from, to: m.to}] })
 	// The second check finds a cluster that served at first, and has since moved the log to where it cannot.
 	for range 2 {

@@ -15,7 +15,7 @@ import (
 func TestFourNodesServeWhileTheSequencerKeepsOneLink(t *testing.T) {
 	for _, kept := range []string{"the standby", "n2", "n3"} {
 		t.Run("to "+kept, func(t *testing.T) {
-			tell(t, setting{nodes: 5}, func(s *story) {
+			tell(t, setting{nodes: 5}, func(s *scenario) {
 				s.wait(3 * time.Second)
 				for _, m := range s.machines[1:] {
 					if m.name != kept && (kept != "the standby" || m != s.standby()) {
@@ -30,7 +30,7 @@ func TestFourNodesServeWhileTheSequencerKeepsOneLink(t *testing.T) {
 
 // The sequencer reaches three of five replicas. But one of those reaches nobody else, and so has too few witnesses.
 func TestASequencerWhoseMajorityHasNoWitnessesIsReplaced(t *testing.T) {
-	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		s.cutFrom("n1", "n3", "n4")
 		s.cutFrom("n5", "n2", "n3", "n4")
 		s.wait(time.Second)
@@ -40,7 +40,7 @@ func TestASequencerWhoseMajorityHasNoWitnessesIsReplaced(t *testing.T) {
 
 // With the store down and the standby gone, no node could take over. The sequencer must then still be there when its links return.
 func TestASequencerWithoutItsQuorumClosesNothingBeforeAnotherCanTakeOver(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.standby().kill()
 		s.drop(across(storeName))
 		mend := s.hold(func(m *message) bool { return across("n1")(m) && (across("n2")(m) || across("n3")(m)) })
@@ -52,7 +52,7 @@ func TestASequencerWithoutItsQuorumClosesNothingBeforeAnotherCanTakeOver(t *test
 }
 
 func TestNothingMovesWhenTheWholeClusterFreezesAndResumesNodeByNode(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.keepBusy(s.n2)
 		s.trickle(s.n2, 200*time.Millisecond)
 		var resumes []func()

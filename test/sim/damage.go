@@ -47,7 +47,7 @@ func (m *machine) slowDisk(delay time.Duration) (mend func()) {
 
 // wipe gives a machine that is down an empty disk.
 func (m *machine) wipe() {
-	m.w.tracef(Story, m.name, "gets an empty disk")
+	m.w.tracef(Outline, m.name, "gets an empty disk")
 	m.folder, m.lossy = m.w.newFolder(), true
 }
 
@@ -58,7 +58,7 @@ func (m *machine) backUp() folder {
 
 // restore gives a machine that is down its disk as it once was.
 func (m *machine) restore(earlier folder) {
-	m.w.tracef(Story, m.name, "gets an older disk")
+	m.w.tracef(Outline, m.name, "gets an older disk")
 	m.folder, m.lossy = earlier, true
 	m.fs = earlier.fs.Clone()
 	m.fs.SetCapacity(terabyte) // Whatever filled it then is not part of the copy, and nobody would free it.
@@ -67,7 +67,7 @@ func (m *machine) restore(earlier folder) {
 // corrupt flips a bit near the start of a share of the blocks of the disk's copies.
 func (m *machine) corrupt(share float64) {
 	const block = 4096
-	m.w.tracef(Story, m.name, "has bits flipped")
+	m.w.tracef(Outline, m.name, "has bits flipped")
 	m.lossy = true
 	files, _ := m.fs.List()
 	for _, f := range files {

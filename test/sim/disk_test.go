@@ -18,7 +18,7 @@ func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
 		"a damaged disk": func(m *machine, _ folder) { m.corrupt(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{}, func(s *story) {
+			tell(t, setting{}, func(s *scenario) {
 				mend := s.drop(across("n3"))
 				earlier := s.n2.backUp()
 				s.write(s.n1) // It is on n1 and n2.
@@ -42,7 +42,7 @@ func TestAReplicaThatLostAnEntryCannotCutItOff(t *testing.T) {
 
 // No later write and no sidecar proves that the entry was synced, and the disk is vouched for.
 func TestDamageToTheLastWriteBeforeAPowerCutCannotCutItOff(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		last := s.write(s.n1)
 		for _, m := range s.machines {
@@ -62,7 +62,7 @@ func TestDamageToTheLastWriteBeforeAPowerCutCannotCutItOff(t *testing.T) {
 }
 
 func TestAnOlderDiskIsRefutedByAWitnessThatLacksTheEntry(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		earlier := s.n2.backUp()
 		s.write(s.n1)
@@ -81,7 +81,7 @@ func TestAnOlderDiskIsRefutedByAWitnessThatLacksTheEntry(t *testing.T) {
 
 // writeAfterARest has an idle n2 acknowledge an entry that n3 lacks, and returns its disk as it was before.
 // Each phase puts the write at another point between the counts of nodes that rest.
-func (s *story) writeAfterARest(phase int) (earlier folder) {
+func (s *scenario) writeAfterARest(phase int) (earlier folder) {
 	s.wait(time.Second + time.Duration(phase)*vouch.Tick/2)
 	s.drop(messages("quorum.append", "n1", "n3"))
 	earlier = s.n2.backUp()
@@ -91,7 +91,7 @@ func (s *story) writeAfterARest(phase int) (earlier folder) {
 
 func TestADiskThatLosesItsFirstWriteAfterARestIsRefuted(t *testing.T) {
 	for phase := range 8 {
-		tell(t, setting{}, func(s *story) {
+		tell(t, setting{}, func(s *scenario) {
 			earlier := s.writeAfterARest(phase)
 			s.wait(10 * time.Millisecond)
 			s.n1.cutPower()
@@ -105,7 +105,7 @@ func TestADiskThatLosesItsFirstWriteAfterARestIsRefuted(t *testing.T) {
 
 func TestAnIdleWitnessKeepsWhatItHeardThroughAPowerCut(t *testing.T) {
 	for phase := range 8 {
-		tell(t, setting{}, func(s *story) {
+		tell(t, setting{}, func(s *scenario) {
 			earlier := s.writeAfterARest(phase)
 			s.wait(vouch.Tick / 4)
 			for _, m := range s.machines {
@@ -121,7 +121,7 @@ func TestAnIdleWitnessKeepsWhatItHeardThroughAPowerCut(t *testing.T) {
 
 // Jepsen on NATS 2.12.1, and Kafka's KIP-101: no hint on any disk says that the last entry is committed.
 func TestAllLosePowerAndOneNeverReturns(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		last := s.write(s.n1)
 		for _, m := range s.machines {
@@ -135,7 +135,7 @@ func TestAllLosePowerAndOneNeverReturns(t *testing.T) {
 }
 
 func TestAReplicaThatWasBornSealedIsAWitness(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.n3.kill()
 		s.wait(20 * time.Millisecond)
 		s.swapTo("quorum")
@@ -153,7 +153,7 @@ func TestAReplicaThatWasBornSealedIsAWitness(t *testing.T) {
 }
 
 func TestAWriteAfterOneThatFailedAcknowledgesNeither(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		s.n2.fs.SetCapacity(0)
 		s.wait(time.Second)
@@ -180,7 +180,7 @@ func TestAPartThatIsPutBackAloneCannotCutOffAnEntry(t *testing.T) {
 		"the counter":  (*machine).restoreCounter,
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{}, func(s *story) {
+			tell(t, setting{}, func(s *scenario) {
 				s.drop(messages("quorum.append", "n1", "n3"))
 				earlier := s.n2.backUp()
 				last := s.write(s.n1)
@@ -205,7 +205,7 @@ func TestAPartThatIsPutBackAloneCannotCutOffAnEntry(t *testing.T) {
 }
 
 func TestASealedCopyThatIsPutBackIsMadeWholeAgain(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		earlier, id := s.n2.backUp(), s.chain().Open().Placement.Filter(func(m loglet.Member) bool { return m.Node == "n2" }).Members[0].Copy
 		s.write(s.n1)
 		s.swapTo("quorum")
@@ -224,7 +224,7 @@ func TestASealedCopyThatIsPutBackIsMadeWholeAgain(t *testing.T) {
 }
 
 func TestAnOlderDiskIsRefutedAfterAnyNumberOfRestarts(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		earlier := s.n2.backUp()
 		s.write(s.n1)
 		s.wait(2 * vouch.Tick)

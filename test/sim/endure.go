@@ -92,12 +92,12 @@ var lastingFaults = []lastingFault{
 
 // endure adds up to three faults to a cluster that has settled, and undoes none.
 func (w *world) endure(t *loop.Task, loads []*workload) {
-	w.tracef(Story, "phase", "faults that last")
+	w.tracef(Outline, "phase", "faults that last")
 	o := &ordeal{world: w, loads: loads}
 	o.awaitWhole(t)
 	for range 1 + w.IntN(3) {
 		f, m := pick(w.dice, lastingFaults...), pick(w.dice, o.sound()...)
-		w.tracef(Story, "nemesis", "if the majorities allow, %s, at %s", f.name, m.name)
+		w.tracef(Outline, "nemesis", "if the majorities allow, %s, at %s", f.name, m.name)
 		if f.do(o, t, m); o.logletDown {
 			t.Sleep(noticeLimit)
 			o.requireUnhealthy(t, "the loglet of an open segment is cut off")
@@ -273,30 +273,30 @@ func (o *ordeal) requireService(t *loop.Task) {
 	}
 }
 
-func (o *ordeal) survey(t *loop.Task, m *machine) (*engine.Survey, error) {
-	return ask(t, m, forever, func(t *loop.Task, n *node) (*engine.Survey, error) {
-		survey := n.engine.Survey(t)
+func (o *ordeal) clusterStatus(t *loop.Task, m *machine) (*engine.ClusterStatus, error) {
+	return ask(t, m, forever, func(t *loop.Task, n *node) (*engine.ClusterStatus, error) {
+		report := n.engine.ClusterStatus(t)
 		for _, l := range o.loads { // Some plans fill the table on purpose, and that must not hide a status that is wrongly healthy.
-			survey.Problems = slices.DeleteFunc(survey.Problems, func(problem string) bool { return problem == engine.TableFull(l.name) })
+			report.Problems = slices.DeleteFunc(report.Problems, func(problem string) bool { return problem == engine.TableFull(l.name) })
 		}
-		return survey, nil
+		return report, nil
 	})
 }
 
 func (o *ordeal) requireUnhealthy(t *loop.Task, because string) {
 	for _, m := range o.except(o.away) {
-		if survey, err := o.survey(t, m); err == nil && survey.Healthy() && !o.onlyWarrantsWarnings(survey) {
+		if report, err := o.clusterStatus(t, m); err == nil && report.Healthy() && !o.onlyWarrantsWarnings(report) {
 			o.violate("%s: %s says that the cluster is healthy, but %s", checker.TrueStatus, m.name, because)
 		}
 	}
 }
 
-// onlyWarrantsWarnings reports whether the only faults are machines that are away, on which no segment depends, and which the survey warns of.
-func (o *ordeal) onlyWarrantsWarnings(survey *engine.Survey) bool {
+// onlyWarrantsWarnings reports whether the only faults are machines that are away, on which no segment depends, and which the status report warns of.
+func (o *ordeal) onlyWarrantsWarnings(report *engine.ClusterStatus) bool {
 	for _, m := range o.away {
 		warns := func(line string) bool { return strings.HasPrefix(line, "node "+m.name+" has been down") }
 		needs := func(s *chain.Segment) bool { return slices.Contains(s.Placement.Nodes(), m.name) }
-		if !slices.ContainsFunc(survey.Warnings, warns) || slices.ContainsFunc(o.segments(), needs) {
+		if !slices.ContainsFunc(report.Warnings, warns) || slices.ContainsFunc(o.segments(), needs) {
 			return false
 		}
 	}
@@ -316,7 +316,7 @@ func (o *ordeal) requireTruth(t *loop.Task) {
 func (o *ordeal) shortfall() string {
 	sound := o.sound()
 	for _, s := range o.segments() {
-		if o.whole() && o.canSpread() && o.crowded(s) {
+		if o.whole() && o.canSpread() && o.concentrated(s) {
 			return "a segment has most of its copies in one zone"
 		}
 		for _, p := range stripes(s.Placement) {
@@ -351,15 +351,15 @@ func (o *ordeal) awaitWhole(t *loop.Task) {
 	incurable := !o.canSpread() || slices.ContainsFunc(o.staying(), func(m *machine) bool { return m.clockError != 0 })
 	for calm := 0; calm < 3; t.Sleep(500 * time.Millisecond) {
 		before := o.shortfall()
-		survey, err := o.survey(t, pick(o.dice, o.staying()...))
+		report, err := o.clusterStatus(t, pick(o.dice, o.staying()...))
 		if err != nil {
 			continue
 		}
 		after := o.shortfall()
-		if problems = survey.Problems; survey.Healthy() && before != "" && after != "" {
+		if problems = report.Problems; report.Healthy() && before != "" && after != "" {
 			o.violate("%s: status is healthy, but %s", checker.TrueStatus, after)
 		}
-		if calm++; after != "" || !survey.Healthy() && !(incurable && survey.Repair.Done) {
+		if calm++; after != "" || !report.Healthy() && !(incurable && report.Repair.Done) {
 			calm = 0
 		}
 	}

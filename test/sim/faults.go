@@ -69,7 +69,7 @@ var faults = []fault{
 				side = append(side, name)
 			}
 		}
-		w.tracef(Story, "nemesis", "one side is %v", side)
+		w.tracef(Outline, "nemesis", "one side is %v", side)
 		return w.cut(across(side...))
 	}},
 	{"deaf", func(w *world, m *machine) func() { return w.cut(func(x *message) bool { return x.to == m.name }) }},
@@ -77,7 +77,7 @@ var faults = []fault{
 	{"one-way-cut", func(w *world, m *machine) func() {
 		ends := []string{m.name, pick(w.dice, w.parties()...)}
 		w.Shuffle(2, func(i, j int) { ends[i], ends[j] = ends[j], ends[i] })
-		w.tracef(Story, "nemesis", "from %s to %s", ends[0], ends[1])
+		w.tracef(Outline, "nemesis", "from %s to %s", ends[0], ends[1])
 		return w.cut(func(x *message) bool { return x.from == ends[0] && x.to == ends[1] })
 	}},
 	{"noise", func(w *world, _ *machine) func() {
@@ -174,7 +174,7 @@ func (w *world) replace(old *machine) {
 		w.until(t, func() bool { return added.ready() || added.leaving }) // It may retire without ever having joined in.
 		w.retry(t, func() error {
 			_, err := ask(t, pick(w.dice, w.machines...), time.Second, func(t *loop.Task, n *node) (any, error) {
-				return nil, n.engine.Keeper.Retire(t, old.name)
+				return nil, n.engine.Repairer.Retire(t, old.name)
 			})
 			return err
 		})

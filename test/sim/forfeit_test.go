@@ -16,10 +16,10 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// These stories are about a successor that cannot be ended, so that an operator must give it up.
+// These scenarios are about a successor that cannot be ended, so that an operator must give it up.
 
 // acceptLoss gives up the open segment from a position on. Given none, it only asks what would be lost.
-func (s *story) acceptLoss(m *machine, giveUp *batch.Position) {
+func (s *scenario) acceptLoss(m *machine, giveUp *batch.Position) {
 	_, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (any, error) {
 		_, err := n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, s.chain().Open().Number, giveUp)
 		return nil, err
@@ -29,7 +29,7 @@ func (s *story) acceptLoss(m *machine, giveUp *batch.Position) {
 }
 
 // land appends an entry with a token, outside the history, which cannot follow a log across a gap.
-func (s *story) land(m *machine, token int) uint64 {
+func (s *scenario) land(m *machine, token int) uint64 {
 	record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(token)), Count: 1, Entries: batch.PackEntries([][]byte{[]byte("entry")})}
 	record.Sign()
 	answers, err := askLog(s.task, s.client, m, 20*time.Second, func(t *loop.Task, n *node, log *virtuallog.Log) ([]dedup.Answer, error) {
@@ -41,7 +41,7 @@ func (s *story) land(m *machine, token int) uint64 {
 }
 
 // cutOff parts some machines from the others and from the store. They still reach each other.
-func (s *story) cutOff(machines ...*machine) (mend func()) {
+func (s *scenario) cutOff(machines ...*machine) (mend func()) {
 	inside := func(name string) bool {
 		return slices.ContainsFunc(machines, func(m *machine) bool { return m.name == name })
 	}
@@ -50,7 +50,7 @@ func (s *story) cutOff(machines ...*machine) (mend func()) {
 }
 
 func TestALogGoesOnAfterItsSuccessorIsGivenUp(t *testing.T) {
-	tell(t, setting{nodes: 7}, func(s *story) {
+	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		for _, m := range []*machine{s.standby(), s.n2, s.n3} {
 			m.cutPower()
@@ -63,7 +63,7 @@ func TestALogGoesOnAfterItsSuccessorIsGivenUp(t *testing.T) {
 }
 
 func TestARetryOfAnAcceptedLossSaysWhatWasLost(t *testing.T) {
-	tell(t, setting{nodes: 7}, func(s *story) {
+	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		for _, m := range []*machine{s.standby(), s.n2, s.n3} {
 			m.cutPower()
@@ -81,12 +81,12 @@ func TestARetryOfAnAcceptedLossSaysWhatWasLost(t *testing.T) {
 }
 
 func TestASuccessorThatWasGivenUpForgetsWhatItHadDecided(t *testing.T) {
-	tell(t, setting{nodes: 7}, func(s *story) {
+	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
-		heir := s.standby()
-		reconnect := s.drop(func(m *message) bool { return across(storeName)(m) && across(heir.name)(m) })
-		mend := s.cutOff(heir, s.n2, s.n3)
-		s.land(heir, 1)
+		successor := s.standby()
+		reconnect := s.drop(func(m *message) bool { return across(storeName)(m) && across(successor.name)(m) })
+		mend := s.cutOff(successor, s.n2, s.n3)
+		s.land(successor, 1)
 		s.wait(3 * time.Second)
 		s.acceptLoss(s.n1, new(batch.Position))
 		s.soon(10*time.Second, "the log has gone on", func() bool { return s.chain().Open().Number > 0 })
@@ -94,20 +94,20 @@ func TestASuccessorThatWasGivenUpForgetsWhatItHadDecided(t *testing.T) {
 			s.land(s.n1, token)
 		}
 
-		// The heir hears of the loss only when it is the standby of a segment with the same number as its own.
+		// The successor hears of the loss only when it is the standby of a segment with the same number as its own.
 		mend()
 		s.wait(2 * time.Second)
 		_, err := askLog(s.task, s.client, s.n1, forever, func(t *loop.Task, _ *node, log *virtuallog.Log) (any, error) {
 			return nil, log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
-				return c.Amend(c.Open(), func(open *chain.Segment) { open.Standby = heir.name }), nil
+				return c.Amend(c.Open(), func(open *chain.Segment) { open.Standby = successor.name }), nil
 			})
 		})
 		s.succeed(err)
 		reconnect()
-		s.soon(10*time.Second, "the heir has heard", func() bool { return heir.node.engine.Store.Recorded(s.name) })
+		s.soon(10*time.Second, "the successor has heard", func() bool { return successor.node.engine.Store.Recorded(s.name) })
 		s.wait(100 * time.Millisecond)
-		s.succeed(s.swap(s.task, s.n1, chain.Wish{Nodes: []string{heir.name}}, forever))
-		s.expect(s.chain().Open().Sequencer == heir.name, "the heir has not taken over")
+		s.succeed(s.swap(s.task, s.n1, chain.Wish{Nodes: []string{successor.name}}, forever))
+		s.expect(s.chain().Open().Sequencer == successor.name, "the successor has not taken over")
 		gap := uint64(s.chain().LostTo)
 		s.expect(s.land(s.n1, 2) == gap, "a retry did not get its first position")
 		s.expect(s.land(s.n1, 1) == gap+4, "an entry that was given up is taken for a duplicate")
@@ -115,7 +115,7 @@ func TestASuccessorThatWasGivenUpForgetsWhatItHadDecided(t *testing.T) {
 }
 
 func TestAskingWhatALossWouldCostDoesNotStopALog(t *testing.T) {
-	tell(t, setting{nodes: 7}, func(s *story) {
+	tell(t, setting{nodes: 7}, func(s *scenario) {
 		// A swap's nodes all lose power once its successor is recorded.
 		doomed := []*machine{s.n4, s.n5, s.machine("n6")}
 		s.drop(messages("quorum.seal", "n4", "n1"))
@@ -137,7 +137,7 @@ func TestAskingWhatALossWouldCostDoesNotStopALog(t *testing.T) {
 }
 
 func TestASequencerWhoseRollWasGivenUpRejoinsTheLog(t *testing.T) {
-	tell(t, setting{nodes: 7}, func(s *story) {
+	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
 		mend := func() {}
 		s.at(func(m *message) bool {
@@ -162,17 +162,17 @@ func TestASequencerWhoseRollWasGivenUpRejoinsTheLog(t *testing.T) {
 }
 
 func TestAReaderOfASuccessorThatWasGivenUpIsToldOfTheGap(t *testing.T) {
-	tell(t, setting{nodes: 7}, func(s *story) {
+	tell(t, setting{nodes: 7}, func(s *scenario) {
 		s.readAll(s.n1)
-		heir := s.standby()
-		mend := s.cutOff(heir, s.n2, s.n3)
-		s.land(heir, 1)
+		successor := s.standby()
+		mend := s.cutOff(successor, s.n2, s.n3)
+		s.land(successor, 1)
 		var (
 			next batch.Position
 			err  error
 		)
 		reader := s.task.Go(func(t *loop.Task) {
-			_, err = askLog(t, s.client, heir, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+			_, err = askLog(t, s.client, successor, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
 				for c, err := range n.engine.Gateway.Read(t, log, gateway.Range{Follow: true}) {
 					if err != nil {
 						return nil, err
@@ -196,7 +196,7 @@ func TestAReaderOfASuccessorThatWasGivenUpIsToldOfTheGap(t *testing.T) {
 }
 
 // awaitUnrecordedHandover lets the next successor take over, and cuts its nodes off before the store has heard.
-func (s *story) awaitUnrecordedHandover() (heir *machine) {
+func (s *scenario) awaitUnrecordedHandover() (successor *machine) {
 	s.at(func(m *message) bool {
 		return m.method == "quorum.append" && len(batch.Batch(m.frame.Blobs[0]).Description()) > 0
 	}, func() bool {
@@ -204,18 +204,18 @@ func (s *story) awaitUnrecordedHandover() (heir *machine) {
 		for _, name := range s.chain().Successor.Nodes() {
 			group = append(group, s.machine(name))
 		}
-		heir = s.machine(s.chain().Successor.Sequencer)
+		successor = s.machine(s.chain().Successor.Sequencer)
 		s.cutOff(group...)
-		s.drop(messages("sequencer.announce", heir.name, ""))
+		s.drop(messages("sequencer.announce", successor.name, ""))
 		return false
 	})
-	s.soon(time.Minute, "a successor has taken over", func() bool { return heir != nil && !heir.node.engine.Store.Recorded(s.name) })
-	return heir
+	s.soon(time.Minute, "a successor has taken over", func() bool { return successor != nil && !successor.node.engine.Store.Recorded(s.name) })
+	return successor
 }
 
 // giveUpUnrecordedHandover has the next successor answer an append, and then has an operator give it up.
 // It returns the position of that append, and a machine at which the log has gone on.
-func (s *story) giveUpUnrecordedHandover() (given uint64, _ *machine) {
+func (s *scenario) giveUpUnrecordedHandover() (given uint64, _ *machine) {
 	given = s.land(s.awaitUnrecordedHandover(), 1)
 	s.wait(3 * time.Second)
 	lost := s.chain().Successor.Nodes()
@@ -226,7 +226,7 @@ func (s *story) giveUpUnrecordedHandover() (given uint64, _ *machine) {
 }
 
 func TestASecondAcceptedLossGivesNoPositionAfterTheFirstGapAgain(t *testing.T) {
-	tell(t, setting{nodes: 9}, func(s *story) {
+	tell(t, setting{nodes: 9}, func(s *scenario) {
 		s.readAll(s.n1)
 		allowHandovers := s.drop(messages("quorum.prepare", "", ""))
 		for _, m := range []*machine{s.standby(), s.n2, s.n3} {
@@ -245,7 +245,7 @@ func TestASecondAcceptedLossGivesNoPositionAfterTheFirstGapAgain(t *testing.T) {
 }
 
 func TestASecondAcceptedLossKeepsNoBatchThatTheSuccessorLeftOut(t *testing.T) {
-	tell(t, setting{nodes: 9}, func(s *story) {
+	tell(t, setting{nodes: 9}, func(s *scenario) {
 		// One batch is on n1 alone. The first loss keeps it, since the successor is known to be empty.
 		s.readAll(s.n1)
 		mend := s.drop(func(m *message) bool {

@@ -10,7 +10,7 @@ import (
 )
 
 // fillDisks has a stranger leave each disk less than half of its reserve, at which appends are refused.
-func (s *story) fillDisks() (free func()) {
+func (s *scenario) fillDisks() (free func()) {
 	for _, m := range s.machines {
 		left, _ := m.fs.Free()
 		m.fs.SetCapacity(terabyte - left + memfs.SmallOptions().Reserve/2 - 1)
@@ -25,14 +25,14 @@ func (s *story) fillDisks() (free func()) {
 }
 
 func TestASequencerThatIsLostWhileEveryDiskIsNearlyFullHasASuccessor(t *testing.T) {
-	for name, before := range map[string]func(*story){
-		"with nothing in flight": func(*story) {},
-		"with a batch that the seal must repair": func(s *story) {
+	for name, before := range map[string]func(*scenario){
+		"with nothing in flight": func(*scenario) {},
+		"with a batch that the seal must repair": func(s *scenario) {
 			s.stallDisk(s.n1)
 			s.hold(messages("quorum.append", "n1", "n3"))
 			s.send(s.n1)
 		},
-		"with a checkpoint that does not fit in the begin": func(s *story) {
+		"with a checkpoint that does not fit in the begin": func(s *scenario) {
 			for range 3000 {
 				w := s.newWriter(true)
 				w.add(checker.Batch{Entries: 1}, 0)
@@ -42,7 +42,7 @@ func TestASequencerThatIsLostWhileEveryDiskIsNearlyFullHasASuccessor(t *testing.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{timed: true}, func(s *story) {
+			tell(t, setting{timed: true}, func(s *scenario) {
 				before(s)
 				free := s.fillDisks()
 				s.n1.cutPower()

@@ -44,9 +44,9 @@ func (w *world) inquire(t *loop.Task) {
 		e.Problems(t)
 		e.Store.Spread(t)
 		_, _ = e.Backup(t, false)
-		_ = e.Keeper.Retire(t, e.Name)
-		_, _ = e.Keeper.Retirement(t, e.Name)
-		return nil, e.Keeper.CancelRetirement(t, e.Name)
+		_ = e.Repairer.Retire(t, e.Name)
+		_, _ = e.Repairer.Retirement(t, e.Name)
+		return nil, e.Repairer.CancelRetirement(t, e.Name)
 	})
 }
 

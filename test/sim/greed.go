@@ -17,7 +17,7 @@ func (l *workload) startGreed() {
 		m := l.anyMachine()
 		_ = loop.Each(t, make([]struct{}, 1+l.IntN(8)), func(t *loop.Task, _ int, _ struct{}) error {
 			from := batch.Position(l.Uint64N(uint64(l.tail) + 1))
-			return l.read(t, m, gateway.Range{From: &from, To: new(from + 1)}, l.patience(), new(batch.Position))
+			return l.read(t, m, gateway.Range{From: &from, To: new(from + 1)}, l.drawTimeout(), new(batch.Position))
 		})
 	})
 	l.every(l.plan.GreedGap, func(*loop.Task) {

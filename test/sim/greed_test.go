@@ -16,7 +16,7 @@ import (
 )
 
 // writeBatches appends so many batches, each of so many entries of 1 KB.
-func (s *story) writeBatches(batches, entries int) {
+func (s *scenario) writeBatches(batches, entries int) {
 	w := s.newWriter(true)
 	for range batches {
 		w.add(checker.Batch{Entries: entries}, 1024)
@@ -24,7 +24,7 @@ func (s *story) writeBatches(batches, entries int) {
 	}
 }
 
-func (s *story) bytesRead() (n int64) {
+func (s *scenario) bytesRead() (n int64) {
 	for _, m := range s.machines {
 		n += m.fs.BytesRead()
 	}
@@ -33,7 +33,7 @@ func (s *story) bytesRead() (n int64) {
 
 func TestAShortReadOfOldEntriesCostsLittleOfTheDisks(t *testing.T) {
 	for _, layout := range []chain.Layout{{Protocol: "quorum"}, {Protocol: "striped", Stripes: 2}, {Protocol: "striped", Stripes: 5}} {
-		tell(t, setting{nodes: 5, large: true}, func(s *story) {
+		tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 			s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: layout}, forever))
 			s.writeBatches(6, 250)
 			s.writeBatches(40, 1)
@@ -53,7 +53,7 @@ func TestAShortReadOfOldEntriesCostsLittleOfTheDisks(t *testing.T) {
 }
 
 func TestStalledReadersHoldBoundedMemoryAndStopNoOtherClient(t *testing.T) {
-	tell(t, setting{nodes: 4, large: true}, func(s *story) {
+	tell(t, setting{nodes: 4, large: true}, func(s *scenario) {
 		s.writeBatches(8, 250)
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.swapTo("quorum", "n1", "n2", "n3")
@@ -84,7 +84,7 @@ func TestANewReaderIsNeitherRefusedNorQueuedBehindAStormOfStalledReads(t *testin
 		"on many of another host":           func(i int) string { return fmt.Sprint("there:", i) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: 4, large: true}, func(s *story) {
+			tell(t, setting{nodes: 4, large: true}, func(s *scenario) {
 				s.writeBatches(8, 250)
 				s.swapTo("quorum", "n1", "n2", "n3")
 				s.n4.node.engine.Logs.LimitReaders(4 << 20)
@@ -109,7 +109,7 @@ func TestANewReaderIsNeitherRefusedNorQueuedBehindAStormOfStalledReads(t *testin
 }
 
 func TestTailChecksThatWaitForALogAreBounded(t *testing.T) {
-	tell(t, setting{large: true}, func(s *story) {
+	tell(t, setting{large: true}, func(s *scenario) {
 		s.drop(across("n3"))
 		refused := 0
 		_, err := askLog(s.task, s.client, s.n3, forever, func(_ *loop.Task, n *node, log *virtuallog.Log) (any, error) {

@@ -15,7 +15,7 @@ import (
 
 // falseAlarm has the standby invite appends for a takeover, while the sequencer goes on. The standby's
 // requests to end the open segment are held until the result is called.
-func (s *story) falseAlarm() (release func()) {
+func (s *scenario) falseAlarm() (release func()) {
 	standby := s.standby()
 	s.drop(messages("sequencer.close", standby.name, ""))
 	release = s.hold(messages("quorum.seal", standby.name, ""))
@@ -31,7 +31,7 @@ func (s *story) falseAlarm() (release func()) {
 }
 
 // attempt sends a new writer's append once, and gives its error when the task has ended.
-func (s *story) attempt(m *machine) (*loop.Task, *error) {
+func (s *scenario) attempt(m *machine) (*loop.Task, *error) {
 	w, failure := s.newWriter(false), new(error)
 	a := w.add(checker.Batch{Entries: 1}, 0)
 	return s.task.Go(func(t *loop.Task) {
@@ -42,13 +42,13 @@ func (s *story) attempt(m *machine) (*loop.Task, *error) {
 	}), failure
 }
 
-func (s *story) outcome(task *loop.Task, failure *error) error {
+func (s *scenario) outcome(task *loop.Task, failure *error) error {
 	s.soon(2*timeouts.Resend, "the attempt has its answer", func() bool { return !task.Running() })
 	return *failure
 }
 
 // appendAt is write for a log with a short window, which would expire a writer that has an old birth. It returns the position.
-func (s *story) appendAt(m *machine) batch.Position {
+func (s *scenario) appendAt(m *machine) batch.Position {
 	w := s.newWriter(false)
 	a := w.add(checker.Batch{Entries: 1}, 0)
 	for !w.flush(s.task, m, forever) {
@@ -60,7 +60,7 @@ func (s *story) appendAt(m *machine) batch.Position {
 var errRefused = api.Errorf(api.Error_REFUSED, "")
 
 // fillTable has new writers append until the deduplication table refuses one.
-func (s *story) fillTable(m *machine) {
+func (s *scenario) fillTable(m *machine) {
 	for !errors.Is(s.outcome(s.attempt(m)), errRefused) {
 	}
 }
@@ -73,7 +73,7 @@ func smallTable() dedup.Limits {
 
 // The sequencer's refusal comes after the append was sent to the successor, which lands it when there is room again.
 func TestAnAppendThatASuccessorHoldsIsNotRefused(t *testing.T) {
-	tell(t, setting{nodes: 5, limits: smallTable()}, func(s *story) {
+	tell(t, setting{nodes: 5, limits: smallTable()}, func(s *scenario) {
 		standby := s.standby()
 		release := s.falseAlarm()
 		s.fillTable(s.n3)
@@ -95,7 +95,7 @@ func TestAnAppendThatASuccessorHoldsIsNotRefused(t *testing.T) {
 // A writer without a birth is forgotten after the window, so a copy that waited for a later takeover would land again.
 func TestAStandbyThatGivesUpATakeoverKeepsNoAppends(t *testing.T) {
 	for _, late := range []bool{false, true} {
-		tell(t, setting{nodes: 5, limits: smallTable()}, func(s *story) {
+		tell(t, setting{nodes: 5, limits: smallTable()}, func(s *scenario) {
 			successor := s.chain().SuccessorID()
 			mend := s.mending(s.net.addRule(messages("quorum.seal", "", ""))) // They are lost, and no connection breaks.
 			release := s.falseAlarm()
@@ -120,7 +120,7 @@ func TestAStandbyThatGivesUpATakeoverKeepsNoAppends(t *testing.T) {
 
 // The old sequencer's refusal arrives when the gateway has sent the append to the new one, which has room.
 func TestARefusalOnAnOldStreamIsNoAnswer(t *testing.T) {
-	tell(t, setting{limits: smallTable()}, func(s *story) {
+	tell(t, setting{limits: smallTable()}, func(s *scenario) {
 		s.fillTable(s.n3)
 		refuse := s.hold(messages("sequencer.submit.reply", "n1", "n2"))
 		task, failure := s.attempt(s.n2)

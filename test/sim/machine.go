@@ -106,7 +106,7 @@ func (m *machine) start() {
 		return
 	}
 	w := m.w
-	w.tracef(Story, m.name, "starts")
+	w.tracef(Outline, m.name, "starts")
 	n := &node{process: w.newProcess(m.name)}
 	n.skew += m.clockError
 	m.node, m.powered = n, true
@@ -170,7 +170,7 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 		Witnesses:   n.engine.Witnesses,
 		SealExposed: func() []uint64 { return n.replica.SealOwn(n.engine.ExposedCopies()) },
 		Stranded: func() {
-			m.w.tracef(Story, m.name, "has lost its witnesses")
+			m.w.tracef(Outline, m.name, "has lost its witnesses")
 			n.After(m.w.around(m.w.plan.DiskLatency), func() {
 				m.kill()
 				m.start()
@@ -185,7 +185,7 @@ func (m *machine) startWitness(t *loop.Task, n *node, store *disk.Store) {
 		},
 		Refuted: func(why string) {
 			m.w.reach(Refuted)
-			m.w.tracef(Story, m.name, "is refuted: %s", why)
+			m.w.tracef(Outline, m.name, "is refuted: %s", why)
 			if !m.lossy {
 				m.w.violate("the disk of %s is intact, and %s", m.name, why)
 			}
@@ -248,7 +248,7 @@ func (m *machine) kill() {
 	if m.node == nil {
 		return
 	}
-	m.w.tracef(Story, m.name, "is killed")
+	m.w.tracef(Outline, m.name, "is killed")
 	m.stop((*memfs.FS).Clone)
 	for _, other := range m.w.machines {
 		m.w.net.reset(m.name, other.name)
@@ -257,7 +257,7 @@ func (m *machine) kill() {
 
 // cutPower ends the node silently, and loses or tears what it had not synced.
 func (m *machine) cutPower() {
-	m.w.tracef(Story, m.name, "loses power")
+	m.w.tracef(Outline, m.name, "loses power")
 	m.powered = false
 	m.stop(func(fs *memfs.FS) *memfs.FS { return fs.Crash(m.w.Rand) })
 }

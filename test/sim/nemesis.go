@@ -9,7 +9,7 @@ import (
 
 // steps are the messages of a handover, and of what races with one.
 var steps = []string{
-	"controller.takeover", "quorum.prepare", "quorum.prepare.reply", "sequencer.table", "sequencer.table.reply", "sequencer.feed.reply", "sequencer.heads.reply",
+	"controller.takeover", "quorum.prepare", "quorum.prepare.reply", "sequencer.table", "sequencer.table.reply", "sequencer.delta.reply", "sequencer.heads.reply",
 	"sequencer.announce", "sequencer.announce", "sequencer.progress", "sequencer.progress.reply",
 	"quorum.seal", "quorum.seal", "quorum.seal.reply", "quorum.seal.reply", "central.seal", "central.seal.reply",
 	"quorum.repair", "quorum.repair.reply", "sequencer.close", "sequencer.close.reply",
@@ -57,7 +57,7 @@ func (n *nemesis) strike(m *machine) {
 		return
 	}
 	lasting := n.between(2*time.Millisecond, 2*time.Second)
-	n.tracef(Story, "nemesis", "%s at %s, for %v", f.name, m.name, lasting.Round(time.Microsecond))
+	n.tracef(Outline, "nemesis", "%s at %s, for %v", f.name, m.name, lasting.Round(time.Microsecond))
 	n.undoAfter(lasting, f.do(n.world, m))
 }
 
@@ -69,7 +69,7 @@ func (n *nemesis) ambush() {
 			return false
 		}
 		sprung = true
-		n.tracef(Story, "nemesis", "ambushes %s from %s to %s", m.method, m.from, m.to)
+		n.tracef(Outline, "nemesis", "ambushes %s from %s to %s", m.method, m.from, m.to)
 		if n.chance(0.3) {
 			n.undoAfter(n.between(5*time.Millisecond, 2*time.Second), func() { n.net.send(m) })
 			return true

@@ -22,8 +22,8 @@ const (
 	removedAfter, noticedAfter = 3500 * time.Millisecond, time.Second
 	// A node has had its witnesses' word this long after its start.
 	vouchedAfter = 500 * time.Millisecond
-	// drainPatience is what package node allows for a clean stop.
-	drainPatience = 4 * time.Second
+	// drainTimeout is what package node allows for a clean stop.
+	drainTimeout = 4 * time.Second
 )
 
 // A combination is faults that are held in place together.
@@ -78,7 +78,7 @@ func (c *combination) lost(m *machine) bool {
 }
 
 func (c *combination) lose(m *machine) {
-	c.tracef(Story, "nemesis", "%s is lost", m.name)
+	c.tracef(Outline, "nemesis", "%s is lost", m.name)
 	c.losses = append(c.losses, loss{m, c.now})
 	switch c.IntN(4) {
 	case 0:
@@ -101,8 +101,8 @@ func (c *combination) restart(m *machine) *loop.Task {
 	}
 	task := c.outside.loop.Go(func(t *loop.Task) {
 		if r.clean {
-			c.tracef(Story, "nemesis", "%s is told to stop", m.name)
-			_, _ = ask(t, m, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainPatience); return nil, nil })
+			c.tracef(Outline, "nemesis", "%s is told to stop", m.name)
+			_, _ = ask(t, m, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainTimeout); return nil, nil })
 			m.kill()
 		}
 		t.Sleep(c.between(time.Millisecond, 4*time.Second))

@@ -41,7 +41,7 @@ func TestCombinationsOfDeathsAndRestarts(t *testing.T) {
 }
 
 func TestAReplicaOfThreeMayRestartOnceTheSegmentDoesWithoutADeadOne(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.wait(removedAfter)
 		s.n1.kill()
@@ -51,10 +51,10 @@ func TestAReplicaOfThreeMayRestartOnceTheSegmentDoesWithoutADeadOne(t *testing.T
 }
 
 func TestAReplicaThatIsToldToStopMayRestartWithItsSequencerWhileAThirdIsDead(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.wait(noticedAfter)
-		_, _ = ask(s.task, s.n2, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainPatience); return nil, nil })
+		_, _ = ask(s.task, s.n2, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainTimeout); return nil, nil })
 		for _, m := range []*machine{s.n2, s.n1} {
 			m.kill()
 			m.start()
@@ -64,10 +64,10 @@ func TestAReplicaThatIsToldToStopMayRestartWithItsSequencerWhileAThirdIsDead(t *
 }
 
 func TestASequencerThatIsToldToStopFirstHasTheSegmentDoWithoutADeadOne(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.wait(noticedAfter)
-		_, _ = ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainPatience); return nil, nil })
+		_, _ = ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { n.engine.Drain(t, drainTimeout); return nil, nil })
 		s.n1.kill()
 		s.n1.start()
 		s.write(s.n2)

@@ -13,7 +13,7 @@ import (
 // either the fsyncs or the round trips so slow that nothing else counts, and measure in those units.
 const slowFsync = 40 * time.Millisecond
 
-func (s *story) slowFsyncs() {
+func (s *scenario) slowFsyncs() {
 	for _, m := range s.machines {
 		m.node.diskDelay = slowFsync
 	}
@@ -21,7 +21,7 @@ func (s *story) slowFsyncs() {
 }
 
 // added is how much worse the worst append through a gateway is around an event than before it, in some unit.
-func (s *story) added(gateway *machine, unit time.Duration, event func(*loop.Task) error) float64 {
+func (s *scenario) added(gateway *machine, unit time.Duration, event func(*loop.Task) error) float64 {
 	var worst, calm time.Duration
 	load := s.task.Go(func(t *loop.Task) {
 		for ; ; t.Sleep(unit / 10) {
@@ -47,28 +47,28 @@ func (s *story) added(gateway *machine, unit time.Duration, event func(*loop.Tas
 }
 
 func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
-	swapTo := func(nodes ...string) func(*story, *loop.Task) error {
-		return func(s *story, t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: nodes}, forever) }
+	swapTo := func(nodes ...string) func(*scenario, *loop.Task) error {
+		return func(s *scenario, t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{Nodes: nodes}, forever) }
 	}
 	for _, test := range []struct {
 		name               string
-		event              func(*story, *loop.Task) error
+		event              func(*scenario, *loop.Task) error
 		fsyncs, roundTrips float64
 	}{
 		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1},
 		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6},
 		// The links have only just become slow, so detection may take up to three units.
-		{"a failover", func(s *story, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5},
+		{"a failover", func(s *scenario, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 6, timed: true}, func(s *story) {
+			tell(t, setting{nodes: 6, timed: true}, func(s *scenario) {
 				s.slowFsyncs()
 				added := s.added(s.machine("n6"), slowFsync, func(t *loop.Task) error { return test.event(s, t) })
 				t.Logf("it adds %.2f fsyncs", added)
 				s.expect(added <= test.fsyncs, "it adds %.2f fsyncs", added)
 			})
-			tell(t, setting{nodes: 6, timed: true}, func(s *story) {
+			tell(t, setting{nodes: 6, timed: true}, func(s *scenario) {
 				s.stretchLinks()
 				added := s.added(s.machine("n6"), longRoundTrip, func(t *loop.Task) error { return test.event(s, t) })
 				t.Logf("it adds %.2f round trips", added)
@@ -78,8 +78,8 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 	}
 }
 
-// keepBusy appends 30,000 entries a second through a machine, until the story ends.
-func (s *story) keepBusy(m *machine) {
+// keepBusy appends 30,000 entries a second through a machine, until the scenario ends.
+func (s *scenario) keepBusy(m *machine) {
 	load := s.task.Go(func(t *loop.Task) {
 		for ; ; t.Sleep(2 * time.Millisecond) {
 			w := s.newWriter(true)
@@ -95,7 +95,7 @@ func (s *story) keepBusy(m *machine) {
 }
 
 // failsOverPromptly freezes the sequencer. Detection ends when the standby starts to seal.
-func (s *story) failsOverPromptly() {
+func (s *scenario) failsOverPromptly() {
 	var sealed time.Duration
 	open := s.chain().Open()
 	s.at(messages("quorum.seal", s.standby().name, ""), func() bool { sealed = s.now; return false })
@@ -107,16 +107,16 @@ func (s *story) failsOverPromptly() {
 }
 
 func TestASequencerIsMissedWithinTenMilliseconds(t *testing.T) {
-	for name, before := range map[string]func(*story){
-		"of a busy log":                        func(s *story) { s.keepBusy(s.n2) },
-		"of a quiet log, written on that node": func(s *story) { s.trickle(s.n1, 300*time.Millisecond) },
-		"just after it has moved": func(s *story) {
+	for name, before := range map[string]func(*scenario){
+		"of a busy log":                        func(s *scenario) { s.keepBusy(s.n2) },
+		"of a quiet log, written on that node": func(s *scenario) { s.trickle(s.n1, 300*time.Millisecond) },
+		"just after it has moved": func(s *scenario) {
 			s.swapTo("", "n3")
 			s.trickle(s.n3, 50*time.Millisecond)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: 5, timed: true}, func(s *story) {
+			tell(t, setting{nodes: 5, timed: true}, func(s *scenario) {
 				before(s)
 				s.failsOverPromptly()
 			})
@@ -125,7 +125,7 @@ func TestASequencerIsMissedWithinTenMilliseconds(t *testing.T) {
 }
 
 func TestASequencerThatOnlyItsStandbyMissesForAMomentKeepsTheLog(t *testing.T) {
-	tell(t, setting{nodes: 5, timed: true}, func(s *story) {
+	tell(t, setting{nodes: 5, timed: true}, func(s *scenario) {
 		s.keepBusy(s.n2)
 		release := s.hold(messages("", "n1", s.standby().name))
 		s.wait(60 * time.Millisecond)

@@ -34,7 +34,7 @@ func (w *world) direct(t *loop.Task) {
 		}
 	})
 
-	w.tracef(Story, "phase", "safety")
+	w.tracef(Outline, "phase", "safety")
 	for _, l := range loads {
 		l.start()
 	}
@@ -85,7 +85,7 @@ func (w *world) torment(t *loop.Task, loads []*workload) (goesOn bool) {
 	if n = w.loseMetadata(t, n, loads); n == nil {
 		return false
 	}
-	if w.chance(0.03) { // Whatever is broken stays so, until every patience has run out.
+	if w.chance(0.03) { // Whatever is broken stays so, until every timeout has run out.
 		n.task.Cancel()
 		n.undoAfter(forever, w.cut(across(n.victim().name)))
 		t.Sleep(7 * time.Second)
@@ -95,10 +95,10 @@ func (w *world) torment(t *loop.Task, loads []*workload) (goesOn bool) {
 	return true
 }
 
-// settle heals everything, and requires the keepers to finish. Then it destroys
+// settle heals everything, and requires the repairers to finish. Then it destroys
 // the machines that have retired, which nothing may need any more.
 func (w *world) settle(t *loop.Task) {
-	w.tracef(Story, "phase", "upkeep")
+	w.tracef(Outline, "phase", "upkeep")
 	w.net.rules = nil
 	for _, m := range w.machines {
 		m.start()
@@ -109,7 +109,7 @@ func (w *world) settle(t *loop.Task) {
 			err  error
 		)
 		defer w.newDeadline().enforce(func(took time.Duration) {
-			w.violate("the keepers did not %s within %v: %+v, %v", what, took.Round(time.Second), last, err)
+			w.violate("the repairers did not %s within %v: %+v, %v", what, took.Round(time.Second), last, err)
 		})()
 		for !last.Done {
 			t.Sleep(100 * time.Millisecond)
@@ -118,7 +118,7 @@ func (w *world) settle(t *loop.Task) {
 	}
 	for _, m := range w.machines {
 		if m.leaving {
-			await("retire "+m.name, func(t *loop.Task, e *engine.Engine) (repair.Progress, error) { return e.Keeper.Retirement(t, m.name) })
+			await("retire "+m.name, func(t *loop.Task, e *engine.Engine) (repair.Progress, error) { return e.Repairer.Retirement(t, m.name) })
 			m.cutPower()
 			m.folder = w.newFolder()
 			w.reach(Retired)
@@ -127,13 +127,13 @@ func (w *world) settle(t *loop.Task) {
 	for _, c := range w.audit.truth.Chains() {
 		await("move the segments of "+c.Name, func(t *loop.Task, e *engine.Engine) (repair.Progress, error) {
 			if log := e.Logs.Get(c.Name); log != nil && log.Chain.Goal.Protocol != "" {
-				return e.Keeper.Sending(t, log)
+				return e.Repairer.Sending(t, log)
 			}
 			return repair.Progress{Done: true}, nil
 		})
 	}
 	await("repair", func(t *loop.Task, e *engine.Engine) (repair.Progress, error) {
-		p := e.Keeper.Repair(t)
+		p := e.Repairer.Repair(t)
 		return p, nil
 	})
 }
@@ -147,7 +147,7 @@ func (w *world) blackOut(t *loop.Task) []*machine {
 		survivors = slices.DeleteFunc(survivors, func(m *machine) bool { return slices.Index(w.machines, m) < w.plan.minority() })
 		w.reach(VouchedResume)
 	}
-	w.tracef(Story, "phase", "a last power cut")
+	w.tracef(Outline, "phase", "a last power cut")
 	for _, m := range w.machines {
 		m.cutPower()
 	}
@@ -187,7 +187,7 @@ func (w *world) healMajority() (core []*machine) {
 			away = with
 		}
 	}
-	w.tracef(Story, "phase", "liveness, without %v", away)
+	w.tracef(Outline, "phase", "liveness, without %v", away)
 	w.reachIf(MinorityAway, len(away) > 0)
 	for _, m := range w.machines {
 		switch {

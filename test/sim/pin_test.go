@@ -9,26 +9,26 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
-func (s *story) tryPin(pin *bool, protocol string, nodes ...string) error {
+func (s *scenario) tryPin(pin *bool, protocol string, nodes ...string) error {
 	wish := chain.Wish{Layout: chain.Layout{Protocol: protocol}, Nodes: nodes, Pin: pin}
 	return s.swap(s.task, s.machine(s.chain().Open().Sequencer), wish, forever)
 }
 
 // isOn reports whether the open segment has exactly these nodes, and the first as its sequencer.
-func (s *story) isOn(nodes ...string) bool {
+func (s *scenario) isOn(nodes ...string) bool {
 	open := s.chain().Open()
 	return open.Sequencer == nodes[0] && slices.Equal(open.Nodes(), slices.Sorted(slices.Values(nodes)))
 }
 
-func (s *story) pinWarnings(m *machine) (n int) {
-	for _, warning := range s.survey(m).Warnings {
+func (s *scenario) pinWarnings(m *machine) (n int) {
+	for _, warning := range s.clusterStatus(m).Warnings {
 		n += strings.Count(warning, "pinned")
 	}
 	return n
 }
 
 func TestAPinOutlastsSwapsUntilItIsLifted(t *testing.T) {
-	tell(t, setting{nodes: 6, zones: 3}, func(s *story) {
+	tell(t, setting{nodes: 6, zones: 3}, func(s *scenario) {
 		s.succeed(s.tryPin(new(true), "", "n4", "n3", "n5"))
 		for _, protocol := range []string{"quorum", "striped", "quorum", "quorum"} {
 			s.swapTo(protocol)
@@ -46,7 +46,7 @@ func TestAPinOutlastsSwapsUntilItIsLifted(t *testing.T) {
 }
 
 func TestAPinDoesNotPutAMajorityInOneZone(t *testing.T) {
-	tell(t, setting{nodes: 6, zones: 3}, func(s *story) {
+	tell(t, setting{nodes: 6, zones: 3}, func(s *scenario) {
 		s.succeed(s.tryPin(new(true), "", "n4", "n1", "n5"))
 		s.trickle(s.n2, time.Second)
 		number := s.chain().Open().Number
@@ -58,7 +58,7 @@ func TestAPinDoesNotPutAMajorityInOneZone(t *testing.T) {
 
 func TestALogOutlivesItsPinnedNodesAndReturnsToThem(t *testing.T) {
 	for _, lost := range []string{"n1", "n3"} {
-		tell(t, setting{nodes: 5}, func(s *story) {
+		tell(t, setting{nodes: 5}, func(s *scenario) {
 			s.succeed(s.tryPin(new(true), "", "n1", "n2", "n3"))
 			s.wait(time.Second)
 			s.machine(lost).kill()
@@ -79,7 +79,7 @@ func TestALogOutlivesItsPinnedNodesAndReturnsToThem(t *testing.T) {
 }
 
 func TestAPinnedLogThatIsTooMuchForItsNodesStaysOnThem(t *testing.T) {
-	tell(t, setting{nodes: 5, large: true}, func(s *story) {
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.succeed(s.tryPin(new(true), "", "n1", "n4", "n5"))
 		s.throttle(messages("", "n1", ""), 4<<20)
 		s.flood(s.n2, 16)

@@ -16,7 +16,7 @@ import (
 
 // pulsar#7490, and restate#2680 for the trim.
 func TestAReaderNeverSeesAGhost(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		mend := s.drop(across("n1"))
 		ghosts := []sending{s.send(s.n1), s.send(s.n1)} // They are on n1's disk, at positions 1 and 2.
 		s.write(s.n2)
@@ -35,7 +35,7 @@ func TestAReaderNeverSeesAGhost(t *testing.T) {
 
 // etcd#741.
 func TestADeposedSequencerAnswersNoTailCheck(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.hold(across("n1"))
 		s.write(s.n2)
 		_, err := s.checkTail(s.task, s.n1, forever)
@@ -45,7 +45,7 @@ func TestADeposedSequencerAnswersNoTailCheck(t *testing.T) {
 
 // etcd#20418.
 func TestALateConfirmationDoesNotServeALaterTailCheck(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		confirm := s.hold(messages("quorum.check.reply", "", "n1"))
 		s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n1, time.Second); return err })
 		s.wait(20 * time.Millisecond)
@@ -61,7 +61,7 @@ func TestALateConfirmationDoesNotServeALaterTailCheck(t *testing.T) {
 
 // etcd#20418, at the gateway.
 func TestALateAnswerDoesNotServeALaterTailCheck(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		answer := s.hold(messages("sequencer.tail.reply", "n1", "n3"))
 		s.inBackground(func(t *loop.Task) error { _, err := s.checkTail(t, s.n3, forever); return err })
 		s.wait(20 * time.Millisecond)
@@ -75,7 +75,7 @@ func TestALateAnswerDoesNotServeALaterTailCheck(t *testing.T) {
 
 // restate#5049.
 func TestAParkedReaderIsToldOfATrim(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		var (
 			next batch.Position
 			err  error
@@ -95,7 +95,7 @@ func TestAParkedReaderIsToldOfATrim(t *testing.T) {
 }
 
 func TestAParkedReaderAtTheTrimPointGoesOn(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		var next batch.Position
 		reader := s.inBackground(func(t *loop.Task) error { return s.read(t, s.n4, gateway.Range{Follow: true}, forever, &next) })
 		s.soon(time.Second, "the reader is at the tail", func() bool { return next == 1 })
@@ -111,7 +111,7 @@ func TestAParkedReaderAtTheTrimPointGoesOn(t *testing.T) {
 }
 
 func TestASlowReaderIsToldTheCurrentTrimPoint(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.write(s.n2)
 		for range 2 { // A reader reads further ahead with each page that it takes.
 			s.swapTo("quorum", "n1", "n2", "n3")
@@ -154,7 +154,7 @@ func TestASlowReaderIsToldTheCurrentTrimPoint(t *testing.T) {
 
 // restate#4463.
 func TestAParkedReaderStopsAskingADeadMachine(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		follower := s.follow(s.n4)
 		s.wait(3 * time.Second)
 		s.n1.cutPower()
@@ -166,7 +166,7 @@ func TestAParkedReaderStopsAskingADeadMachine(t *testing.T) {
 
 func TestANodeThatHasNotHeardOfADeletionServesNothingOfTheOldLog(t *testing.T) {
 	for _, wanted := range []gateway.Range{{To: new(batch.Position(1))}, {Follow: true}} {
-		tell(t, setting{nodes: 4}, func(s *story) {
+		tell(t, setting{nodes: 4}, func(s *scenario) {
 			const name = "scratch"
 			c := s.newClient(name)
 			s.succeed(c.create(s.task, s.n1, chain.Wish{ID: 2, Nodes: []string{"n1", "n2", "n3"}}))
@@ -191,7 +191,7 @@ func TestANodeThatHasNotHeardOfADeletionServesNothingOfTheOldLog(t *testing.T) {
 }
 
 func TestASuccessorAnswersNoTailCheckBeforeItsBeginHasCommitted(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		// The standby's seal finds a batch that is on its own disk alone. Its begin stalls, so the batch may yet be left out.
 		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to == "n3" })
 		s.stallDisk(s.n1)

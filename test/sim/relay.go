@@ -26,7 +26,7 @@ func relayRepeats(w *world, _ *machine) (undo func()) {
 // stands for a heavy load, at which the mesh deals such frames over several connections.
 func (n *network) overtakes(m *message) bool { return n.w.plan.Relaying && m.frame.Lane == rpc.Spread }
 
-// watchRelays reaches the marks of relaying.
+// watchRelays reaches the rare events of relaying.
 func (w *world) watchRelays() {
 	type delivery struct {
 		batch *byte

@@ -11,7 +11,7 @@ import (
 
 func TestARelayThatFreezesCostsAFewMilliseconds(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
-		tell(t, setting{nodes: 5, replicas: replicas, relaying: true}, func(s *story) {
+		tell(t, setting{nodes: 5, replicas: replicas, relaying: true}, func(s *scenario) {
 			for range 20 {
 				s.write(s.n1)
 			}
@@ -25,7 +25,7 @@ func TestARelayThatFreezesCostsAFewMilliseconds(t *testing.T) {
 
 // The sequencer takes the relay for silent, and sends n3 a batch that n3 is syncing already.
 func TestABatchThatComesAgainDuringItsSyncIsNotAcknowledgedEarly(t *testing.T) {
-	tell(t, setting{relaying: true}, func(s *story) {
+	tell(t, setting{relaying: true}, func(s *scenario) {
 		s.stallDisk(s.n2)
 		resume := s.stallDisk(s.n3)
 		before := s.result.Reached[RelayBypassed]
@@ -39,7 +39,7 @@ func TestABatchThatComesAgainDuringItsSyncIsNotAcknowledgedEarly(t *testing.T) {
 
 // A batch overtakes another, and both are being synced when the seal comes.
 func TestABatchThatCameEarlyIsNotAcknowledgedAfterASeal(t *testing.T) {
-	tell(t, setting{relaying: true}, func(s *story) {
+	tell(t, setting{relaying: true}, func(s *scenario) {
 		var first *byte
 		arrive := s.hold(func(m *message) bool {
 			if m.method != "quorum.append" {

@@ -29,7 +29,7 @@ func (x *tenant) step(t *loop.Task) {
 		return
 	}
 	deletedBefore, ref, record := x.deleted(), x.ref, x.next
-	answer, err := ask(t, x.anyMachine(), x.patience(), func(t *loop.Task, n *node) (none dedup.Answer, _ error) {
+	answer, err := ask(t, x.anyMachine(), x.drawTimeout(), func(t *loop.Task, n *node) (none dedup.Answer, _ error) {
 		log, err := n.engine.Logs.Find(t, ref.Name)
 		if err == nil && ref.Check(log) != nil {
 			log, err = n.engine.Logs.Latest(t, ref.Name)
@@ -71,7 +71,7 @@ func (x *tenant) step(t *loop.Task) {
 
 func (x *tenant) takeBirth(t *loop.Task) {
 	type birth struct{ log, age, tail uint64 }
-	b, err := ask(t, x.anyMachine(), x.patience(), func(t *loop.Task, n *node) (birth, error) {
+	b, err := ask(t, x.anyMachine(), x.drawTimeout(), func(t *loop.Task, n *node) (birth, error) {
 		log, err := n.engine.Logs.Find(t, x.ref.Name)
 		if err != nil {
 			return birth{}, err
@@ -80,7 +80,7 @@ func (x *tenant) takeBirth(t *loop.Task) {
 		if err != nil {
 			return birth{}, err
 		}
-		return birth{log.Chain.ID, tail.Birth, uint64(tail.Mark.Position)}, nil
+		return birth{log.Chain.ID, tail.Birth, uint64(tail.CommitPoint.Position)}, nil
 	})
 	if err != nil {
 		return

@@ -8,9 +8,9 @@ import (
 )
 
 func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		// The standby's table falls behind. It and the replicas then take n1 for lost, and is slow to read what it lacks.
-		noFeed := s.drop(messages("sequencer.feed", "n4", "n1"))
+		noDelta := s.drop(messages("sequencer.delta", "n4", "n1"))
 		for range 3 {
 			s.write(s.n1)
 		}
@@ -30,7 +30,7 @@ func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) 
 		}
 		s.soon(time.Second, "the standby has sealed the segment", func() bool { return len(s.open().tails) > 0 })
 		s.wait(5 * time.Millisecond)
-		noFeed()
+		noDelta()
 		mend()
 		reconnect := s.hold(messages("sequencer.progress", "n1", "n4"))
 		s.send(s.n1)
@@ -46,11 +46,11 @@ func TestAStandbyThatIsReplacedDuringItsReplayAppliesNoBatchTwice(t *testing.T) 
 }
 
 func TestAStandbyReplaysWithoutReadingTheEntries(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.write(s.n2)
 		s.wait(100 * time.Millisecond)
-		s.drop(messages("sequencer.feed", "n4", "n1"))
-		s.drop(messages("sequencer.feed.reply", "n1", "n4"))
+		s.drop(messages("sequencer.delta", "n4", "n1"))
+		s.drop(messages("sequencer.delta.reply", "n1", "n4"))
 		var last sending
 		for range 5 {
 			last = s.write(s.n2)

@@ -112,7 +112,7 @@ func (w *world) backUpMetadata(t *loop.Task) *metastore.Backup {
 	must(backup.Write(&file))
 	backup, err = metastore.ReadBackup(&file)
 	must(err)
-	w.tracef(Story, "operator", "has a backup")
+	w.tracef(Outline, "operator", "has a backup")
 	return backup
 }
 
@@ -145,7 +145,7 @@ func (w *world) fillStore(t *loop.Task, backup *metastore.Backup) *store {
 
 // replaceStore stops every node, and has the next start of each find another store.
 func (w *world) replaceStore(restored *store) {
-	w.tracef(Story, "phase", "the metadata store is lost, and its successor begins with %d keys", len(restored.Keys()))
+	w.tracef(Outline, "phase", "the metadata store is lost, and its successor begins with %d keys", len(restored.Keys()))
 	for _, m := range w.machines {
 		pick(w.dice, m.kill, m.cutPower)()
 		if n, _ := w.audit.truth.Node(m.name); n.State == metastore.Retired {
@@ -160,7 +160,7 @@ func (w *world) replaceStore(restored *store) {
 		if m.leaving && !m.absent { // The new store does not know.
 			w.outside.loop.Go(func(t *loop.Task) {
 				w.retry(t, func() error {
-					return w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.Keeper.Retire(t, m.name) })
+					return w.command(t, func(t *loop.Task, e *engine.Engine) error { return e.Repairer.Retire(t, m.name) })
 				})
 			})
 		}
@@ -332,7 +332,7 @@ func (c *client) readHeld(t *loop.Task) {
 // the loss, and each log must go on beyond every position that it has given out. It must do so
 // again when the absent machines are back, with their copies, and the store is lost once more.
 func (w *world) acceptLosses(t *loop.Task, loads []*workload, absent []*machine) {
-	w.tracef(Story, "phase", "the loss is accepted")
+	w.tracef(Outline, "phase", "the loss is accepted")
 	// The requests that the gateways still hold would land beyond the gap, where the history cannot follow.
 	for _, m := range w.machines {
 		m.kill()

@@ -8,10 +8,10 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 )
 
-// In these stories a rebuild has little to go on, and must neither overlook it nor take it for more.
+// In these scenarios a rebuild has little to go on, and must neither overlook it nor take it for more.
 
 func TestANodeThatRemembersOnlyAnUnfinishedRestoreDoesNotEndTheNext(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.record.Restored(s.now, forever)
 		s.n1.cutPower()
 		s.n1.wipe()
@@ -30,7 +30,7 @@ func TestANodeThatRemembersOnlyAnUnfinishedRestoreDoesNotEndTheNext(t *testing.T
 }
 
 func TestARestoreFindsTheOnlyBatchOfACopyInTheMiddleOfItsStripe(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.held", "", "")) // Repair has not got round to it.
 		mend := s.drop(messages("quorum.append", "", "n3"))
 		s.swapTo("striped")
@@ -62,7 +62,7 @@ func TestARestoreFindsTheOnlyBatchOfACopyInTheMiddleOfItsStripe(t *testing.T) {
 }
 
 func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.write(s.n1)
 		s.swapTo(centralName)
@@ -91,7 +91,7 @@ func TestATrimOutlivesTheDiskOfTheNodeThatDeletedASharedSegment(t *testing.T) {
 
 // A new node begins its round while it is alone in the store. Before it has listed the archives, another has stored a chain.
 func TestANewNodeDoesNotEndARestoreThatBeganAroundIt(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.record.Restored(s.now, forever)
 		newcomer := s.addMachine()
 		s.drop(func(m *message) bool {

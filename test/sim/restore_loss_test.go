@@ -13,10 +13,10 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// These stories lose disks together with the store, so that an operator must accept a loss.
+// These scenarios lose disks together with the store, so that an operator must accept a loss.
 
 // goOnWithoutTheAbsent has the operator accept the loss. What is left must be readable, and the log must go on.
-func (s *story) goOnWithoutTheAbsent() {
+func (s *scenario) goOnWithoutTheAbsent() {
 	kept := s.client.acceptLoss(s.task)
 	s.expect(kept == s.tail, "positions from %d on were given up, of %d", kept, s.tail)
 	s.readKept(s.task, kept)
@@ -25,7 +25,7 @@ func (s *story) goOnWithoutTheAbsent() {
 }
 
 func TestNodesThatListedACopyAtDifferentTimesSettleOnOneChain(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.write(s.n1)
 		s.wait(15 * time.Second)
@@ -42,7 +42,7 @@ func TestNodesThatListedACopyAtDifferentTimesSettleOnOneChain(t *testing.T) {
 }
 
 // loseABatchWithoutEntries leaves the second segment on n3 alone, without its last batch, which only records a refusal.
-func (s *story) loseABatchWithoutEntries() {
+func (s *scenario) loseABatchWithoutEntries() {
 	s.swapTo("quorum", "n1", "n2", "n3")
 	s.write(s.n1)
 	s.write(s.n1)
@@ -64,14 +64,14 @@ func (s *story) loseABatchWithoutEntries() {
 }
 
 func TestALostBatchWithoutEntriesIsGivenUpToo(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.loseABatchWithoutEntries()
 		s.goOnWithoutTheAbsent()
 	})
 }
 
 func TestStatusNamesTheLossThatAHandoverWaitsFor(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		// The last batch only records a refusal. Neither its append nor a repair reaches n3.
 		s.drop(func(m *message) bool { return strings.HasPrefix(m.method, "quorum.") && m.to == "n3" })
 		w := s.newWriter(true)
@@ -103,7 +103,7 @@ func TestStatusNamesTheLossThatAHandoverWaitsFor(t *testing.T) {
 }
 
 func TestStatusNamesALostBatchWithoutEntries(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.loseABatchWithoutEntries()
 		kept := s.tail
 		_, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (any, error) { // The operator names only the tail.

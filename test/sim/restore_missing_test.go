@@ -20,7 +20,7 @@ import (
 // In these scenarios the metadata store is lost together with one machine.
 
 // restoreWithout loses the store and some machines, and requires the log to go on by itself where it was.
-func (s *story) restoreWithout(absent ...*machine) {
+func (s *scenario) restoreWithout(absent ...*machine) {
 	tail := s.tail
 	s.restore(nil, absent...)
 	s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Hold == nil })
@@ -28,7 +28,7 @@ func (s *story) restoreWithout(absent ...*machine) {
 }
 
 // expectHeld gives a restored log time to go on, and requires it not to.
-func (s *story) expectHeld(because string) {
+func (s *scenario) expectHeld(because string) {
 	s.wait(rebuildLimit)
 	s.expect(s.chain().Held() && strings.Contains(s.chain().Hold.Doubt, because), "the log is not held because %s: %v", because, s.chain().Refusal())
 }
@@ -46,7 +46,7 @@ func TestARestoreWithoutAnyOneMachineLosesNothing(t *testing.T) {
 		"it is back on a blank disk": {nodes: 3, lost: "n1", wiped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: c.nodes}, func(s *story) {
+			tell(t, setting{nodes: c.nodes}, func(s *scenario) {
 				s.wait(3 * time.Second)
 				s.write(s.n1) // No disk has a commit point for this one.
 				lost := s.machine(c.lost)
@@ -63,7 +63,7 @@ func TestARestoreWithoutAnyOneMachineLosesNothing(t *testing.T) {
 }
 
 func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(15 * time.Second)
 		s.write(s.n1)
 		s.restore(nil, s.n4, s.n5)
@@ -75,7 +75,7 @@ func TestARestoreWithoutTwoMachinesSavesWhatItGivesUp(t *testing.T) {
 }
 
 func TestALogCannotGoDownToOneReplica(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (*chain.Segment, error) {
 			return n.engine.Swap(t, s.name, chain.Wish{ID: t.NewID(), Layout: chain.Layout{Replicas: 1}})
 		})
@@ -84,7 +84,7 @@ func TestALogCannotGoDownToOneReplica(t *testing.T) {
 }
 
 func TestALogWithOneReplicaWaitsForEveryMachine(t *testing.T) {
-	tell(t, setting{nodes: 4, replicas: 1}, func(s *story) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		s.wait(15 * time.Second)
 		s.swapToOnly(s.n4)
 		s.write(s.n1)
@@ -97,7 +97,7 @@ func TestALogWithOneReplicaWaitsForEveryMachine(t *testing.T) {
 
 // The last segment was on n1 and n2 alone. One is gone, and the other is back from a snapshot that only the first could refute.
 func TestARestoreWithoutOneMachineNeedsTheOthersVouchedFor(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(func(m *message) bool { return across("n3")(m) })
 		s.wait(5 * time.Second)
 		earlier := s.n2.backUp()
@@ -118,7 +118,7 @@ func TestARestoreWithoutOneMachineNeedsTheOthersVouchedFor(t *testing.T) {
 
 // A begin reaches only n1, which misses the restore. The log goes on with another segment of the same number.
 func TestABeginThatAMissingMachineHidDoesNotWinTheNextRestore(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		hidden := s.chain().Successor
 		s.drop(func(m *message) bool { return m.method == "quorum.append" && m.to != "n1" })
@@ -140,7 +140,7 @@ func TestABeginThatAMissingMachineHidDoesNotWinTheNextRestore(t *testing.T) {
 }
 
 func TestANodeTakesNoCopyUntilAMajorityHasNotedIt(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		mend := s.drop(func(m *message) bool { return m.method == "rebuild.flush" && (m.to == "n2" || m.to == "n3") })
 		newcomers := []*machine{s.addMachine(), s.addMachine()}
 		for _, m := range newcomers {
@@ -167,7 +167,7 @@ func TestANodeTakesNoCopyUntilAMajorityHasNotedIt(t *testing.T) {
 }
 
 func TestALogIsNotDeletedWhileOnlyOneNodeWouldRememberIt(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID()})
 		})
@@ -179,7 +179,7 @@ func TestALogIsNotDeletedWhileOnlyOneNodeWouldRememberIt(t *testing.T) {
 }
 
 func TestARestoreKeepsTheRepairedCopiesOfANodeThatStartsAMomentLate(t *testing.T) {
-	tell(t, setting{nodes: 4, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *story) {
+	tell(t, setting{nodes: 4, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.n3.kill()
 		s.soon(time.Minute, "n4 has a copy", func() bool { return slices.Contains(s.chain().Segment(0).Placement.Nodes(), "n4") })
@@ -196,7 +196,7 @@ func TestARestoreKeepsTheRepairedCopiesOfANodeThatStartsAMomentLate(t *testing.T
 // Two begins never committed. The one on n3 ends the segment before an entry, and the one on n2 after it. A restore
 // without n3 shows that entry. The store is lost again before any manifest has been saved, and now n2 is missing.
 func TestASecondRestoreWithoutAnotherMachineTakesBackNoEntry(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		appendsTo, noSealAt := "n2", "n2"
 		mend := s.drop(func(m *message) bool {

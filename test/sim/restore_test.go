@@ -20,7 +20,7 @@ import (
 )
 
 // restore loses the store, and starts every machine but the late ones on one that holds a backup, which may be nil.
-func (s *story) restore(backup *metastore.Backup, late ...*machine) {
+func (s *scenario) restore(backup *metastore.Backup, late ...*machine) {
 	s.record.Restored(s.now, forever)
 	s.replaceStore(s.fillStore(s.task, backup))
 	for _, m := range s.machines {
@@ -31,25 +31,25 @@ func (s *story) restore(backup *metastore.Backup, late ...*machine) {
 }
 
 // operate makes an operator's call at n1, which must succeed.
-func (s *story) operate(f func(*loop.Task, *engine.Engine) error) {
+func (s *scenario) operate(f func(*loop.Task, *engine.Engine) error) {
 	_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
 	s.succeed(err)
 }
 
-func (s *story) awaitDeletion(p loglet.Placement) {
+func (s *scenario) awaitDeletion(p loglet.Placement) {
 	s.soon(time.Minute, "the old copies are deleted", func() bool {
 		return !slices.ContainsFunc(p.AllMembers(), func(m loglet.Member) bool { return len(s.machine(m.Node).durable(m.Copy)) > 0 })
 	})
 }
 
 // swapToOnly moves a log that has one replica to a machine.
-func (s *story) swapToOnly(m *machine) {
+func (s *scenario) swapToOnly(m *machine) {
 	wish := chain.Wish{Layout: chain.Layout{Protocol: "quorum", Replicas: 1}, Nodes: []string{m.name}}
 	s.succeed(s.swap(s.task, m, wish, forever))
 }
 
 func TestARestoreFindsASegmentThatHasMovedSinceTheBackup(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		first := s.chain().Open().Placement
 		s.swapTo("quorum")
 		backup := s.backUpMetadata(s.task)
@@ -61,7 +61,7 @@ func TestARestoreFindsASegmentThatHasMovedSinceTheBackup(t *testing.T) {
 }
 
 func TestARestoreRightAfterATrimDoesNotMissWhatWasTrimmed(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		first := s.chain().Open().Placement
 		s.swapTo("quorum")
 		s.write(s.n1)
@@ -74,7 +74,7 @@ func TestARestoreRightAfterATrimDoesNotMissWhatWasTrimmed(t *testing.T) {
 }
 
 func TestAReaderOfAHeldLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
-	tell(t, setting{nodes: 4, replicas: 1}, func(s *story) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		s.write(s.n1)
 		s.swapToOnly(s.n4)
 		s.write(s.n1)
@@ -93,8 +93,8 @@ func TestAReaderOfAHeldLogGoesOnWhenALateNodeHasTheRest(t *testing.T) {
 }
 
 func TestAHeldLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
-		heir := s.standby()
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		next := s.standby()
 		// One batch is on n2 alone, and the standby's seal finds it. So is the standby's begin.
 		s.drop(func(m *message) bool { return messages("quorum.append", "", "")(m) && m.to != "n2" })
 		s.drop(messages("quorum.seal", "", "n3"))
@@ -103,7 +103,7 @@ func TestAHeldLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
 		successor := s.audit.dossiers[s.chain().Successor.Placement.ID]
 		s.n1.cutPower()
 		s.n1.start()
-		s.soon(3*time.Second, heir.name+" has sent its begin", func() bool { return len(successor.batches) > 0 })
+		s.soon(3*time.Second, next.name+" has sent its begin", func() bool { return len(successor.batches) > 0 })
 		s.wait(10 * time.Millisecond)
 		s.expect(successor.committed == 0 && successor.segment.Start == 2, "the begin is at %d", successor.segment.Start)
 
@@ -118,7 +118,7 @@ func TestAHeldLogDoesNotEndASegmentWhereADroppedSuccessorSays(t *testing.T) {
 }
 
 func TestSegmentsThatWereGivenUpDoNotReturnInASecondRestore(t *testing.T) {
-	tell(t, setting{nodes: 4, replicas: 1}, func(s *story) {
+	tell(t, setting{nodes: 4, replicas: 1}, func(s *scenario) {
 		for range 4 { // Their numbers are higher than any that the log will have reached again.
 			s.swapToOnly(s.n4)
 			s.write(s.n1)
@@ -135,7 +135,7 @@ func TestSegmentsThatWereGivenUpDoNotReturnInASecondRestore(t *testing.T) {
 }
 
 func TestNodesThatComeLateToARestoreCostTheOthersNoRestart(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		late := []*machine{s.n3, s.n4, s.n5}
 		s.restore(nil, late...)
 		s.wait(time.Second)
@@ -148,7 +148,7 @@ func TestNodesThatComeLateToARestoreCostTheOthersNoRestart(t *testing.T) {
 }
 
 func TestAHeldLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		create := func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Replicas: 3}})
 		}
@@ -179,7 +179,7 @@ func TestAHeldLogDoesNotTellAWriterThatANewerOneIsDeleted(t *testing.T) {
 }
 
 func TestARestorePrefersAnArchiveToTheCopiesThatWereBeingDeletedForIt(t *testing.T) {
-	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		first := s.chain().Open()
 		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{Replicas: 3}, Nodes: []string{"n1", "n2", "n3"}}, forever))
 		s.soon(time.Minute, "the segment is whole", func() bool { return s.chain().Segment(0).Whole })
@@ -197,7 +197,7 @@ func TestARestorePrefersAnArchiveToTheCopiesThatWereBeingDeletedForIt(t *testing
 }
 
 func TestNoCursorIsSetWhereALateNodeShowsTheLogToBeTrimmed(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.swapTo("quorum")
 		s.write(s.n1)
 		s.wait(time.Second)
@@ -221,7 +221,7 @@ func TestNoCursorIsSetWhereALateNodeShowsTheLogToBeTrimmed(t *testing.T) {
 }
 
 func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
 		})
@@ -246,7 +246,7 @@ func TestADeletedLogStaysDisabledWhenTheNodesThatRememberedItAreGone(t *testing.
 }
 
 func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T) {
-	tell(t, setting{replicas: 1}, func(s *story) {
+	tell(t, setting{replicas: 1}, func(s *scenario) {
 		earlier := s.n1.backUp()
 		s.n2.kill() // It hears no more of n1's disk.
 		s.swapToOnly(s.n1)
@@ -271,7 +271,7 @@ func TestARestoreDoesNotGoOnFromAnOlderDiskThatOnlyALateNodeRefutes(t *testing.T
 }
 
 func TestARestoreThatFindsAReplacedCopyMakesNoGroupOfFour(t *testing.T) {
-	tell(t, setting{nodes: 5, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *story) {
+	tell(t, setting{nodes: 5, upkeep: repair.Options{RepairAfter: time.Second}}, func(s *scenario) {
 		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{Replicas: 5}}, forever))
 		s.soon(time.Minute, "the segment is whole", func() bool { return s.chain().Segment(0).Whole })
 		s.n3.kill()
@@ -284,7 +284,7 @@ func TestARestoreThatFindsAReplacedCopyMakesNoGroupOfFour(t *testing.T) {
 }
 
 func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
-	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		earlier := s.n5.backUp()
 		s.wait(3 * vouch.Tick)
 		// The last batch is on a bare majority, of which one disk goes back as the restored log goes on.
@@ -311,7 +311,7 @@ func TestTheCopiesThatARebuildNamedAreNoTestOfASeal(t *testing.T) {
 }
 
 func TestANodeThatHadNotJoinedTheRestoredStoreIsNotTakenToHaveLostData(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		reconnect := s.drop(messages("", "n3", storeName)) // It lists its copies, and the store never learns of its disk.
 		s.restore(nil)
 		s.expect(s.awaitRebuild(s.task), "the log does not go on")
@@ -333,7 +333,7 @@ func TestANodeThatHadNotJoinedTheRestoredStoreIsNotTakenToHaveLostData(t *testin
 }
 
 func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.operate(func(t *loop.Task, e *engine.Engine) error {
 			return e.CreateLog(t, "scratch", chain.Wish{ID: t.NewID(), Layout: chain.Layout{Protocol: centralName}})
 		})
@@ -351,7 +351,7 @@ func TestARestoreDoesNotReviveALogWhoseCopiesOutlivedItsDeletion(t *testing.T) {
 }
 
 func TestANodeThatRemembersNothingDoesNotTakeItselfForTheWholeCluster(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.n1.cutPower()
 		s.n1.wipe()
 		mend := s.drop(func(m *message) bool { return across("n1")(m) && s.machine(m.from) != nil && s.machine(m.to) != nil })

@@ -16,7 +16,7 @@ const longRoundTrip = 40 * time.Millisecond
 const clientsRoundTrip = 1
 
 // stretchLinks makes every message take exactly half of longRoundTrip.
-func (s *story) stretchLinks() {
+func (s *scenario) stretchLinks() {
 	s.mending(s.net.addRule(func(m *message) bool {
 		s.net.deliverAfter(longRoundTrip/2, m)
 		return true
@@ -25,7 +25,7 @@ func (s *story) stretchLinks() {
 }
 
 // meanRoundTrips starts a call every so often, and returns how long they take after the first few.
-func (s *story) meanRoundTrips(gap time.Duration, call func(*loop.Task)) float64 {
+func (s *scenario) meanRoundTrips(gap time.Duration, call func(*loop.Task)) float64 {
 	const warmUp, calls = 50, 200
 	var total time.Duration
 	_ = loop.Each(s.task, make([]struct{}, warmUp+calls), func(t *loop.Task, i int, _ struct{}) error {
@@ -41,7 +41,7 @@ func (s *story) meanRoundTrips(gap time.Duration, call func(*loop.Task)) float64
 
 func TestATailCheckThroughAGatewayTakesThreeRoundTrips(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.stretchLinks()
 		took := s.meanRoundTrips(1300*time.Microsecond, func(t *loop.Task) {
 			_, err := s.checkTail(t, pick(s.dice, s.n3, s.n4, s.n5), forever)
@@ -54,7 +54,7 @@ func TestATailCheckThroughAGatewayTakesThreeRoundTrips(t *testing.T) {
 
 func TestDeliveryThroughGatewaysTakesUnderFourRoundTrips(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.stretchLinks()
 		reader := s.follow(s.n4)
 		defer reader.task.Cancel()

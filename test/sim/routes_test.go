@@ -7,7 +7,7 @@ import (
 )
 
 // advice is where a node would send the clients of the log. Asking is also what has it watch the other nodes.
-func (s *story) advice(m *machine) []string {
+func (s *scenario) advice(m *machine) []string {
 	routes := m.node.engine.Gateway.Routes()
 	if to, known := routes.Elsewhere["log"]; known {
 		return to
@@ -15,7 +15,7 @@ func (s *story) advice(m *machine) []string {
 	return routes.Otherwise
 }
 
-func (s *story) cutFrom(name string, from ...string) {
+func (s *scenario) cutFrom(name string, from ...string) {
 	s.drop(func(m *message) bool {
 		return m.from == name && slices.Contains(from, m.to) || m.to == name && slices.Contains(from, m.from)
 	})
@@ -23,7 +23,7 @@ func (s *story) cutFrom(name string, from ...string) {
 
 func TestANodeThatIsCutOffNamesTheOthers(t *testing.T) {
 	for _, name := range []string{"n1", "n2"} { // the sequencer, and another
-		tell(t, setting{nodes: 3}, func(s *story) {
+		tell(t, setting{nodes: 3}, func(s *scenario) {
 			m := map[string]*machine{"n1": s.n1, "n2": s.n2}[name]
 			others := slices.DeleteFunc([]string{"n1", "n2", "n3"}, func(other string) bool { return other == name })
 			s.write(m)
@@ -36,7 +36,7 @@ func TestANodeThatIsCutOffNamesTheOthers(t *testing.T) {
 }
 
 func TestANodeThatHasLostOnlyTheSequencerNamesThoseThatHaveNot(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		m, want := s.n5, []string{"n2", "n3", "n4"}
 		if s.chain().Open().Standby == m.name { // It would take the log over.
 			m, want = s.n4, []string{"n2", "n3", "n5"}
@@ -50,7 +50,7 @@ func TestANodeThatHasLostOnlyTheSequencerNamesThoseThatHaveNot(t *testing.T) {
 
 // Otherwise every failover would have all the clients of all the nodes connect to one another.
 func TestNobodyIsAdvisedToLeaveWhileASequencerIsReplaced(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.write(s.n2)
 		s.hold(messages("quorum.seal", "", ""))
 		s.pause(s.n1)

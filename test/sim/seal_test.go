@@ -9,12 +9,12 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// The stories in this package's tests are bugs that other logs have shipped, each
+// The scenarios in this package's tests are bugs that other logs have shipped, each
 // named in its comment, or that this one has had. These are about the seal.
 
 // bookkeeper#2614.
 func TestAWriteThatArrivesAfterTheSealIsNotAcknowledged(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		arrive := s.hold(messages("quorum.append", "n1", ""))
 		late := s.send(s.n1)
 		mend := s.depose(s.n1)
@@ -33,7 +33,7 @@ func TestAWriteThatArrivesAfterTheSealIsNotAcknowledged(t *testing.T) {
 
 // BookKeeper without its journal.
 func TestAReplicaThatRestartsStaysSealed(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		arrive := s.hold(messages("quorum.append", "n1", ""))
 		late := s.send(s.n1)
 		wake := s.pause(s.n1)
@@ -53,7 +53,7 @@ func TestAReplicaThatRestartsStaysSealed(t *testing.T) {
 
 // bookkeeper#1067.
 func TestAHungReplicaDoesNotHoldUpAHandover(t *testing.T) {
-	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		s.pause(s.n5)
 		s.hold(messages("quorum.append", "n1", "n3"))
 		s.hold(messages("quorum.append", "n1", "n4"))
@@ -66,7 +66,7 @@ func TestAHungReplicaDoesNotHoldUpAHandover(t *testing.T) {
 
 // restate#2094.
 func TestAWriteThatSyncsAfterTheSealIsNotAcknowledged(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		sync2, sync3 := s.stallDisk(s.n2), s.stallDisk(s.n3)
 		a := s.send(s.n1)
 		s.hold(messages("quorum.seal", "n2", "n1"))
@@ -82,7 +82,7 @@ func TestAWriteThatSyncsAfterTheSealIsNotAcknowledged(t *testing.T) {
 }
 
 func TestARepairedCopyIsNoAcknowledgement(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		arrive := s.hold(messages("quorum.append", "n1", ""))
 		a := s.send(s.n1)
 		s.hold(messages("quorum.seal", "n3", "n1"))
@@ -98,7 +98,7 @@ func TestARepairedCopyIsNoAcknowledgement(t *testing.T) {
 }
 
 func TestWhatASealTakesInSurvivesItsOnlyHolder(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		s.stallDisk(s.n1)
 		a := s.send(s.n3) // It is synced on n2 alone.
@@ -116,7 +116,7 @@ func TestWhatASealTakesInSurvivesItsOnlyHolder(t *testing.T) {
 }
 
 func TestAHalfDoneRepairIsNotTakenForACommit(t *testing.T) {
-	tell(t, setting{nodes: 5, replicas: 5}, func(s *story) {
+	tell(t, setting{nodes: 5, replicas: 5}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", ""))
 		a := s.send(s.n1)
 		s.drop(messages("quorum.seal", "n2", "n4"))
@@ -136,16 +136,16 @@ func TestAHalfDoneRepairIsNotTakenForACommit(t *testing.T) {
 }
 
 func TestASealerThatWakesAfterItsSegmentIsDeletedDoesNoHarm(t *testing.T) {
-	t.Run("it has seen a mark", func(t *testing.T) { tellOfALateSealer(t, "n4") })
+	t.Run("it has seen a commit point", func(t *testing.T) { tellOfALateSealer(t, "n4") })
 	t.Run("it knows only the trim point", func(t *testing.T) { tellOfALateSealer(t, "n2") })
 }
 
 func tellOfALateSealer(t *testing.T, trimmer string) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.succeed(s.trim(s.task, s.machine(trimmer), 1, forever))
 		s.soon(time.Second, "n4 has heard of the trim", func() bool { return s.n4.node.engine.Logs.Get(s.name).Chain.Trim == 1 })
-		if trimmer != "n4" { // As the standby it follows the sequencer's marks, which it forgets in a restart.
-			s.drop(messages("sequencer.feed", "n4", ""))
+		if trimmer != "n4" { // As the standby it follows the sequencer's commit points, which it forgets in a restart.
+			s.drop(messages("sequencer.delta", "n4", ""))
 			s.n4.kill()
 			s.n4.start()
 			s.wait(500 * time.Millisecond)
@@ -178,7 +178,7 @@ func tellOfALateSealer(t *testing.T, trimmer string) {
 
 // restate#2680.
 func TestASegmentThatIsSealedEmptyLosesNoToken(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		first := s.write(s.n3)
 		// The begin reaches the disks, where a seal finds it. But n2 never hears so, and closes its segment at offset 0.
 		s.drop(func(m *message) bool {
@@ -203,7 +203,7 @@ func TestASegmentThatIsSealedEmptyLosesNoToken(t *testing.T) {
 
 // restate#2689.
 func TestASealRepairsAboveATrimPoint(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		s.write(s.n2)
 		last := s.write(s.n2)
@@ -216,7 +216,7 @@ func TestASealRepairsAboveATrimPoint(t *testing.T) {
 }
 
 func TestASequencerLeavesALogletThatHasDied(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.write(s.n2)
 		s.drop(across(centralName))
@@ -228,7 +228,7 @@ func TestASequencerLeavesALogletThatHasDied(t *testing.T) {
 }
 
 func TestASequencerThatHasClosedItsSegmentNeverResumes(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.seal", "", ""))
 		commit := s.hold(messages("quorum.append.reply", "", "n1"))
 		confirm := s.hold(messages("quorum.check.reply", "", "n1"))
@@ -251,14 +251,14 @@ func TestASequencerThatHasClosedItsSegmentNeverResumes(t *testing.T) {
 
 // restate#5033.
 func TestASwapWhoseDriverDiesIsFinishedAsWished(t *testing.T) {
-	recorded := func(s *story) bool { return s.chain().Successor != nil && s.chain().Successor.Sequencer == "n1" }
-	for step, last := range map[string]func(*story, *message) bool{
-		"before it records its successor": func(_ *story, m *message) bool { return m.method == "store.commit" },
-		"before its begin":                func(s *story, m *message) bool { return m.method == "central.append" && recorded(s) },
-		"before it records the handover":  func(s *story, m *message) bool { return m.method == "store.commit" && recorded(s) },
+	recorded := func(s *scenario) bool { return s.chain().Successor != nil && s.chain().Successor.Sequencer == "n1" }
+	for step, last := range map[string]func(*scenario, *message) bool{
+		"before it records its successor": func(_ *scenario, m *message) bool { return m.method == "store.commit" },
+		"before its begin":                func(s *scenario, m *message) bool { return m.method == "central.append" && recorded(s) },
+		"before it records the handover":  func(s *scenario, m *message) bool { return m.method == "store.commit" && recorded(s) },
 	} {
 		t.Run(step, func(t *testing.T) {
-			tell(t, setting{}, func(s *story) {
+			tell(t, setting{}, func(s *scenario) {
 				s.at(func(m *message) bool { return m.from == "n1" && last(s, m) }, func() bool {
 					s.n1.kill()
 					return true
@@ -272,7 +272,7 @@ func TestASwapWhoseDriverDiesIsFinishedAsWished(t *testing.T) {
 
 // restate#5033.
 func TestASealThatNobodyFollowsUpIsFinished(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.seal(s.n3)
 		_, err := s.checkTail(s.task, s.n2, time.Second)
 		s.succeed(err)
@@ -281,10 +281,10 @@ func TestASealThatNobodyFollowsUpIsFinished(t *testing.T) {
 
 // restate#5033.
 func TestALogWithOnlyReadersIsHandedOver(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		follower := s.follow(s.n3)
 		s.wait(20 * time.Millisecond)
-		s.drop(messages("sequencer.mark.reply", "n1", ""))
+		s.drop(messages("sequencer.commitpoint.reply", "n1", ""))
 		s.write(s.n1)
 		s.n1.cutPower()
 		s.soon(time.Second, "the follower has the last entry", func() bool { return follower.next == 2 })
@@ -293,7 +293,7 @@ func TestALogWithOnlyReadersIsHandedOver(t *testing.T) {
 }
 
 func TestASwapThatWinsAfterItsTimeoutIsTheOneThatCounts(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		// n2's first seal reaches n3 but not n1, which alone has the last batch.
 		s.hold(messages("quorum.append", "n1", ""))
 		a := s.send(s.n1)
@@ -312,7 +312,7 @@ func TestASwapThatWinsAfterItsTimeoutIsTheOneThatCounts(t *testing.T) {
 
 // restate#4940.
 func TestAPartitionCostsLittleMoreThanItLasts(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		follower := s.follow(s.n3)
 		s.wait(20 * time.Millisecond)
 		mend := s.drop(messages("", "", ""))
@@ -325,7 +325,7 @@ func TestAPartitionCostsLittleMoreThanItLasts(t *testing.T) {
 }
 
 func TestALogIsNotDeletedWhileItMayStillAcknowledge(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.drop(across("n4", storeName))
 		_, err := ask(s.task, s.n4, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })
 		s.expect(err != nil && s.chain() != nil, "a node that could not seal the log deleted it")

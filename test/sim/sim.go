@@ -29,7 +29,7 @@ type Result struct {
 	// Violations are the first few broken promises and invariants.
 	Violations []string
 	// Reached counts the events of note, common and rare.
-	Reached map[Mark]int
+	Reached map[RareEvent]int
 	// Simulated is how long the run took on its own clock, and Recovery how long
 	// after the healing all that was unfinished had finished.
 	Simulated, Recovery time.Duration
@@ -46,7 +46,7 @@ func run(seed uint64, restores int, out io.Writer, detail Detail) Result {
 	p := drawPlan(random)
 	p.Restores = max(p.Restores, restores)
 	w := newWorld(p, random, tracer{out, detail})
-	w.tracef(Story, "plan", "%+v", w.plan)
+	w.tracef(Outline, "plan", "%+v", w.plan)
 	return w.play(func() { w.await(w.outside.loop.Go(w.direct)) })
 }
 
@@ -77,7 +77,7 @@ type world struct {
 }
 
 func newWorld(p plan, random *rand.Rand, trace tracer) *world {
-	w := &world{dice: dice{random}, tracer: trace, plan: p, unproven: map[string][]byte{}, result: Result{Reached: map[Mark]int{}}}
+	w := &world{dice: dice{random}, tracer: trace, plan: p, unproven: map[string][]byte{}, result: Result{Reached: map[RareEvent]int{}}}
 	w.net, w.store, w.central = newNetwork(w), &store{w: w}, newCentral(w)
 	w.outside = w.newProcess("outside")
 	w.audit = newAuditor(w)
@@ -136,7 +136,7 @@ func (w *world) await(t *loop.Task) { w.runUntil(func() bool { return !t.Running
 // violate fails the run.
 func (w *world) violate(format string, args ...any) {
 	text := fmt.Sprintf(format, args...)
-	w.tracef(Story, "BROKEN", "%s", text)
+	w.tracef(Outline, "BROKEN", "%s", text)
 	w.result.Violations = append(w.result.Violations, fmt.Sprintf("at %v: %s", w.now, text))
 }
 

@@ -17,12 +17,12 @@ var (
 	seedFlag   = flag.Uint64("seed", 0, "run this seed alone")
 	firstFlag  = flag.Uint64("first-seed", 1, "the first seed of a sweep")
 	seedsFlag  = flag.Uint64("seeds", 20, "how many seeds to sweep")
-	detailFlag = flag.Int("trace-level", int(Story), "how much a trace tells, from 0 to 4")
+	detailFlag = flag.Int("trace-level", int(Outline), "how much a trace tells, from 0 to 4")
 	lossesFlag = flag.Int("restores", 0, "lose the metadata store at least so many times in each seed")
 )
 
 const (
-	// markedSeeds is how many seeds must reach every mark.
+	// markedSeeds is how many seeds must reach every rare event.
 	markedSeeds = 2000
 	// A sweep stops after maxFailures.
 	maxFailures = 5
@@ -40,7 +40,7 @@ func TestSeeds(t *testing.T) {
 
 	var (
 		mu                       sync.Mutex
-		times, seeds             = map[Mark]int{}, map[Mark]int{}
+		times, seeds             = map[RareEvent]int{}, map[RareEvent]int{}
 		simulated, worstRecovery time.Duration
 		worstOutage              time.Duration
 		worstSeed                uint64
@@ -76,7 +76,7 @@ func TestSeeds(t *testing.T) {
 
 	t.Logf("%d seeds simulated %v; the slowest recovery, of seed %d, took %v", *seedsFlag, simulated.Round(time.Second), worstSeed, worstRecovery.Round(time.Millisecond))
 	t.Logf("with faults held in place, the longest wait for service was %v", worstOutage.Round(time.Millisecond))
-	for _, m := range marks {
+	for _, m := range rareEvents {
 		t.Logf("%9d times in %6d seeds: %s", times[m], seeds[m], m)
 		if times[m] == 0 && *seedsFlag >= markedSeeds {
 			t.Errorf("no seed reached this: %s", m)

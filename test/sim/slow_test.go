@@ -11,7 +11,7 @@ import (
 )
 
 // throttle gives each node that matches an outgoing link of so many bytes a second for its appends and load tests.
-func (s *story) throttle(match func(*message) bool, rate int) {
+func (s *scenario) throttle(match func(*message) bool, rate int) {
 	free := map[string]time.Duration{}
 	s.mending(s.net.addRule(func(m *message) bool {
 		if m.method != "quorum.append" && m.method != "peers.fill" || !match(m) {
@@ -24,7 +24,7 @@ func (s *story) throttle(match func(*message) bool, rate int) {
 }
 
 // flood has a new writer send so many MiB at once, and waits for the answers.
-func (s *story) flood(m *machine, mebibytes int) {
+func (s *scenario) flood(m *machine, mebibytes int) {
 	w := s.newWriter(true)
 	for range 4 * mebibytes {
 		w.add(checker.Batch{Entries: 1}, 256<<10)
@@ -34,13 +34,13 @@ func (s *story) flood(m *machine, mebibytes int) {
 }
 
 // trickle appends a little for a while.
-func (s *story) trickle(m *machine, d time.Duration) {
+func (s *scenario) trickle(m *machine, d time.Duration) {
 	for began := s.now; s.now-began < d; s.wait(100 * time.Millisecond) {
 		s.write(m)
 	}
 }
 
-func (s *story) handovers(kind chain.Kind) (n int) {
+func (s *scenario) handovers(kind chain.Kind) (n int) {
 	for number := range s.chain().Open().Number + 1 {
 		if s.chain().Segment(number).Origin.Kind == kind {
 			n++
@@ -50,7 +50,7 @@ func (s *story) handovers(kind chain.Kind) (n int) {
 }
 
 func TestALogLeavesASequencerWhoseLinkIsSlow(t *testing.T) {
-	tell(t, setting{nodes: 5, large: true}, func(s *story) {
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("", "n1", ""), 4<<20)
 		s.flood(s.n2, 16)
 		open := s.chain().Open()
@@ -59,7 +59,7 @@ func TestALogLeavesASequencerWhoseLinkIsSlow(t *testing.T) {
 }
 
 func TestABriefBacklogMovesNothing(t *testing.T) {
-	tell(t, setting{nodes: 5, large: true}, func(s *story) {
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("", "n1", ""), 16<<20)
 		for range 2 {
 			s.flood(s.n2, 12)
@@ -70,10 +70,10 @@ func TestABriefBacklogMovesNothing(t *testing.T) {
 }
 
 // floodFor keeps the log saturated for a while, in which it must keep its sequencer.
-func (s *story) floodFor(m *machine, d time.Duration) {
+func (s *scenario) floodFor(m *machine, d time.Duration) {
 	done := false
 	flooding := s.task.Go(func(t *loop.Task) {
-		for flooder := (&story{client: s.client, task: t}); !done; {
+		for flooder := (&scenario{client: s.client, task: t}); !done; {
 			flooder.flood(m, 16)
 		}
 	})
@@ -86,7 +86,7 @@ func (s *story) floodFor(m *machine, d time.Duration) {
 }
 
 func TestALoadThatIsTooMuchForAnyLinkMovesNothing(t *testing.T) {
-	tell(t, setting{nodes: 5, large: true}, func(s *story) {
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		tests := 0
 		s.mending(s.net.addRule(func(m *message) bool {
 			if m.method == "peers.test" {
@@ -103,7 +103,7 @@ func TestALoadThatIsTooMuchForAnyLinkMovesNothing(t *testing.T) {
 
 // Its batches queue, but a load test shows that its link has room.
 func TestASequencerWhoseReplicasAreBothSlowStays(t *testing.T) {
-	tell(t, setting{nodes: 5, large: true}, func(s *story) {
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("quorum.append", "n1", ""), 4<<20)
 		s.floodFor(s.n2, 8*time.Second)
 		s.expect(s.handovers(chain.ForSlow) == 0, "the log has moved")
@@ -112,7 +112,7 @@ func TestASequencerWhoseReplicasAreBothSlowStays(t *testing.T) {
 
 // Its link seems slow only because its process is so often kept from running. That load would follow the log.
 func TestASequencerThatIsShortOfProcessorTimeStays(t *testing.T) {
-	tell(t, setting{nodes: 5, large: true}, func(s *story) {
+	tell(t, setting{nodes: 5, large: true}, func(s *scenario) {
 		s.throttle(messages("", "n1", ""), 4<<20)
 		// The pauses build up. One of 9 ms out of the blue is how a freeze begins, and is taken for one.
 		pause := time.Millisecond
@@ -126,7 +126,7 @@ func TestASequencerThatIsShortOfProcessorTimeStays(t *testing.T) {
 }
 
 // loseFrames has TCP lose a share of the frames to and from a node, each of which holds up its connection for a retransmission timeout.
-func (s *story) loseFrames(name string, share float64) {
+func (s *scenario) loseFrames(name string, share float64) {
 	s.mending(s.net.addRule(func(m *message) bool {
 		if last := s.net.links[route{m.from, m.to, m.frame.Lane}]; across(name)(m) && last != nil && *last < s.now+time.Millisecond && s.chance(share) {
 			*last = s.now + 200*time.Millisecond
@@ -136,7 +136,7 @@ func (s *story) loseFrames(name string, share float64) {
 }
 
 func TestALossyNetworkMovesNoLogForSlowness(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		for _, m := range s.machines {
 			s.loseFrames(m.name, 0.005)
 		}
@@ -147,7 +147,7 @@ func TestALossyNetworkMovesNoLogForSlowness(t *testing.T) {
 }
 
 func TestAQuietLogLeavesASequencerWhoseLinkIsLossy(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.loseFrames("n1", 0.01)
 		s.mending(s.task.Every(20*time.Millisecond, func() { s.start(s.n2) }).Cancel)
 		s.soon(5*time.Second, "the log has moved", func() bool { return s.chain().Open().Sequencer != "n1" })
@@ -155,7 +155,7 @@ func TestAQuietLogLeavesASequencerWhoseLinkIsLossy(t *testing.T) {
 }
 
 func TestASequencerThatStarvesOneReplicaAfterAnotherIsBlamedItself(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.drop(func(m *message) bool {
 			return messages("quorum.append", "n1", s.chain().Open().Placement.Members[2].Node)(m)
 		})
@@ -167,7 +167,7 @@ func TestASequencerThatStarvesOneReplicaAfterAnotherIsBlamedItself(t *testing.T)
 
 // As above, but no more than two of the dropouts are ever within the 8 s for which one counts.
 func TestDropoutsThatAreFarApartAreNotTheSequencersFault(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		dropouts := 0
 		s.drop(func(m *message) bool {
 			return s.handovers(chain.ForFailure) < dropouts && messages("quorum.append", "n1", s.chain().Open().Placement.Members[2].Node)(m)
@@ -182,7 +182,7 @@ func TestDropoutsThatAreFarApartAreNotTheSequencersFault(t *testing.T) {
 }
 
 func TestASlowReplicaIsTriedEverMoreRarely(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.drop(messages("quorum.append", "", "n3"))
 		for began := s.now; s.now-began < time.Minute; {
 			s.trickle(s.n2, 1500*time.Millisecond)
@@ -194,7 +194,7 @@ func TestASlowReplicaIsTriedEverMoreRarely(t *testing.T) {
 }
 
 func TestASlowReplicaIsStillBetterThanNone(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "", "n3"))
 		s.trickle(s.n2, 15*time.Second)
 		s.expect(s.handovers(chain.ForFailure) >= 4, "it was tried again only %d times", s.handovers(chain.ForFailure))
@@ -203,7 +203,7 @@ func TestASlowReplicaIsStillBetterThanNone(t *testing.T) {
 
 // A virtual machine whose processor is taken for a moment misses its pings, and then catches up.
 func TestAReplicaThatPausesBrieflyIsKeptAndOneThatStaysSilentIsNot(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.trickle(s.n1, time.Second)
 		resume := s.pause(s.n3)
 		s.trickle(s.n1, 300*time.Millisecond)
@@ -219,10 +219,10 @@ func TestAReplicaThatPausesBrieflyIsKeptAndOneThatStaysSilentIsNot(t *testing.T)
 }
 
 func TestAStandbyThatFallsFarBehindFetchesTheTable(t *testing.T) {
-	tell(t, setting{large: true}, func(s *story) {
+	tell(t, setting{large: true}, func(s *scenario) {
 		fetched := false
 		s.at(messages("sequencer.table.reply", "n1", "n2"), func() bool { fetched = true; return false })
-		release := s.hold(messages("sequencer.feed.reply", "n1", "n2"))
+		release := s.hold(messages("sequencer.delta.reply", "n1", "n2"))
 		skipped := s.write(s.n1)
 		s.trickle(s.n1, 1500*time.Millisecond)
 		release()

@@ -128,7 +128,7 @@ type spiedAppender struct {
 
 func (a *spiedAppender) Failing() []string { return loglet.Failing(a.Appender) }
 
-func (a *spiedAppender) Choked() bool { return loglet.Choked(a.Appender) }
+func (a *spiedAppender) Saturated() bool { return loglet.Saturated(a.Appender) }
 
 func (a *spiedAppender) Append(raw []byte, done func(error)) {
 	a.batches = append(a.batches, raw)

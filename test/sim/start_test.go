@@ -12,7 +12,7 @@ import (
 
 // restart has a node serve clients again while the answers to its pings are held
 // for a time: those of one node, or with a blank those of all.
-func (s *story) restart(m *machine, late string, by time.Duration) {
+func (s *scenario) restart(m *machine, late string, by time.Duration) {
 	m.kill()
 	release := s.hold(messages("peers.ping.reply", late, m.name))
 	m.start()
@@ -21,7 +21,7 @@ func (s *story) restart(m *machine, late string, by time.Duration) {
 }
 
 // createOther makes a second log through a node, and returns its first segment.
-func (s *story) createOther(m *machine, nodes ...string) *chain.Segment {
+func (s *scenario) createOther(m *machine, nodes ...string) *chain.Segment {
 	other := s.newClient("other")
 	s.succeed(other.create(s.task, m, chain.Wish{ID: 2, Nodes: nodes}))
 	return other.chain().Segment(0)
@@ -30,7 +30,7 @@ func (s *story) createOther(m *machine, nodes ...string) *chain.Segment {
 func TestANodeThatHasJustStartedWaitsToHearFromAMajority(t *testing.T) {
 	for name, late := range map[string]time.Duration{"not yet heard": 30 * time.Millisecond, "taken to be down": 250 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: 4}, func(s *story) {
+			tell(t, setting{nodes: 4}, func(s *scenario) {
 				s.restart(s.n4, "", late)
 				s.succeed(s.swap(s.task, s.n4, chain.Wish{}, forever))
 				s.restart(s.n4, "", late)
@@ -41,7 +41,7 @@ func TestANodeThatHasJustStartedWaitsToHearFromAMajority(t *testing.T) {
 }
 
 func TestANewLogDoesNotPassOverANodeThatIsYetToAnswer(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.restart(s.n4, "n2", 30*time.Millisecond)
 		first := s.createOther(s.n4, "n2")
 		s.expect(first.Sequencer == "n2", "the sequencer is %s", first.Sequencer)
@@ -49,7 +49,7 @@ func TestANewLogDoesNotPassOverANodeThatIsYetToAnswer(t *testing.T) {
 }
 
 func TestOnlyAMissingMajorityDelaysANewLogAndNotForLong(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.pause(s.n3)
 		s.wait(time.Second)
 		began := s.now
@@ -66,7 +66,7 @@ func TestOnlyAMissingMajorityDelaysANewLogAndNotForLong(t *testing.T) {
 }
 
 func TestAStoppingSequencerHandsOverToNodesThatHaveJustReturned(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		for _, m := range []*machine{s.n2, s.n3} {
 			s.restart(m, "", 0)
 			s.wait(300 * time.Millisecond)

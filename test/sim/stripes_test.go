@@ -12,7 +12,7 @@ import (
 
 // A busyLog has an open loop of appends at its sequencer, and followers that read by stripes.
 type busyLog struct {
-	*story
+	*scenario
 	readers []*follower
 	// acknowledged has the time at which each position was, from the first that the load took.
 	first        batch.Position
@@ -33,8 +33,8 @@ const (
 var nineBusyNodes = setting{nodes: 9, busy: true, relaying: true, large: true}
 
 // busy starts the load, with all the readers on the sequencer's node, and gives them a moment to turn to stripes.
-func (s *story) busy(readers int) *busyLog {
-	b := &busyLog{story: s, first: s.tail}
+func (s *scenario) busy(readers int) *busyLog {
+	b := &busyLog{scenario: s, first: s.tail}
 	for _, m := range s.machines {
 		m.node.engine.Gateway.StripeBytes, m.node.engine.Headroom.Share = 2*busyEntry, float64(busyRate/5)
 	}
@@ -64,7 +64,7 @@ func (b *busyLog) add(reader *follower) {
 	b.readers, b.tasks = append(b.readers, reader), append(b.tasks, reader.task)
 }
 
-func (s *story) sequencer() *machine { return s.machine(s.chain().Open().Sequencer) }
+func (s *scenario) sequencer() *machine { return s.machine(s.chain().Open().Sequencer) }
 
 func (b *busyLog) stop() {
 	for _, task := range b.tasks {
@@ -115,7 +115,7 @@ func (b *busyLog) lastReplica() *machine { return b.machine(b.chain().Open().Pla
 
 func TestSixFeedersShareTwelveReadersAndTheReplicasSendTheLogOnce(t *testing.T) {
 	t.Parallel()
-	tell(t, nineBusyNodes, func(s *story) {
+	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(12)
 		defer b.stop()
 		for name, times := range b.sent(time.Second) {
@@ -130,7 +130,7 @@ func TestSixFeedersShareTwelveReadersAndTheReplicasSendTheLogOnce(t *testing.T) 
 
 func TestThreeNodesFeedReadersWithoutTheSequencer(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{busy: true, relaying: true, large: true}, func(s *story) {
+	tell(t, setting{busy: true, relaying: true, large: true}, func(s *scenario) {
 		b := s.busy(12)
 		defer b.stop()
 		times := b.sent(500 * time.Millisecond)
@@ -140,11 +140,11 @@ func TestThreeNodesFeedReadersWithoutTheSequencer(t *testing.T) {
 
 func TestNoReaderStartsAgainBecauseTheLogMoves(t *testing.T) {
 	t.Parallel()
-	tell(t, nineBusyNodes, func(s *story) {
+	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(12)
 		defer b.stop()
 		for _, sequencer := range []string{"n1", "n1", "n5", "n9"} {
-			s.task.Go(func(t *loop.Task) { (&story{client: s.client, task: t}).swapTo("quorum", sequencer) })
+			s.task.Go(func(t *loop.Task) { (&scenario{client: s.client, task: t}).swapTo("quorum", sequencer) })
 			lag := b.worstLag(300 * time.Millisecond)
 			s.expect(lag < 15*time.Millisecond, "a reader was %v behind", lag)
 		}
@@ -155,14 +155,14 @@ func TestNoReaderStartsAgainBecauseTheLogMoves(t *testing.T) {
 }
 
 func TestALostFeederOrReplicaCostsReadersLessThan100ms(t *testing.T) {
-	for name, lose := range map[string]func(*story, *machine){
-		"killed":  func(_ *story, m *machine) { m.kill() },
-		"frozen":  func(s *story, m *machine) { s.pause(m) },
-		"cut off": func(s *story, m *machine) { s.drop(across(m.name)) },
+	for name, lose := range map[string]func(*scenario, *machine){
+		"killed":  func(_ *scenario, m *machine) { m.kill() },
+		"frozen":  func(s *scenario, m *machine) { s.pause(m) },
+		"cut off": func(s *scenario, m *machine) { s.drop(across(m.name)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, nineBusyNodes, func(s *story) {
+			tell(t, nineBusyNodes, func(s *scenario) {
 				b := s.busy(12)
 				defer b.stop()
 				for _, lost := range []*machine{s.machine("n9"), b.lastReplica()} {
@@ -178,7 +178,7 @@ func TestALostFeederOrReplicaCostsReadersLessThan100ms(t *testing.T) {
 // The other nodes find nothing wrong with such a feeder, so they go on advising it.
 func TestReadersGoAroundAFeederThatAnswersButFetchesNothing(t *testing.T) {
 	t.Parallel()
-	tell(t, nineBusyNodes, func(s *story) {
+	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(12)
 		defer b.stop()
 		s.hold(func(m *message) bool { return m.to == "n9" && len(m.frame.Blobs) > 0 })
@@ -196,7 +196,7 @@ func TestAWeakMachineGetsLessToSend(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, nineBusyNodes, func(s *story) {
+			tell(t, nineBusyNodes, func(s *scenario) {
 				b := s.busy(12)
 				defer b.stop()
 				choose(b).link = &link{rate: busyRate / 2}
@@ -209,7 +209,7 @@ func TestAWeakMachineGetsLessToSend(t *testing.T) {
 
 func TestASlowReaderSlowsNoOther(t *testing.T) {
 	t.Parallel()
-	tell(t, nineBusyNodes, func(s *story) {
+	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(12)
 		defer b.stop()
 		slow := b.readers[0]
@@ -223,7 +223,7 @@ func TestASlowReaderSlowsNoOther(t *testing.T) {
 
 func TestReadersAskForNoMoreWhenEveryFeederIsSlow(t *testing.T) {
 	t.Parallel()
-	tell(t, nineBusyNodes, func(s *story) {
+	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(12)
 		defer b.stop()
 		for _, m := range s.machines[3:] {
@@ -250,7 +250,7 @@ func TestReadersAskForNoMoreWhenEveryFeederIsSlow(t *testing.T) {
 
 func TestAQuietLogIsReadByOneStreamAgain(t *testing.T) {
 	t.Parallel()
-	tell(t, nineBusyNodes, func(s *story) {
+	tell(t, nineBusyNodes, func(s *scenario) {
 		b := s.busy(1)
 		defer b.stop()
 		b.tasks[1].Cancel()
@@ -267,15 +267,15 @@ func TestAQuietLogIsReadByOneStreamAgain(t *testing.T) {
 
 // Every link carries the log three times, and twelve readers at different places want all that they can get.
 func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave(t *testing.T) {
-	for name, start := range map[string]func(*story, *machine) *follower{
-		"by stripes": func(s *story, m *machine) *follower {
+	for name, start := range map[string]func(*scenario, *machine) *follower{
+		"by stripes": func(s *scenario, m *machine) *follower {
 			return s.followByStripes(m, func(*machine) bool { return true })
 		},
-		"by one stream": (*story).follow,
+		"by one stream": (*scenario).follow,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tell(t, setting{nodes: 5, busy: true, relaying: true, large: true}, func(s *story) {
+			tell(t, setting{nodes: 5, busy: true, relaying: true, large: true}, func(s *scenario) {
 				b := s.busy(0)
 				defer b.stop()
 				s.wait(6 * time.Second)
@@ -306,7 +306,7 @@ func TestReadersThatAreBehindTakeOnlyWhatTheAppendsLeave(t *testing.T) {
 
 func TestReadersThatLagShareOneFetch(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{nodes: 4, busy: true, relaying: true, large: true}, func(s *story) {
+	tell(t, setting{nodes: 4, busy: true, relaying: true, large: true}, func(s *scenario) {
 		const mebibytes = 8
 		for range 32 * mebibytes {
 			w := s.newWriter(true)

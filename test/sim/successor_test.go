@@ -16,10 +16,10 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-func (s *story) standby() *machine { return s.machine(s.chain().Open().Standby) }
+func (s *scenario) standby() *machine { return s.machine(s.chain().Open().Standby) }
 
 // readAll requires a node to serve the whole log.
-func (s *story) readAll(m *machine) {
+func (s *scenario) readAll(m *machine) {
 	var next batch.Position
 	s.succeed(s.read(s.task, m, gateway.Range{}, time.Second, &next))
 	s.expect(next == s.tail, "%s has %d entries of %d", m.name, next, s.tail)
@@ -27,7 +27,7 @@ func (s *story) readAll(m *machine) {
 
 func TestAStandbyTakesOverWhileTheStoreIsDown(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
-		tell(t, setting{nodes: nodes}, func(s *story) {
+		tell(t, setting{nodes: nodes}, func(s *scenario) {
 			first := s.write(s.n3)
 			mend := s.drop(across(storeName))
 			s.drop(messages("sequencer.announce", "", "n3")) // It has to ask.
@@ -46,7 +46,7 @@ func TestAStandbyTakesOverWhileTheStoreIsDown(t *testing.T) {
 
 // The history's check of an open segment rests on this: a chain that was never confirmed would always pass.
 func TestAChainIsConfirmedUnlessItsSuccessorIsSilent(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		confirmed := func() bool {
 			confirmed, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (bool, error) {
 				_, confirmed, err := n.engine.Chain(t, s.name)
@@ -62,30 +62,30 @@ func TestAChainIsConfirmedUnlessItsSuccessorIsSilent(t *testing.T) {
 }
 
 func TestAHandoverThatOnlyItsBeginKnowsOfIsKept(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
-		heir := s.standby()
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		successor := s.standby()
 		s.drop(func(m *message) bool {
-			return m.from == heir.name && (m.to == storeName || m.method == "sequencer.announce")
+			return m.from == successor.name && (m.to == storeName || m.method == "sequencer.announce")
 		})
 		// One batch is on n2 alone. The standby's seal misses it, and a later seal would find it.
 		s.drop(func(m *message) bool { return messages("quorum.append", "n1", "")(m) && m.to != "n2" })
-		s.drop(messages("quorum.seal", heir.name, "n2"))
+		s.drop(messages("quorum.seal", successor.name, "n2"))
 		s.drop(messages("sequencer.close", "", "n1"))
 		s.stallDisk(s.n1)
 		ghost := s.send(s.n1)
 		ghost.task.Cancel()
 		s.drop(func(m *message) bool { return across("n1")(m) && !strings.HasPrefix(m.method, "quorum.") })
-		taken := s.write(heir)
+		taken := s.write(successor)
 		s.expect(taken.position() == 1 && s.chain().Open().Number == 0, "the standby did not take over unrecorded")
 
-		heir.cutPower()
+		successor.cutPower()
 		s.awaitSegment(2)
 		s.expect(s.result.Reached[PromotedByOther] == 1 && s.retry(taken, s.n3).Value == 1, "the successor's entry was lost")
 	})
 }
 
 func TestAStandbyWhoseSuccessorWasReplacedAnswersNothing(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		stale := s.standby()
 		// It hears nothing of the chain, of handovers or of the sequencer, and can reach only replicas.
 		s.drop(func(m *message) bool { return across(stale.name)(m) && !strings.HasPrefix(m.method, "quorum.") })
@@ -103,7 +103,7 @@ func TestAStandbyWhoseSuccessorWasReplacedAnswersNothing(t *testing.T) {
 
 func TestAPlannedHandoverDoesNotWaitForTheStore(t *testing.T) {
 	for _, to := range []string{"n1", "n3"} {
-		tell(t, setting{}, func(s *story) {
+		tell(t, setting{}, func(s *scenario) {
 			s.at(func(m *message) bool {
 				return messages("quorum.append", to, "")(m) && len(batch.Batch(m.frame.Blobs[0]).Description()) > 0
 			},
@@ -119,7 +119,7 @@ func TestAPlannedHandoverDoesNotWaitForTheStore(t *testing.T) {
 }
 
 func TestARollSendsNothingTwice(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		submissions, appends := 0, 0
 		s.mending(s.net.addRule(func(m *message) bool {
 			if m.method == "sequencer.submit" {
@@ -140,7 +140,7 @@ func TestARollSendsNothingTwice(t *testing.T) {
 }
 
 func TestASequencerLeavesReplicasThatAreAllGone(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.n2.kill()
 		s.n3.kill()
 		s.write(s.n4)
@@ -150,16 +150,16 @@ func TestASequencerLeavesReplicasThatAreAllGone(t *testing.T) {
 }
 
 func TestAnAcceptedLossKeepsNothingThatALostSuccessorMayHaveOverwritten(t *testing.T) {
-	tell(t, setting{nodes: 7}, func(s *story) {
-		heir := s.standby()
+	tell(t, setting{nodes: 7}, func(s *scenario) {
+		successor := s.standby()
 		s.write(s.n1)
 		s.drop(func(m *message) bool {
-			return m.from == heir.name && (m.to == storeName || m.method == "sequencer.announce")
+			return m.from == successor.name && (m.to == storeName || m.method == "sequencer.announce")
 		})
 		mend := s.drop(across("n1"))
 		s.send(s.n1).task.Cancel() // This batch is on n1 alone.
-		s.expect(s.write(heir).position() == 2, "the standby did not take over")
-		for _, m := range []*machine{heir, s.n2, s.n3} {
+		s.expect(s.write(successor).position() == 2, "the standby did not take over")
+		for _, m := range []*machine{successor, s.n2, s.n3} {
 			m.cutPower()
 		}
 		mend()
@@ -175,7 +175,7 @@ func TestAnAcceptedLossKeepsNothingThatALostSuccessorMayHaveOverwritten(t *testi
 }
 
 func TestASealThatDoesNothingIsReportedAtTheFirstSwap(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.write(s.n2)
 		s.wait(100 * time.Millisecond)
@@ -188,7 +188,7 @@ func TestASealThatDoesNothingIsReportedAtTheFirstSwap(t *testing.T) {
 }
 
 func TestANodeThatClearsItsFolderKeepsASuccessorsCopy(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		// It has had a new identity, and the store has not heard that it cleared its folder then.
 		_, err := ask(s.task, s.n3, forever, func(t *loop.Task, n *node) (any, error) {
 			return nil, n.engine.Store.UpdateNode(t, "n3", func(n *metastore.Node) error { n.Swept = 1; return nil })
@@ -214,7 +214,7 @@ func TestANodeThatClearsItsFolderKeepsASuccessorsCopy(t *testing.T) {
 }
 
 func TestAStandbyTakesOverLongAfterItsSuccessorWasPrepared(t *testing.T) {
-	tell(t, setting{large: true}, func(s *story) {
+	tell(t, setting{large: true}, func(s *scenario) {
 		s.wait(70 * time.Second) // The replicas have removed its empty files by now.
 		s.drop(across(storeName))
 		s.n1.cutPower()
@@ -223,34 +223,34 @@ func TestAStandbyTakesOverLongAfterItsSuccessorWasPrepared(t *testing.T) {
 }
 
 // onlyHandsOver keeps all nodes but one from writing to the store, and from hearing how far that one has got.
-func (s *story) onlyHandsOver(heir *machine) (release func()) {
+func (s *scenario) onlyHandsOver(successor *machine) (release func()) {
 	s.drop(func(m *message) bool { return m.method == "sequencer.progress" || m.method == "sequencer.announce" })
-	return s.hold(func(m *message) bool { return m.to == storeName && m.from != heir.name })
+	return s.hold(func(m *message) bool { return m.to == storeName && m.from != successor.name })
 }
 
 func TestABeginThatIsFoundAfterItsSuccessorWasReplacedIsNotRecorded(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
-		heir, first := s.standby(), s.chain().Successor
-		release := s.onlyHandsOver(heir)
-		s.drop(func(m *message) bool { return m.method == "sequencer.close" && m.from != heir.name })
-		s.drop(messages("quorum.seal", heir.name, "n1"))
-		commit := s.hold(messages("quorum.append.reply", "", heir.name))
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		successor, first := s.standby(), s.chain().Successor
+		release := s.onlyHandsOver(successor)
+		s.drop(func(m *message) bool { return m.method == "sequencer.close" && m.from != successor.name })
+		s.drop(messages("quorum.seal", successor.name, "n1"))
+		commit := s.hold(messages("quorum.append.reply", "", successor.name))
 		s.n1.cutPower()
-		a := s.send(heir)
+		a := s.send(successor)
 		s.soon(time.Second, "the begin is out", func() bool { return len(s.audit.dossiers[first.Placement.ID].batches) > 0 })
 		s.wait(20 * time.Millisecond)
 
-		// n2's seal finds the begin. The heir, for which it never committed, closes that successor as empty and records another.
+		// n2's seal finds the begin. The successor, for which it never committed, closes that successor as empty and records another.
 		sealer := s.inBackground(func(t *loop.Task) error {
 			_, err := askLog(t, s.client, s.n2, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (bool, error) {
-				return n.engine.Keeper.EndSuccessor(t, log)
+				return n.engine.Repairer.EndSuccessor(t, log)
 			})
 			return err
 		})
 		s.drop(func(m *message) bool { return m.method == "metastore.hint" })
 		s.soon(10*time.Second, "the successor is replaced", func() bool { return s.chain().SuccessorID() != first.ID })
-		s.soon(time.Second, "the heir has heard", func() bool { return heir.node.engine.Store.Chain(s.name).SuccessorID() != first.ID })
-		s.drop(messages("", heir.name, storeName))
+		s.soon(time.Second, "the successor has heard", func() bool { return successor.node.engine.Store.Chain(s.name).SuccessorID() != first.ID })
+		s.drop(messages("", successor.name, storeName))
 		commit()
 		s.awaitAnswer(a)
 		s.expect(sealer.Running(), "n2 is not waiting to record what it found")
@@ -262,20 +262,20 @@ func TestABeginThatIsFoundAfterItsSuccessorWasReplacedIsNotRecorded(t *testing.T
 }
 
 func TestAFailedTakeoverForgetsTheBatchesThatOnlyItsSealFound(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
-		heir, first := s.standby(), s.chain().Successor
-		s.onlyHandsOver(heir)
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		successor, first := s.standby(), s.chain().Successor
+		s.onlyHandsOver(successor)
 		s.drop(messages("quorum.append.reply", "", "n1"))
 		ghost := s.send(s.n1) // It is on every replica, and n1 never hears so.
 		ghost.task.Cancel()
 		closes := func(m *message) bool { return strings.HasPrefix(m.method, "sequencer.close") }
 		s.drop(func(m *message) bool { return across("n1")(m) && !closes(m) })
-		allowClose, allowAppends := s.drop(func(m *message) bool { return across("n1")(m) && closes(m) }), s.drop(messages("quorum.append", heir.name, ""))
-		a := s.send(heir)
+		allowClose, allowAppends := s.drop(func(m *message) bool { return across("n1")(m) && closes(m) }), s.drop(messages("quorum.append", successor.name, ""))
+		a := s.send(successor)
 		s.soon(time.Second, "the begin is out", func() bool { return len(s.audit.dossiers[first.Placement.ID].batches) > 0 })
 
 		// The second attempt has n1's word in place of a seal, and that leaves the batch out.
-		s.drop(messages("quorum.seal", heir.name, ""))
+		s.drop(messages("quorum.seal", successor.name, ""))
 		allowClose()
 		s.soon(10*time.Second, "the successor is replaced", func() bool { return s.chain().SuccessorID() != first.ID })
 		allowAppends()
@@ -285,7 +285,7 @@ func TestAFailedTakeoverForgetsTheBatchesThatOnlyItsSealFound(t *testing.T) {
 }
 
 func TestAStandbyLetsAPlannedHandoverReplaceItsSuccessor(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.wait(2 * time.Second)
 		standby, attempts := s.standby(), s.chain().Attempts
 		// The standby's successor is closed, and the planned one takes a while to be recorded.

@@ -11,7 +11,7 @@ import (
 )
 
 // awaitProblemWith waits until a node's status has a problem with some text.
-func (s *story) awaitProblemWith(m *machine, text string) {
+func (s *scenario) awaitProblemWith(m *machine, text string) {
 	s.soon(5*time.Second, "the status says "+text, func() bool {
 		problems, _ := ask(s.task, m, forever, func(t *loop.Task, n *node) ([]string, error) { return n.engine.Problems(t), nil })
 		return slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, text) })
@@ -19,19 +19,19 @@ func (s *story) awaitProblemWith(m *machine, text string) {
 }
 
 func TestALogIsNotSealedByChoiceWhileTheStoreOnlyAnswersReads(t *testing.T) {
-	choices := map[string]func(*story){
-		"a swap": func(s *story) {
+	choices := map[string]func(*scenario){
+		"a swap": func(s *scenario) {
 			s.at(messages("quorum.prepare", "n1", ""), func() bool { s.mending(s.store.fill()); return false })
 			s.inBackground(func(t *loop.Task) error { return s.swap(t, s.n1, chain.Wish{}, forever) })
 		},
-		"a lost replica": func(s *story) {
+		"a lost replica": func(s *scenario) {
 			s.mending(s.store.fill())
 			s.n3.kill()
 		},
 	}
 	for name, choose := range choices {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: 4}, func(s *story) {
+			tell(t, setting{nodes: 4}, func(s *scenario) {
 				choose(s)
 				s.awaitProblemWith(s.n2, "the metadata store takes no writes")
 				s.write(s.n2)
@@ -45,7 +45,7 @@ func TestALogIsNotSealedByChoiceWhileTheStoreOnlyAnswersReads(t *testing.T) {
 func TestASwapToADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
 	for name, victim := range map[string]string{"the sequencer is lost": "n1", "a replica is lost": "n3"} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: 4}, func(s *story) {
+			tell(t, setting{nodes: 4}, func(s *scenario) {
 				revive := s.drop(across(centralName))
 				s.inBackground(func(t *loop.Task) error {
 					return s.swap(t, s.n4, chain.Wish{Layout: chain.Layout{Protocol: centralName}}, forever)
@@ -65,7 +65,7 @@ func TestASwapToADeadProtocolHoldsUpNoOtherHandover(t *testing.T) {
 }
 
 func TestADeletionSealsNothingIfTheStoreFillsWhileItWaitsForTheStandby(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.at(messages("sequencer.progress", "n1", "n2"), func() bool { s.mending(s.store.fill()); return true })
 		_, err := ask(s.task, s.n1, 3*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })
 		s.expect(err != nil && s.store.full > 0, "the deletion gave %v", err)

@@ -39,5 +39,5 @@ func (l *workload) readBack(t *loop.Task) {
 	if l.chance(0.2) {
 		r.To = new(batch.Position(l.Uint64N(uint64(l.tail) + 3)))
 	}
-	_ = l.read(t, l.anyMachine(), r, l.patience(), new(batch.Position))
+	_ = l.read(t, l.anyMachine(), r, l.drawTimeout(), new(batch.Position))
 }

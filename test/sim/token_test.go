@@ -14,7 +14,7 @@ import (
 
 // pulsar#5218.
 func TestARetryIsNoDuplicateOfAWriteThatNeverCommits(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", ""))
 		a := s.send(s.n2)
 		retry := s.task.Go(func(t *loop.Task) { a.writer.send(t, s.n3, forever, a.appending) })
@@ -29,7 +29,7 @@ func TestARetryIsNoDuplicateOfAWriteThatNeverCommits(t *testing.T) {
 
 // redpanda#3039.
 func TestARetryThroughAnotherNodeAfterAHandoverLandsOnce(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("sequencer.submit.reply", "n1", "n3"))
 		a := s.send(s.n3)
 		a.task.Cancel()
@@ -44,7 +44,7 @@ func TestARetryThroughAnotherNodeAfterAHandoverLandsOnce(t *testing.T) {
 
 // redpanda#5026.
 func TestATokenIsRefusedForOtherBytes(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		a := s.write(s.n2)
 		s.swapTo(centralName, "n3")
 		err := a.writer.reuse(s.task, s.n1, forever, a.appending)
@@ -54,7 +54,7 @@ func TestATokenIsRefusedForOtherBytes(t *testing.T) {
 
 // redpanda#5356.
 func TestATokenOutlivesItsEntry(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		a := s.write(s.n2)
 		s.swapTo("quorum")
 		s.trimAll(s.n1)
@@ -71,7 +71,7 @@ func TestATokenOutlivesItsEntry(t *testing.T) {
 func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 	limits := dedup.DefaultLimits
 	limits.Window = time.Second
-	tell(t, setting{limits: limits}, func(s *story) {
+	tell(t, setting{limits: limits}, func(s *scenario) {
 		first := s.write(s.n2)
 		_, err := s.checkTail(s.task, s.n2, forever) // The next writer's birth is above zero.
 		s.succeed(err)
@@ -85,8 +85,8 @@ func TestAForgottenWriterIsNeverAppendedAgain(t *testing.T) {
 	})
 }
 
-// crowd has so many writers append that a checkpoint takes many batches.
-func (s *story) crowd() {
+// manyWriters has so many writers append that a checkpoint takes many batches.
+func (s *scenario) manyWriters() {
 	const n = 45_000
 	ids, records := make([]checker.AppendID, n), make([]batch.Record, n)
 	for i := range records {
@@ -103,8 +103,8 @@ func (s *story) crowd() {
 
 // pulsar#23003.
 func TestASlowRebuildOfTheWritersTableIsLeftToFinish(t *testing.T) {
-	tell(t, setting{nodes: 5, replicas: 5, large: true}, func(s *story) {
-		s.crowd()
+	tell(t, setting{nodes: 5, replicas: 5, large: true}, func(s *scenario) {
+		s.manyWriters()
 		s.wait(time.Second)
 		s.n2.kill() // The standby goes too, so that the table must come from the disks.
 		s.n1.kill()
@@ -132,9 +132,9 @@ func TestASlowRebuildOfTheWritersTableIsLeftToFinish(t *testing.T) {
 }
 
 func TestASegmentThatEndsInsideItsCheckpointKeepsItsEntriesAndTheCheckpointBefore(t *testing.T) {
-	tell(t, setting{large: true}, func(s *story) {
+	tell(t, setting{large: true}, func(s *scenario) {
 		first := s.write(s.n2)
-		s.crowd()
+		s.manyWriters()
 		var last sending
 		s.at(messages("sequencer.announce", "n1", ""), func() bool {
 			last = sending{writer: s.newWriter(true)}

@@ -14,8 +14,8 @@ type Detail int
 
 const (
 	Silent Detail = iota
-	// Story has the faults, the changes to the chains and what the nodes log.
-	Story
+	// Outline has the faults, the changes to the chains and what the nodes log.
+	Outline
 	// Calls adds what the clients ask and are told, and the seals' results.
 	Calls
 	// Messages adds every message but the heartbeats, and Everything those too.
@@ -70,6 +70,6 @@ type logWriter struct {
 }
 
 func (l logWriter) Write(line []byte) (int, error) {
-	l.w.tracef(Story, l.name, "%s", strings.TrimSpace(string(line)))
+	l.w.tracef(Outline, l.name, "%s", strings.TrimSpace(string(line)))
 	return len(line), nil
 }

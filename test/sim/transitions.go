@@ -9,10 +9,10 @@ var (
 	modelTransitions = spec.Transitions()
 
 	// A sweep must make each of these, or it has checked too little of the model's table.
-	transitionMarks = map[string]Mark{
-		"Withdraw": mark("a successor withdrew its invitation"),
-		"Drain":    mark("a sequencer drained"),
-		"Fail":     mark("a sequencer's append failed"),
+	transitionRareEvents = map[string]RareEvent{
+		"Withdraw": rareEvent("a successor withdrew its invitation"),
+		"Drain":    rareEvent("a sequencer drained"),
+		"Fail":     rareEvent("a sequencer's append failed"),
 	}
 )
 
@@ -21,7 +21,7 @@ func (w *world) checkTransition(t sequencer.Transition) {
 	if !modelTransitions[spec.Transition{Name: t.Name, From: t.From.String(), To: t.To.String()}] {
 		w.violate("a sequencer went from %v to %v by %s, which is not in spec/states.pml", t.From, t.To, t.Name)
 	}
-	if m, ok := transitionMarks[t.Name]; ok {
+	if m, ok := transitionRareEvents[t.Name]; ok {
 		w.reach(m)
 	}
 }

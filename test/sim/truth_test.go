@@ -10,23 +10,23 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-func (s *story) survey(m *machine) *engine.Survey {
-	survey, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (*engine.Survey, error) { return n.engine.Survey(t), nil })
+func (s *scenario) clusterStatus(m *machine) *engine.ClusterStatus {
+	report, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (*engine.ClusterStatus, error) { return n.engine.ClusterStatus(t), nil })
 	s.succeed(err)
-	return survey
+	return report
 }
 
 // says requires each of some nodes to have a problem with a text in it, or none if that is empty.
-func (s *story) says(text string, machines ...*machine) {
+func (s *scenario) says(text string, machines ...*machine) {
 	for _, m := range machines {
-		survey := s.survey(m)
-		problems := strings.Join(append(survey.Problems, survey.Consequences...), "\n")
+		report := s.clusterStatus(m)
+		problems := strings.Join(append(report.Problems, report.Consequences...), "\n")
 		s.expect(strings.Contains(problems, text) && (text == "") == (problems == ""), "%s should say %q, and says %q", m.name, text, problems)
 	}
 }
 
 func TestStatusNamesTwoNodesThatCannotConnect(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.says("", s.machines...)
 		mend := s.drop(messages("", "n4", "n5"))
 		s.wait(3 * time.Second)
@@ -38,46 +38,46 @@ func TestStatusNamesTwoNodesThatCannotConnect(t *testing.T) {
 }
 
 func TestStatusNamesANodeThatCannotReachTheStore(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("", "n3", storeName))
 		s.says("node n3 cannot reach the metadata store", s.n1)
 	})
 }
 
 func TestStatusNamesAnIdleLogWhoseLogletIsGone(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.swapTo(centralName)
 		s.wait(time.Second)
 		s.drop(across(centralName))
 		s.says(`log "log" does not serve`, s.machines...)
-		s.expect(s.survey(s.n2).Logs["log"].Stopped, "the log counts as serving")
+		s.expect(s.clusterStatus(s.n2).Logs["log"].Stopped, "the log counts as serving")
 	})
 }
 
 func TestStatusNamesALogThatCannotKeepUpButNotABurst(t *testing.T) {
-	tell(t, setting{large: true}, func(s *story) {
+	tell(t, setting{large: true}, func(s *scenario) {
 		s.throttle(messages("", "", ""), 2<<20)
-		burst := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 1) })
+		burst := s.inBackground(func(t *loop.Task) error { return (&scenario{client: s.client, task: t}).flooding(s.n2, 1) })
 		s.wait(600 * time.Millisecond)
 		s.says("", s.n1)
 		s.soon(5*time.Second, "the burst is over", func() bool { return !burst.Running() })
 
-		overload := s.inBackground(func(t *loop.Task) error { return (&story{client: s.client, task: t}).flooding(s.n2, 10) })
+		overload := s.inBackground(func(t *loop.Task) error { return (&scenario{client: s.client, task: t}).flooding(s.n2, 10) })
 		s.wait(4500 * time.Millisecond)
 		s.says(`log "log" cannot keep up`, s.n1, s.n3)
-		log := s.survey(s.n3).Logs["log"]
+		log := s.clusterStatus(s.n3).Logs["log"]
 		s.expect(log.Backlog > 0 && log.Rate > 0 && log.Latency(0.5) > time.Second, "the figures are %+v", log)
 		s.soon(time.Minute, "the overload is over", func() bool { return !overload.Running() })
 	})
 }
 
-func (s *story) flooding(m *machine, mebibytes int) error {
+func (s *scenario) flooding(m *machine, mebibytes int) error {
 	s.flood(m, mebibytes)
 	return nil
 }
 
 func TestStatusNamesSegmentsThatOneZoneCouldStop(t *testing.T) {
-	tell(t, sixInThreeZones, func(s *story) {
+	tell(t, sixInThreeZones, func(s *scenario) {
 		for _, m := range s.inZone(s.n3.zone) {
 			m.kill()
 		}
@@ -90,14 +90,14 @@ func TestStatusNamesSegmentsThatOneZoneCouldStop(t *testing.T) {
 }
 
 func TestTwoZonesAreAWarningAndNoProblem(t *testing.T) {
-	tell(t, setting{zones: 2}, func(s *story) {
+	tell(t, setting{zones: 2}, func(s *scenario) {
 		s.says("", s.n1)
-		s.expect(len(s.survey(s.n1).Warnings) == 1, "there is no warning")
+		s.expect(len(s.clusterStatus(s.n1).Warnings) == 1, "there is no warning")
 	})
 }
 
 func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		release := s.hold(messages("store.commit", "n4", ""))
 		s.hold(messages("store.range", "n4", ""))
 		s.n4.kill()
@@ -110,7 +110,7 @@ func TestStatusIsNotHealthyUntilARestartedNodeHasJoined(t *testing.T) {
 
 // The store still answers reads. A roll that took that for enough would end the standby's successor, and could record no other.
 func TestARollThatTheStoreCannotRecordLeavesTheLogItsFailover(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))
 		s.awaitSegment(1)
 		s.soon(time.Second, "the standby has recorded its successor", func() bool { return s.chain().Successor != nil })
@@ -122,9 +122,9 @@ func TestARollThatTheStoreCannotRecordLeavesTheLogItsFailover(t *testing.T) {
 	})
 }
 
-// With no successor to replace, a handover makes no trial write, and its own write is retried without end.
+// With no successor to replace, a handover makes no test write, and its own write is retried without end.
 func TestStatusSaysThatAHandoverWaitsForAStoreThatTakesNoWrites(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		standby := s.standby()
 		s.hold(messages("store.commit", standby.name, storeName))
 		s.succeed(s.swap(s.task, s.n1, chain.Wish{Layout: chain.Layout{SegmentBytes: 1 << 20}}, forever))

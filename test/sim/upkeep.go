@@ -9,16 +9,16 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// upkeepLimit is how long the keepers of a healed cluster may take over anything.
+// upkeepLimit is how long the repairers of a healed cluster may take over anything.
 // They back off for longer than the rest.
 const upkeepLimit = 90 * time.Second
 
 // A deadline is for one piece of upkeep. It is upkeepLimit away, and moves only for
-// keepers whom the plan's own rate does not let finish by then.
+// repairers whom the plan's own rate does not let finish by then.
 type deadline struct {
 	w     *world
 	began time.Duration
-	// owed is the most that the chains then gave the keepers cause to copy.
+	// owed is the most that the chains then gave the repairers cause to copy.
 	owed uint64
 	// before is what each node had copied until then.
 	before map[*node]uint64
@@ -28,7 +28,7 @@ func (w *world) newDeadline() deadline {
 	d := deadline{w: w, began: w.now, before: map[*node]uint64{}}
 	for _, m := range w.machines {
 		if m.node != nil {
-			d.before[m.node] = m.node.engine.Keeper.Copied
+			d.before[m.node] = m.node.engine.Repairer.Copied
 		}
 	}
 	for _, c := range w.audit.truth.Chains() {
@@ -69,13 +69,13 @@ func (d deadline) enforce(missed func(took time.Duration)) (stop func()) {
 	return func() { cancel() }
 }
 
-// left is how much longer the keepers may take. Beyond upkeepLimit they must not have copied
+// left is how much longer the repairers may take. Beyond upkeepLimit they must not have copied
 // more than was owed, and one must have kept to the full rate for all but livenessLimit.
 func (d deadline) left() time.Duration {
 	var all, most uint64
 	for _, m := range d.w.machines {
 		if m.node != nil {
-			copied := m.node.engine.Keeper.Copied - d.before[m.node]
+			copied := m.node.engine.Repairer.Copied - d.before[m.node]
 			all, most = all+copied, max(most, copied)
 		}
 	}

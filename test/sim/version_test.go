@@ -7,8 +7,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
-func TestAKeepersDecisionDoesNotOutliveARebuild(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+func TestARepairersDecisionDoesNotOutliveARebuild(t *testing.T) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.write(s.n1)
 		s.restore(nil, s.n4)

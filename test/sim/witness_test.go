@@ -9,7 +9,7 @@ import (
 )
 
 func TestAReplicaThatRestartsAsItsSequencerDiesIsVouchedForByAQuorum(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.drop(messages("quorum.append", "n1", "n3"))
 		last := s.write(s.n1)
 		s.n1.cutPower()
@@ -24,7 +24,7 @@ func TestAReplicaThatRestartsAsItsSequencerDiesIsVouchedForByAQuorum(t *testing.
 // The other three could vouch for any disk of n2's from after the cut, so it must acknowledge nothing.
 func TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
 	for phase := range 4 {
-		tell(t, setting{nodes: 5}, func(s *story) {
+		tell(t, setting{nodes: 5}, func(s *scenario) {
 			s.wait(time.Duration(phase) * vouch.Tick / 3)
 			s.write(s.n1)
 			mend := s.drop(across("n1", "n2"))
@@ -44,7 +44,7 @@ func TestTwoQuietReplicasThatAreCutOffAcknowledgeNothing(t *testing.T) {
 }
 
 func TestTwoBusyReplicasThatAreCutOffStopWithinTwoTicks(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		for range 30 {
 			s.write(s.n1)
 		}
@@ -64,7 +64,7 @@ func TestAnOlderDiskIsNotVouchedForWithoutTwoOfItsWitnesses(t *testing.T) {
 		"one has an empty disk": func(m *machine) { m.cutPower(); m.wipe(); m.start() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, setting{nodes: 5}, func(s *story) {
+			tell(t, setting{nodes: 5}, func(s *scenario) {
 				mend := s.drop(across("n1", "n2", "n4"))
 				earlier := s.n2.backUp()
 				s.write(s.n1)
@@ -82,7 +82,7 @@ func TestAnOlderDiskIsNotVouchedForWithoutTwoOfItsWitnesses(t *testing.T) {
 }
 
 func TestANodeWhoseWitnessesWereAllReplacedAcknowledgesAgain(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		mend := s.drop(across("n5"))
 		for _, m := range []*machine{s.n4, s.n3, s.n2} {
 			m.cutPower()
@@ -100,7 +100,7 @@ func TestANodeWhoseWitnessesWereAllReplacedAcknowledgesAgain(t *testing.T) {
 
 // This is the remedy that the guarantees give for a cluster with an operator's own etcd.
 func TestTwoOfFiveServeOnceTheRestRetireAndTheyRestart(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		gone := []*machine{s.n3, s.n4, s.n5}
 		for _, m := range gone {
 			m.cutPower()
@@ -108,7 +108,7 @@ func TestTwoOfFiveServeOnceTheRestRetireAndTheyRestart(t *testing.T) {
 		s.expect(!s.send(s.n1).answered(), "two nodes acknowledged an append alone")
 		for _, m := range gone {
 			m.leaving = true
-			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.Keeper.Retire(t, m.name) })
+			_, err := ask(s.task, s.n1, forever, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.Repairer.Retire(t, m.name) })
 			s.succeed(err)
 		}
 		for _, m := range []*machine{s.n2, s.n1} {

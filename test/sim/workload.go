@@ -40,11 +40,11 @@ func (l *workload) start() {
 			l.followers = append(l.followers, l.followByStripes(l.anyMachine(), func(m *machine) bool { return slices.Contains(l.reachable, m) }))
 		}
 	}
-	l.every(l.plan.ReadGap, func(t *loop.Task) { _, _ = l.checkTail(t, l.anyMachine(), l.patience()) })
+	l.every(l.plan.ReadGap, func(t *loop.Task) { _, _ = l.checkTail(t, l.anyMachine(), l.drawTimeout()) })
 	l.every(l.plan.ReadGap, l.checkSequencersTail)
 	l.every(2*l.plan.ReadGap, l.readSome)
 	l.every(4*l.plan.ReadGap, l.readBack)
-	l.every(2*l.plan.ReadGap, func(t *loop.Task) { l.askChain(t, l.anyMachine(), l.patience()) })
+	l.every(2*l.plan.ReadGap, func(t *loop.Task) { l.askChain(t, l.anyMachine(), l.drawTimeout()) })
 	l.startGreed()
 	l.every(l.plan.TrimGap, l.trimSome)
 	l.keepCursors()
@@ -53,7 +53,7 @@ func (l *workload) start() {
 	}
 	l.every(l.plan.MoveGap, l.moveSome)
 	for range 1 + l.IntN(2) {
-		l.every(l.plan.SwapGap, func(t *loop.Task) { _ = l.swap(t, l.anyMachine(), l.drawWish(), l.patience()) })
+		l.every(l.plan.SwapGap, func(t *loop.Task) { _ = l.swap(t, l.anyMachine(), l.drawWish(), l.drawTimeout()) })
 	}
 }
 
@@ -69,8 +69,8 @@ func (l *workload) every(gap time.Duration, f func(*loop.Task)) {
 
 func (l *workload) anyMachine() *machine { return pick(l.dice, l.reachable...) }
 
-// patience is at times so short that a retry races the attempt before it.
-func (l *workload) patience() time.Duration {
+// drawTimeout is at times so short that a retry races the attempt before it.
+func (l *workload) drawTimeout() time.Duration {
 	if l.stopping {
 		return time.Second
 	}
@@ -100,15 +100,15 @@ func (l *workload) write(t *loop.Task) {
 		for range 1 + l.IntN(l.plan.Window) {
 			w.add(l.drawBatch(), l.plan.EntryBytes)
 		}
-		for sent := l.now; !w.flush(t, m, l.patience()); sent = l.now {
+		for sent := l.now; !w.flush(t, m, l.drawTimeout()); sent = l.now {
 			if m = l.anyMachine(); l.now-sent < time.Millisecond {
 				t.Sleep(5 * time.Millisecond) // A refusal takes almost no simulated time.
 			}
 		}
 		if old := pick(l.dice, w.sent...); l.chance(0.1) {
-			w.send(t, l.anyMachine(), l.patience(), old)
+			w.send(t, l.anyMachine(), l.drawTimeout(), old)
 		} else if l.chance(0.05) && old.answer != nil && old.answer.Code != api.Error_EXPIRED {
-			_ = w.reuse(t, l.anyMachine(), l.patience(), old)
+			_ = w.reuse(t, l.anyMachine(), l.drawTimeout(), old)
 		}
 		// The load gathers where it matters, and leaves the rest of the run cheap.
 		if l.audit.handingOver.WaitFor(t, l.around(l.plan.AppendGap)) {
@@ -135,7 +135,7 @@ func (l *workload) drawBatch() checker.Batch {
 func (l *workload) checkSequencersTail(t *loop.Task) {
 	segments := slices.Collect(l.chain().Segments.All())
 	if m := l.machine(pick(l.dice, segments[max(0, len(segments)-3):]...).Sequencer); slices.Contains(l.reachable, m) {
-		_, _ = l.checkTail(t, m, l.patience())
+		_, _ = l.checkTail(t, m, l.drawTimeout())
 	}
 }
 
@@ -151,12 +151,12 @@ func (l *workload) readSome(t *loop.Task) {
 	if r.From == nil || from+30 < l.tail || l.chance(0.5) {
 		r.To = new(from + batch.Position(l.IntN(20)))
 	}
-	_ = l.read(t, l.anyMachine(), r, l.patience(), new(batch.Position))
+	_ = l.read(t, l.anyMachine(), r, l.drawTimeout(), new(batch.Position))
 }
 
 func (l *workload) trimSome(t *loop.Task) {
 	l.showChain()
-	_ = l.trim(t, l.anyMachine(), l.tail-min(l.tail, batch.Position(pick(l.dice, 0, 1, 10, 50))), l.patience())
+	_ = l.trim(t, l.anyMachine(), l.tail-min(l.tail, batch.Position(pick(l.dice, 0, 1, 10, 50))), l.drawTimeout())
 }
 
 // moveSome sends sealed segments elsewhere, or changes its mind about that.
@@ -175,7 +175,7 @@ func (l *workload) moveSome(t *loop.Task) {
 
 // operate makes an operator's call. Only the auditor judges what comes of it.
 func (l *workload) operate(t *loop.Task, f func(*loop.Task, *engine.Engine) error) {
-	_, _ = ask(t, l.anyMachine(), l.patience(), func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
+	_, _ = ask(t, l.anyMachine(), l.drawTimeout(), func(t *loop.Task, n *node) (any, error) { return nil, f(t, n.engine) })
 }
 
 // churn makes and deletes logs under one name, and appends to whichever has it.
@@ -202,7 +202,7 @@ func (l *workload) churn() {
 			current := l.audit.truth.Chain(name)
 			deleted := current == nil || current.ID != log.Chain.ID
 			l.reachIf(StaleLog, deleted)
-			record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), Born: true, Birth: uint64(log.Mark().Position)}
+			record := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(t.NewID())), Born: true, Birth: uint64(log.CommitPoint().Position)}
 			e.Gateway.Append(log, []batch.Record{record}, func(_ []dedup.Answer, err error) {
 				if err == nil && deleted {
 					l.violate("%s answered an append that was sent after its log had been deleted", e.Name)

@@ -74,8 +74,8 @@ func (w *writer) add(b checker.Batch, entryBytes int) *appending {
 }
 
 // flush sends all that has no final answer through one machine, and reports whether none is left.
-func (w *writer) flush(t *loop.Task, m *machine, patience time.Duration) bool {
-	w.send(t, m, patience, w.sent[w.settled:]...)
+func (w *writer) flush(t *loop.Task, m *machine, timeout time.Duration) bool {
+	w.send(t, m, timeout, w.sent[w.settled:]...)
 	for w.settled < len(w.sent) && (w.sent[w.settled].answer != nil || w.expired) {
 		w.settled++
 	}
@@ -88,7 +88,7 @@ func (w *writer) flush(t *loop.Task, m *machine, patience time.Duration) bool {
 }
 
 // send makes one attempt at each of the appends, in order and without waiting for answers in between.
-func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends ...*appending) {
+func (w *writer) send(t *loop.Task, m *machine, timeout time.Duration, appends ...*appending) {
 	began, first := w.now, make([]bool, len(appends))
 	records := make([]batch.Record, len(appends))
 	for i, a := range appends {
@@ -99,7 +99,7 @@ func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends 
 		}
 	}
 	tailBefore := w.tail
-	w.submit(t, m, patience, records, func(i int, answer dedup.Answer, err error) {
+	w.submit(t, m, timeout, records, func(i int, answer dedup.Answer, err error) {
 		a := appends[i]
 		if first[i] {
 			w.record.EndAppend(a.id, w.now, answer.Value, err)
@@ -145,11 +145,11 @@ func (w *writer) send(t *loop.Task, m *machine, patience time.Duration, appends 
 }
 
 // reuse sends other bytes under the token of an append that has used it up.
-func (w *writer) reuse(t *loop.Task, m *machine, patience time.Duration, a *appending) (err error) {
+func (w *writer) reuse(t *loop.Task, m *machine, timeout time.Duration, a *appending) (err error) {
 	began, record := w.now, a.record
 	record.Count, record.Entries = 1, batch.PackEntries([][]byte{[]byte("other bytes")})
 	record.Sign()
-	w.submit(t, m, patience, []batch.Record{record}, func(_ int, answer dedup.Answer, failure error) {
+	w.submit(t, m, timeout, []batch.Record{record}, func(_ int, answer dedup.Answer, failure error) {
 		err = failure
 		w.reachIf(TokenReused, answer.Code == api.Error_TOKEN_REUSED)
 		w.record.Reused(a.id, began, w.now, answer.Value, err)
@@ -158,17 +158,17 @@ func (w *writer) reuse(t *loop.Task, m *machine, patience time.Duration, a *appe
 }
 
 // submit gives records to a gateway, a few at a time, and calls answered once for each, in order.
-func (c *client) submit(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
+func (c *client) submit(t *loop.Task, m *machine, timeout time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
 	if c.badClientLinks > 0 && c.chance(0.3) {
-		c.overBadLink(t, m, patience, records, answered)
+		c.overBadLink(t, m, timeout, records, answered)
 	} else {
-		c.deliver(t, m, patience, records, answered)
+		c.deliver(t, m, timeout, records, answered)
 	}
 }
 
-func (c *client) deliver(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
+func (c *client) deliver(t *loop.Task, m *machine, timeout time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
 	heard, refused := 0, false
-	_, err := askLog(t, c, m, patience, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
+	_, err := askLog(t, c, m, timeout, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
 		var news loop.Signal
 		out := 0
 		for part := range slices.Chunk(records, 1+c.IntN(max(2, len(records)/4))) {
@@ -210,14 +210,14 @@ func (c *client) deliver(t *loop.Task, m *machine, patience time.Duration, recor
 
 // overBadLink is submit for a client whose link has failed. The client gives up, and the
 // records reach the gateway all the same, perhaps long after it has sent them elsewhere.
-func (c *client) overBadLink(t *loop.Task, m *machine, patience time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
+func (c *client) overBadLink(t *loop.Task, m *machine, timeout time.Duration, records []batch.Record, answered func(int, dedup.Answer, error)) {
 	c.reach(LateRequest)
 	delay := c.between(time.Millisecond, time.Second)
 	c.outside.loop.Go(func(t *loop.Task) {
 		t.Sleep(delay)
 		c.deliver(t, m, time.Second, records, func(int, dedup.Answer, error) {})
 	})
-	t.Sleep(min(patience, c.around(20*time.Millisecond)))
+	t.Sleep(min(timeout, c.around(20*time.Millisecond)))
 	for i := range records {
 		answered(i, dedup.Answer{}, loop.ErrTimeout)
 	}

@@ -14,8 +14,8 @@ func (w *world) inZone(zone string) []*machine {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.zone != zone })
 }
 
-// crowded reports whether the loss of one zone would cost a segment, or one of its stripes, its majority.
-func (w *world) crowded(s *chain.Segment) bool {
+// concentrated reports whether the loss of one zone would cost a segment, or one of its stripes, its majority.
+func (w *world) concentrated(s *chain.Segment) bool {
 	return !s.Empty() && slices.ContainsFunc(stripes(s.Placement), func(p loglet.Placement) bool {
 		members := map[string]int{}
 		for _, m := range p.Members {

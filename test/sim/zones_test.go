@@ -14,22 +14,22 @@ import (
 // With six nodes in three zones, n3 and n6 are one zone.
 var sixInThreeZones = setting{nodes: 6, zones: 3}
 
-func (s *story) spreadEverywhere() bool {
-	return !slices.ContainsFunc(slices.Collect(s.chain().Segments.All()), s.crowded)
+func (s *scenario) spreadEverywhere() bool {
+	return !slices.ContainsFunc(slices.Collect(s.chain().Segments.All()), s.concentrated)
 }
 
 func TestSegmentsAreSpreadAgainAfterAZoneHasBeenAway(t *testing.T) {
 	for name, away := range map[string]time.Duration{"for a restart": 1500 * time.Millisecond, "until it was repaired": 2 * repair.Defaults.RepairAfter} {
 		for _, protocol := range []string{"quorum", "striped"} {
 			t.Run(name+", "+protocol, func(t *testing.T) {
-				tell(t, sixInThreeZones, func(s *story) {
+				tell(t, sixInThreeZones, func(s *scenario) {
 					s.swapTo(protocol)
 					for _, m := range s.inZone(s.n3.zone) {
 						m.kill()
 					}
 					s.trickle(s.n1, 500*time.Millisecond)
 					s.wait(away)
-					s.expect(s.crowded(s.chain().Open()), "the open segment did not leave the zone")
+					s.expect(s.concentrated(s.chain().Open()), "the open segment did not leave the zone")
 					s.heal()
 					s.soon(5*time.Second, "every segment is spread", s.spreadEverywhere)
 
@@ -45,7 +45,7 @@ func TestSegmentsAreSpreadAgainAfterAZoneHasBeenAway(t *testing.T) {
 
 // Two nodes have no two witnesses, so a cluster that one zone could reduce to two must do without.
 func TestTwoOfFiveNodesServeOnceTheZoneOfTheOtherThreeIsLost(t *testing.T) {
-	tell(t, setting{nodes: 5, zones: 3, lopsided: true}, func(s *story) {
+	tell(t, setting{nodes: 5, zones: 3, lopsided: true}, func(s *scenario) {
 		for _, m := range s.inZone(s.n1.zone) {
 			m.cutPower()
 		}
@@ -55,11 +55,11 @@ func TestTwoOfFiveNodesServeOnceTheZoneOfTheOtherThreeIsLost(t *testing.T) {
 
 // An overload makes replicas drop out, and earns their nodes long penalties.
 func TestAPenaltyDoesNotCostALogItsThirdZone(t *testing.T) {
-	tell(t, sixInThreeZones, func(s *story) {
+	tell(t, sixInThreeZones, func(s *scenario) {
 		mend := s.drop(func(m *message) bool { return m.method == "quorum.append" && s.machine(m.to).zone == s.n3.zone })
 		for began := s.now; s.now-began < 15*time.Second; s.wait(100 * time.Millisecond) {
 			s.write(s.n1)
-			s.expect(!s.crowded(s.chain().Open()), "the log is on %v", s.chain().Open().Nodes())
+			s.expect(!s.concentrated(s.chain().Open()), "the log is on %v", s.chain().Open().Nodes())
 		}
 		mend()
 	})
@@ -79,7 +79,7 @@ func TestANodeThatIsBackFromACutTakesNothing(t *testing.T) {
 	for name, byStandby := range sides {
 		t.Run(name, func(t *testing.T) {
 			for _, length := range []time.Duration{300 * time.Millisecond, time.Second, 7 * time.Second} {
-				tell(t, sixInThreeZones, func(s *story) {
+				tell(t, sixInThreeZones, func(s *scenario) {
 					side, gateway := byStandby[s.standby().name], s.n3
 					s.expect(side != nil, "the standby is %s", s.standby().name)
 					if slices.Contains(side, "n3") {
@@ -105,7 +105,7 @@ func TestANodeThatIsBackFromACutTakesNothing(t *testing.T) {
 
 // While the store is down nobody can replace the standby's successor, so the standby comes back with the means to take over.
 func TestAStandbyThatIsBackFromACutLeavesItsSuccessorUnused(t *testing.T) {
-	tell(t, sixInThreeZones, func(s *story) {
+	tell(t, sixInThreeZones, func(s *scenario) {
 		standby, successor := s.standby().name, s.audit.dossiers[s.chain().Successor.Placement.ID]
 		s.drop(across(storeName))
 		mendSequencer := s.drop(func(m *message) bool { return across(standby)(m) && (m.from == "n1" || m.to == "n1") })
@@ -120,7 +120,7 @@ func TestAStandbyThatIsBackFromACutLeavesItsSuccessorUnused(t *testing.T) {
 }
 
 func TestTwoNodesThatReachEverythingButEachOtherDoNotDuel(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.drop(messages("", "n1", "n2"))
 		s.drop(messages("", "n2", "n1"))
 		s.trickle(s.n3, 20*time.Second)
@@ -129,7 +129,7 @@ func TestTwoNodesThatReachEverythingButEachOtherDoNotDuel(t *testing.T) {
 }
 
 func TestALostSequencerIsReplacedPromptlyOnceTheStoreIsBack(t *testing.T) {
-	tell(t, setting{nodes: 5}, func(s *story) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		mend := s.drop(across(storeName))
 		s.n1.cutPower()
 		a := s.send(s.n2)
@@ -140,7 +140,7 @@ func TestALostSequencerIsReplacedPromptlyOnceTheStoreIsBack(t *testing.T) {
 }
 
 func TestTheStandbyIsNoMemberOfTheMetadataStoreIfAnotherNodeIsFree(t *testing.T) {
-	tell(t, setting{nodes: 6}, func(s *story) {
+	tell(t, setting{nodes: 6}, func(s *scenario) {
 		for _, m := range s.machines[:5] {
 			_, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (any, error) {
 				return nil, n.engine.Store.UpdateNode(t, m.name, func(n *metastore.Node) error { n.Metadata = true; return nil })

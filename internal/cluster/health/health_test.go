@@ -19,7 +19,7 @@ type pair struct {
 	changes int
 }
 
-func story(t *testing.T, body func(*pair)) {
+func scenario(t *testing.T, body func(*pair)) {
 	looptest.Run(t, func(task *loop.Task) {
 		p := &pair{Task: task, Network: rpctest.New(task.Loop)}
 		p.a = New(p.Join("a"), func() Report { return Report{Run: 9} })
@@ -64,7 +64,7 @@ func (p *pair) hiccup(d time.Duration) {
 }
 
 func TestALinkInUseIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
-	story(t, func(p *pair) {
+	scenario(t, func(p *pair) {
 		frames := 0
 		p.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { frames++; deliver() }
 		if p.Sleep(10 * time.Second); frames > 4*int(10*time.Second/idleEvery) || p.changes > 0 {
@@ -91,7 +91,7 @@ func TestALinkInUseIsMissedQuicklyAndAnIdleOneCostsLittle(t *testing.T) {
 }
 
 func TestANodeThatCanSpeakButNotHearIsDown(t *testing.T) {
-	story(t, func(p *pair) {
+	scenario(t, func(p *pair) {
 		p.Intercept = func(from, _ string, _ rpc.Frame, deliver func()) {
 			if from == "b" {
 				deliver()
@@ -104,8 +104,8 @@ func TestANodeThatCanSpeakButNotHearIsDown(t *testing.T) {
 	})
 }
 
-func TestASlowNodeEarnsPatienceAndLosesItAgain(t *testing.T) {
-	story(t, func(p *pair) {
+func TestASlowNodeEarnsTimeoutAndLosesItAgain(t *testing.T) {
+	scenario(t, func(p *pair) {
 		p.watch()
 		for range 10 {
 			p.hiccup(3 * minTimeout / 2)
@@ -122,7 +122,7 @@ func TestASlowNodeEarnsPatienceAndLosesItAgain(t *testing.T) {
 }
 
 func TestARunIsLostOnlyOnNewsThatIsFresherThanTheRun(t *testing.T) {
-	story(t, func(p *pair) {
+	scenario(t, func(p *pair) {
 		p.Isolate("b")
 		p.restartB()
 		heardOfRun2 := p.Now()
@@ -140,7 +140,7 @@ func TestARunIsLostOnlyOnNewsThatIsFresherThanTheRun(t *testing.T) {
 }
 
 func TestANewRunIsNotLostBecauseTheOneBeforeItWas(t *testing.T) {
-	story(t, func(p *pair) {
+	scenario(t, func(p *pair) {
 		p.Isolate("b")
 		p.until(true)
 		p.restartB()
@@ -155,7 +155,7 @@ func TestANewRunIsNotLostBecauseTheOneBeforeItWas(t *testing.T) {
 }
 
 func TestALateReportDoesNotUndoANewerOne(t *testing.T) {
-	story(t, func(p *pair) {
+	scenario(t, func(p *pair) {
 		p.watch()
 		p.Intercept = func(from, _ string, _ rpc.Frame, deliver func()) {
 			if from == "b" && !p.b.Draining {
@@ -173,7 +173,7 @@ func TestALateReportDoesNotUndoANewerOne(t *testing.T) {
 }
 
 func TestIdleNodesPingAtTheSameMomentsWheneverTheyMet(t *testing.T) {
-	story(t, func(p *pair) {
+	scenario(t, func(p *pair) {
 		names := []string{"b"}
 		for _, name := range []string{"c", "d", "e"} {
 			p.Sleep(130 * time.Millisecond)
@@ -191,7 +191,7 @@ func TestIdleNodesPingAtTheSameMomentsWheneverTheyMet(t *testing.T) {
 }
 
 func TestANodeIsAloneUntilAnotherAnswersAndAStrangerIsNotAwaitedForLong(t *testing.T) {
-	story(t, func(p *pair) {
+	scenario(t, func(p *pair) {
 		c := New(p.Join("c"), func() Report { return Report{Run: 1} })
 		if c.Alone() {
 			t.Error("the only node of its cluster misses others")

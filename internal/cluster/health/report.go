@@ -8,8 +8,8 @@ type Report struct {
 	Free, Used uint64
 	// Load is how many logs it sequences.
 	Load int
-	// Sick says why its disk should get no new segments, and DiskState what else follows from that.
-	Sick      string
+	// Degraded says why its disk should get no new segments, and DiskState what else follows from that.
+	Degraded  string
 	DiskState DiskState
 	// FailedFor is how long its disk has been slow or failed, and Fsync the disk's recent latency.
 	FailedFor, Fsync time.Duration
@@ -36,12 +36,12 @@ const (
 
 // urgent is the part of a report that other nodes must learn of at once.
 type urgent struct {
-	sick      string
+	degraded  string
 	diskState DiskState
 	draining  bool
 }
 
-func (r *Report) urgent() urgent { return urgent{r.Sick, r.DiskState, r.Draining} }
+func (r *Report) urgent() urgent { return urgent{r.Degraded, r.DiskState, r.Draining} }
 
 // DiskFailedFor is how long a node that answers has had a disk that is slow, hung or dead.
 func (t *Table) DiskFailedFor(name string) time.Duration {

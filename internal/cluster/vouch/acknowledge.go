@@ -16,12 +16,12 @@ const (
 	urgentFanout = 4
 )
 
-// A gate holds back a replica's acknowledgements until its witnesses keep a count: see quorum.go.
+// An ackQueue holds back a replica's acknowledgements until its witnesses keep a count: see quorum.go.
 //
 // A quiet replica waits for a count that is later than the append, which costs a message and a
 // witness's fsync. A busy one cannot afford that, and waits only for the count of the tick before
 // the last, which is normally kept already. Cut off from its witnesses, it stops within two ticks.
-type gate struct {
+type ackQueue struct {
 	// lastTick and tickBefore are the first counts that followed those ticks.
 	lastTick, tickBefore uint64
 	// appends counts those of this tick, and appendsBefore those of the last.
@@ -77,8 +77,8 @@ func (w *Witness) Unwitnessed() time.Duration {
 	return w.Since(w.held[0].since)
 }
 
-// tickGate starts a tick, and reports whether the gate needs the witnesses to be told of it.
-func (w *Witness) tickGate() (needed bool) {
+// tickAckQueue starts a tick, and reports whether the gate needs the witnesses to be told of it.
+func (w *Witness) tickAckQueue() (needed bool) {
 	w.tickBefore, w.lastTick = w.lastTick, w.state.NextCount()
 	w.appendsBefore, w.appends = w.appends, 0
 	chosen := w.chooseWitnesses()
@@ -117,8 +117,8 @@ func (w *Witness) Settled() bool {
 	return len(w.state.former) == 0 && maps.Equal(w.state.witnesses, w.chooseWitnesses())
 }
 
-// settleGate urges some witnesses once a count that is wanted has been saved, and sends what may be sent.
-func (w *Witness) settleGate() {
+// releaseAcknowledgements urges some witnesses once a count that is wanted has been saved, and sends what may be sent.
+func (w *Witness) releaseAcknowledgements() {
 	saved := w.state.own.current().Count
 	if ready := func(count uint64) bool { return count <= saved }; slices.ContainsFunc(w.wanted, ready) {
 		w.wanted, w.urgentUpTo = slices.DeleteFunc(w.wanted, ready), saved

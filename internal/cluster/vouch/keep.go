@@ -35,7 +35,7 @@ func (w *Witness) tell(nodes []string, urgent bool) {
 		keepMethod.Go(w.Endpoint, name, request, timeoutTicks*w.tick(), func(r *receipt, err error) {
 			if err == nil {
 				w.state.Kept(name, r.Disk, request.Counter.Count)
-				w.settleGate()
+				w.releaseAcknowledgements()
 			}
 		})
 	}

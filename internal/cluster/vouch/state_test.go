@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A world is ledgers that a test starts, kills and cuts off, a tick at a time.
+// A world is states that a test starts, kills and cuts off, a tick at a time.
 type world struct {
 	names []string
 	nodes map[string]*machine
@@ -295,7 +295,7 @@ func TestRestartsLeaveNoTraceOnceEveryNodeHasAnswered(t *testing.T) {
 	}
 }
 
-var seeds = flag.Uint64("seeds", 1500, "how many stories to judge by the twin")
+var seeds = flag.Uint64("seeds", 1500, "how many scenarios to judge by the twin")
 
 // The twin knows everything: which ticks of a's work its disk has lost, and what
 // b and c were doing at the time. It allows a wrong vouch only in the stated window.
@@ -310,12 +310,12 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 			old          *image
 			met          *State // a's last run that reached a witness
 			worked, lost bool
-			story        []string
+			scenario     []string
 			seenBy       = map[string]bool{} // since old was taken
 		)
 		for range 14 {
 			name, step := w.names[rng.IntN(3)], rng.IntN(5)
-			story = append(story, []string{"kill " + name, "start " + name, "cut or heal " + name, "copy or put back a", "heal"}[step])
+			scenario = append(scenario, []string{"kill " + name, "start " + name, "cut or heal " + name, "copy or put back a", "heal"}[step])
 			switch step {
 			case 0:
 				w.kill(name)
@@ -339,7 +339,7 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 				continue // Several faults land in one tick.
 			}
 			w.run(long)
-			story = append(story, "run;")
+			scenario = append(scenario, "run;")
 
 			for witness, other := range map[string]string{"b": "c", "c": "b"} {
 				if w.linked(witness, other) {
@@ -360,22 +360,22 @@ func TestAgainstATwinThatKnowsEverything(t *testing.T) {
 			}
 			switch v := w.verdict("a"); {
 			case v.Refuted:
-				require.NotNil(t, old, "an intact disk is refuted: %q", story)
+				require.NotNil(t, old, "an intact disk is refuted: %q", scenario)
 				refuted++
 				w.nodes["a"].disk.id, lost = w.newID(), false
 				w.start("a")
 			case lost && v.Vouched:
-				require.True(t, met == w.nodes["a"].state, "it vouches for itself: %q", story)
+				require.True(t, met == w.nodes["a"].state, "it vouches for itself: %q", scenario)
 				for _, witness := range []string{"b", "c"} {
 					if w.linked(witness, "a") {
-						require.False(t, seenBy[witness] || blind[witness], "%s knew better: %q", witness, story)
+						require.False(t, seenBy[witness] || blind[witness], "%s knew better: %q", witness, scenario)
 					}
 				}
 				excused++
 			case v.Vouched:
 				rightlyVouched++
 			default:
-				require.False(t, w.linked("a", "b") && w.linked("a", "c"), "it waits with everyone there: %q", story)
+				require.False(t, w.linked("a", "b") && w.linked("a", "c"), "it waits with everyone there: %q", scenario)
 			}
 		}
 	}

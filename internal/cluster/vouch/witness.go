@@ -67,7 +67,7 @@ type Witness struct {
 	keeping bool // a save is due, for a count that has been heard
 	// owed are the answers to the nodes that wait for the next save to keep their counts.
 	owed []func(*receipt, error)
-	gate
+	ackQueue
 
 	// found is what the last run recorded of each part, and parts measures those that this run tracks.
 	found map[string]Extents
@@ -112,7 +112,7 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 	}
 	askMethod.Handle(e, w.answer)
 	keepMethod.Handle(e, w.keep)
-	handMethod.Handle(e, w.takeWord)
+	handMethod.Handle(e, w.takeAttestation)
 	e.Go(w.count)
 	return w, nil
 }
@@ -150,7 +150,7 @@ func ByHand(t *loop.Task, e *rpc.Endpoint, node string) error {
 	return err
 }
 
-func (w *Witness) takeWord(_ string, _ *rpc.Nothing, reply func(*rpc.Nothing, error)) {
+func (w *Witness) takeAttestation(_ string, _ *rpc.Nothing, reply func(*rpc.Nothing, error)) {
 	w.state.VouchByHand()
 	w.settle()
 	reply(&rpc.Nothing{}, nil)
@@ -180,7 +180,7 @@ func (w *Witness) count(t *loop.Task) {
 			writes = w.config.Writes()
 			w.resting = writes == before
 		}
-		if w.tickGate() {
+		if w.tickAckQueue() {
 			w.resting = false
 		}
 		if !w.resting || w.state.now-counted >= restTicks {
@@ -272,7 +272,7 @@ func (w *Witness) settle() {
 	if w.state.news {
 		w.save()
 	}
-	w.settleGate()
+	w.releaseAcknowledgements()
 	if w.state.refutedBy != "" && !w.refuted {
 		w.refuted = true
 		w.config.Refuted(w.Verdict(Group{}).Why)

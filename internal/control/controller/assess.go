@@ -25,14 +25,14 @@ type cause struct {
 	Reason string
 	// Since is when appends began to wait, if they already do.
 	Since time.Time
-	// Doubtful is set if the fault may be this node's own.
-	Doubtful bool
+	// Unconfirmed is set if the fault may be this node's own.
+	Unconfirmed bool
 	// Busy is set if the sequencer, which knows best, has said that the log is.
 	Busy bool
 }
 
 // assess says whether this node should replace the open segment now.
-func (s *steward) assess() *cause {
+func (s *logState) assess() *cause {
 	if s.log.Chain.Held() {
 		return nil // Only a rebuild or an operator can end it.
 	}
@@ -42,7 +42,7 @@ func (s *steward) assess() *cause {
 	return s.assessOther()
 }
 
-func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
+func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
 	for _, node := range own.Failing() {
 		// Once is enough: it stays failing, and may be the only node that can take its own place.
 		if !slices.Contains(s.blamed, node) {
@@ -84,11 +84,11 @@ func (s *steward) assessOwn(own *sequencer.Sequencer) *cause {
 }
 
 // improvement names a fault of the open segment's nodes that a new segment would not have.
-func (s *steward) improvement(own *sequencer.Sequencer) *cause {
+func (s *logState) improvement(own *sequencer.Sequencer) *cause {
 	open := own.Segment
 	spare := func(taken ...string) bool {
 		return slices.ContainsFunc(s.peers.All(), func(p *health.Peer) bool {
-			return !slices.Contains(taken, p.Name) && s.placer.Fitness(p.Name) <= placement.Distrusted
+			return !slices.Contains(taken, p.Name) && s.placer.Health(p.Name) <= placement.Distrusted
 		})
 	}
 	if why := s.degraded(s.Name); why != nil && (spare(s.Name) || s.lastResort() != s.Name) {
@@ -110,25 +110,25 @@ func (s *steward) improvement(own *sequencer.Sequencer) *cause {
 		}
 	}
 	slices.Sort(sound)
-	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.placer.FitBeside(sound)) {
+	if sound = slices.Compact(sound); fault != nil && (len(sound) >= s.log.Chain.Layout.Replicas || s.placer.EligibleBeside(sound)) {
 		return fault
 	}
 	if absent := s.AbsentWriters(open); len(absent) > 0 && s.Since(s.peers.Get(absent[0]).Since) > placement.Probation {
 		return &cause{Kind: chain.ForFailure, Reason: fmt.Sprintf("replica %s stayed away", absent[0])}
 	}
-	if fault == nil && s.placer.Crowded(open.Placement) {
+	if fault == nil && s.placer.Concentrated(open.Placement) {
 		return &cause{Kind: chain.ForUpkeep, Reason: "the replicas were not spread over the zones"}
 	}
 	return s.returnToPin(open)
 }
 
 // noRoom reports whether full disks leave too few nodes for a majority of the next segment.
-func (s *steward) noRoom() bool {
+func (s *logState) noRoom() bool {
 	full, roomy := 0, 0
 	for _, p := range s.peers.All() {
 		if p.Up && p.DiskState == health.DiskFull {
 			full++
-		} else if s.placer.Fitness(p.Name) < placement.Unwritable {
+		} else if s.placer.Health(p.Name) < placement.Unwritable {
 			roomy++
 		}
 	}
@@ -136,7 +136,7 @@ func (s *steward) noRoom() bool {
 }
 
 // degraded is the cause for leaving a node that answers, if there is one.
-func (s *steward) degraded(name string) *cause {
+func (s *logState) degraded(name string) *cause {
 	if why := s.placer.Degraded(name); why != nil {
 		return &cause{Kind: why.Kind, Reason: why.Reason}
 	}
@@ -147,7 +147,7 @@ func (s *steward) degraded(name string) *cause {
 //
 // No append waits for one replica, so a wrong guess would cost more than waiting does: a handover for
 // each log that the node has, and a copy to repair. A restart, a lost connection or a failed write is proof at once.
-func (s *steward) replicaLost(own *sequencer.Sequencer, m loglet.Member) bool {
+func (s *logState) replicaLost(own *sequencer.Sequencer, m loglet.Member) bool {
 	p := s.peers.Get(m.Node)
 	proven := p.Up && p.Run != m.Run || p.Disconnected || slices.Contains(own.Failing(), m.Node)
 	return s.peers.Lost(m.Node, m.Run, s.log.Opened) && (proven || p.Down && s.Since(p.Since) > timeouts.ReplicaLag)

@@ -11,8 +11,8 @@ import (
 )
 
 // attempt replaces the open segment, or has the next sequencer do so.
-func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
-	lost := func(c *cause) bool { return c != nil && c.Kind == chain.ForTakeover && !c.Doubtful }
+func (s *logState) attempt(t *loop.Task, assess func() *cause) error {
+	lost := func(c *cause) bool { return c != nil && c.Kind == chain.ForTakeover && !c.Unconfirmed }
 	if lost(assess()) && s.standbyIsReady(t) {
 		if cause := assess(); lost(cause) { // The sequencer may have been heard during that round trip.
 			return s.handOver(t, cause, nil, true)
@@ -22,7 +22,7 @@ func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
 	if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
 		return err
 	}
-	cause := s.confirm(t, assess)
+	cause := s.corroborate(t, assess)
 	if cause == nil {
 		return nil
 	}
@@ -38,7 +38,7 @@ func (s *steward) attempt(t *loop.Task, assess func() *cause) error {
 
 // handOver makes this node the sequencer of a new segment. If recorded is set, that is the successor
 // which the chain has already. It returns only if it has not succeeded, since a new open segment ends the task.
-func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorded bool) error {
+func (s *logState) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorded bool) error {
 	old := s.log.Chain.Open()
 	plan := handover.Plan{
 		Origin:  chain.Origin{Kind: cause.Kind, Reason: cause.Reason, By: s.Name, Retry: s.stuck != nil},
@@ -60,14 +60,14 @@ func (s *steward) handOver(t *loop.Task, cause *cause, wish *chain.Wish, recorde
 }
 
 // busy reports whether the next segment is likely to grow quickly, as far as this node has followed the open one.
-func (s *steward) busy() bool {
+func (s *logState) busy() bool {
 	const bytesPerSecond = 4 << 20
 	age := s.Since(s.log.Opened)
-	return float64(s.log.Mark().Bytes) > max(age.Seconds(), 1)*bytesPerSecond || s.log.Chain.Open().Placement.Busy && age < time.Second
+	return float64(s.log.CommitPoint().Bytes) > max(age.Seconds(), 1)*bytesPerSecond || s.log.Chain.Open().Placement.Busy && age < time.Second
 }
 
 // broken reports whether the open segment has stopped taking appends.
-func (s *steward) broken() bool {
+func (s *logState) broken() bool {
 	own := s.sequencers.Sequencer(s.log)
 	if own == nil {
 		return !s.lostSince.IsZero()

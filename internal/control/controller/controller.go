@@ -40,8 +40,8 @@ type Controller struct {
 	Handovers  *handover.Driver
 	logger     *slog.Logger
 
-	stewards []*steward // oldest first
-	byLog    map[*virtuallog.Log]*steward
+	logStates []*logState // oldest first
+	byLog     map[*virtuallog.Log]*logState
 
 	symptom    symptom
 	comparison comparison
@@ -52,15 +52,15 @@ type Controller struct {
 	BeforeDelete func(t *loop.Task, log, open uint64) error
 }
 
-// A steward is the controller's state for one log.
-type steward struct {
+// A logState is the controller's state for one log.
+type logState struct {
 	*Controller
 	log *virtuallog.Log
 	// moves is the log's own penalty, for leaving sequencers that seemed slow.
 	moves placement.Penalty
 	// lastDropout is when a member last dropped out of a segment that this node sequenced.
 	lastDropout time.Time
-	trial       trial
+	preflight   preflight
 
 	// All of this is about the open segment, which has this ID.
 	segment  uint64
@@ -86,7 +86,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 	c := &Controller{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, logger: logger,
 		Handovers: handover.New(e, logs, peers, sequencers, logger),
-		byLog:     map[*virtuallog.Log]*steward{}, placer: placer,
+		byLog:     map[*virtuallog.Log]*logState{}, placer: placer,
 	}
 	logs.OnChange(c.chainChanged)
 	sequencers.OnChange(func(log *virtuallog.Log) {
@@ -102,14 +102,14 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 func (c *Controller) chainChanged(log *virtuallog.Log) {
 	s := c.byLog[log]
 	if s == nil {
-		s = &steward{Controller: c, log: log}
-		c.byLog[log], c.stewards = s, append(c.stewards, s)
+		s = &logState{Controller: c, log: log}
+		c.byLog[log], c.logStates = s, append(c.logStates, s)
 	}
 	if open := log.Chain.Open(); open.ID != s.segment || log.Deleted {
 		s.handover.Cancel()
 		s.upkeep.Cancel()
 		s.noteHandover(open)
-		*s = steward{Controller: c, log: log, moves: s.moves, lastDropout: s.lastDropout, trial: s.trial, segment: open.ID, declined: map[string]bool{}}
+		*s = logState{Controller: c, log: log, moves: s.moves, lastDropout: s.lastDropout, preflight: s.preflight, segment: open.ID, declined: map[string]bool{}}
 		s.backoff = loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}
 	}
 	if id := log.Chain.SuccessorID(); id != s.successor {
@@ -117,14 +117,14 @@ func (c *Controller) chainChanged(log *virtuallog.Log) {
 	}
 	if log.Deleted {
 		delete(c.byLog, log)
-		c.stewards = slices.DeleteFunc(c.stewards, func(other *steward) bool { return other == s })
+		c.logStates = slices.DeleteFunc(c.logStates, func(other *logState) bool { return other == s })
 	}
 	c.Soon(func() { c.review(log) })
 }
 
 func (c *Controller) reviewAll() {
 	c.placer.NotePeers()
-	for _, s := range c.stewards {
+	for _, s := range c.logStates {
 		s.review()
 	}
 }
@@ -135,8 +135,8 @@ func (c *Controller) review(log *virtuallog.Log) {
 	}
 }
 
-func (s *steward) review() {
-	s.reviewTrial()
+func (s *logState) review() {
+	s.reviewPreflight()
 	if !s.handover.Running() && s.assess() != nil {
 		s.begin(s.assess, func(error) {})
 	}
@@ -145,7 +145,7 @@ func (s *steward) review() {
 
 // begin makes one attempt at a handover, unless its cause has gone by then. A
 // new open segment cancels the attempt, whoever made it.
-func (s *steward) begin(assess func() *cause, failed func(error)) {
+func (s *logState) begin(assess func() *cause, failed func(error)) {
 	s.upkeep.Cancel()
 	if s.stuck == nil {
 		s.neededSince = s.Now()
@@ -160,7 +160,7 @@ func (s *steward) begin(assess func() *cause, failed func(error)) {
 			err = nil
 		}
 		if wished && err != nil {
-			s.trial.passed = 0 // Its protocol may have died since.
+			s.preflight.passed = 0 // Its protocol may have died since.
 		}
 		if err != nil && (s.stuck == nil || s.stuck.Error() != err.Error()) {
 			s.logger.Warn("a handover failed", "log", s.log.Name(), "error", err)
@@ -174,8 +174,8 @@ func (s *steward) begin(assess func() *cause, failed func(error)) {
 // Problems describes the handovers that this node has been failing to make.
 func (c *Controller) Problems() []string {
 	problems := c.Handovers.Problems()
-	for _, s := range c.stewards {
-		if problem := s.trialProblem(); problem != "" {
+	for _, s := range c.logStates {
+		if problem := s.preflightProblem(); problem != "" {
 			problems = append(problems, problem)
 		}
 		stuck := s.stuck

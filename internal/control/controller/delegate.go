@@ -20,19 +20,19 @@ type takeOverRequest struct {
 	Kind    chain.Kind
 	Reason  string
 	Busy    bool
-	// Tried is the ID of the last wish that has passed its trial.
+	// Tried is the ID of the last wish that has passed its preflight.
 	Tried uint64
 }
 
 // nextSequencer names the node that should drive the handover. Only a working
 // sequencer gives its log away; anyone else keeps the pause short by staying put.
-func (s *steward) nextSequencer(cause *cause) string {
+func (s *logState) nextSequencer(cause *cause) string {
 	own := s.sequencers.Sequencer(s.log)
 	if own == nil || own.Err != nil {
 		return s.Name
 	}
 	if wish := s.wish(); wish != nil && len(wish.Nodes) > 0 {
-		if name := wish.Nodes[0]; s.placer.Fitness(name) <= placement.OnProbation && !s.declined[name] {
+		if name := wish.Nodes[0]; s.placer.Health(name) <= placement.OnProbation && !s.declined[name] {
 			return name
 		}
 	}
@@ -46,20 +46,20 @@ func (s *steward) nextSequencer(cause *cause) string {
 	// The sequencer's node holds a copy of every segment, so it must not be left to fill up.
 	// If that copy has dropped out, a new segment here would only have the same fault.
 	leave, free := s.degraded(s.Name) != nil || slices.Contains(own.Failing(), s.Name), s.peers.Get(s.Name).Free
-	for _, c := range s.heirs() {
+	for _, c := range s.possibleSuccessors() {
 		roomier := cause.Kind == chain.ForFull && c.Free/2 > free && s.placer.Penalty(c.Node).Clean(s.Now())
-		if c.Fit() && !s.declined[c.Node] && (leave || roomier) {
+		if c.Eligible() && !s.declined[c.Node] && (leave || roomier) {
 			return c.Node
 		}
 	}
 	return s.lastResort()
 }
 
-// lastResort names the node to which this one, if it is stopping, gives the log when none is fit. Failing that it names this one.
-func (s *steward) lastResort() string {
+// lastResort names the node to which this one, if it is stopping, gives the log when none is eligible. Failing that it names this one.
+func (s *logState) lastResort() string {
 	if s.peers.Get(s.Name).Draining {
 		for _, c := range s.placer.Candidates(s.log.Chain.Open().Standby) {
-			if c.Well() && !s.declined[c.Node] {
+			if c.Usable() && !s.declined[c.Node] {
 				return c.Node
 			}
 		}
@@ -67,9 +67,9 @@ func (s *steward) lastResort() string {
 	return s.Name
 }
 
-func (s *steward) delegate(t *loop.Task, to string, cause *cause) error {
+func (s *logState) delegate(t *loop.Task, to string, cause *cause) error {
 	s.peers.Quicken()
-	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.trial.passed}
+	request := &takeOverRequest{s.log.Name(), s.segment, cause.Kind, cause.Reason, s.busy(), s.preflight.passed}
 	call := loop.Spawn(t, func(t *loop.Task) (*rpc.Nothing, error) {
 		return takeOverMethod.Call(t, s.Endpoint, to, request, timeouts.Delegation)
 	})
@@ -99,7 +99,7 @@ func (c *Controller) serveTakeOver(t *loop.Task, from string, req *takeOverReque
 		if req.Kind == chain.ForSlow {
 			c.placer.Charge(from, log.Chain.Open().Run, placement.SlowSequencer) // Before the replicas are chosen.
 		}
-		s.trial.passed = req.Tried
+		s.preflight.passed = req.Tried
 		s.begin(func() *cause { return &cause{Kind: req.Kind, Reason: req.Reason, Busy: req.Busy} }, func(failure error) {
 			err = failure
 			log.Changed.Broadcast()

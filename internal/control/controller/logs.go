@@ -24,9 +24,9 @@ const (
 	// A wish is stored in the chain, so its size must be bounded.
 	maxWishedNodes = 128
 	// A swap waits this long for each earlier one, before it takes its place.
-	wishPatience = 3 * time.Second
+	wishTimeout = 3 * time.Second
 	// A wish waits this long for enough nodes to answer, before it is refused.
-	nodePatience = 500 * time.Millisecond
+	nodeTimeout = 500 * time.Millisecond
 )
 
 var (
@@ -72,7 +72,7 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]placement.Ca
 		return nil, err
 	}
 	candidates := c.placer.CandidatesFor(l.Pin, wish.Nodes...)
-	if len(candidates) == 0 || candidates[0].Fitness == placement.Down {
+	if len(candidates) == 0 || candidates[0].Health == placement.Down {
 		return nil, errors.New("no node is ready")
 	}
 	_, _, err := c.placer.Plan(*l, candidates, chain.Origin{})
@@ -84,7 +84,7 @@ func (c *Controller) settle(wish *chain.Wish, base chain.Layout) ([]placement.Ca
 // listened. A handover never waits here: it makes do with the nodes that it has, or tries again.
 func (c *Controller) awaitNodes(t *loop.Task, judge func() error) error {
 	for began := t.Now(); ; t.Sleep(pollEvery / 10) {
-		if err := judge(); c.peers.Acquainted() && !api.AsError(err).Retryable() || t.Since(began) >= nodePatience {
+		if err := judge(); c.peers.Acquainted() && !api.AsError(err).Retryable() || t.Since(began) >= nodeTimeout {
 			return err
 		}
 	}
@@ -145,16 +145,16 @@ func (c *Controller) create(t *loop.Task, name string, wish chain.Wish) (*virtua
 	return c.logs.Get(name), nil
 }
 
-// leastLoaded names a fit node that sequences the fewest logs, if there is one.
+// leastLoaded names an eligible node that sequences the fewest logs, if there is one.
 // It counts in the chains, since the nodes' own reports lag behind a burst of new logs.
 func (c *Controller) leastLoaded() []string {
 	load := map[string]int{}
-	for _, s := range c.stewards {
+	for _, s := range c.logStates {
 		load[s.log.Chain.Open().Sequencer]++
 	}
 	var best []string
 	for _, candidate := range c.placer.Candidates() {
-		if candidate.Fitness == placement.Healthy && (best == nil || load[candidate.Node] < load[best[0]]) {
+		if candidate.Health == placement.Healthy && (best == nil || load[candidate.Node] < load[best[0]]) {
 			best = []string{candidate.Node}
 		}
 	}
@@ -167,8 +167,8 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 		ahead uint64 // the wish that this one waits for
 		began time.Time
 	)
-	if c.logs.Store.Crowds(log.Chain) && !log.Chain.Heard(wish.ID) {
-		return nil, c.logs.Store.Overcrowding()
+	if c.logs.Store.OverShare(log.Chain) && !log.Chain.Heard(wish.ID) {
+		return nil, c.logs.Store.OverShareError()
 	}
 	// A refusal is final, so it must not rest on a list of nodes that is behind.
 	if _, err := c.settle(new(wish), log.Chain.Layout); err != nil {
@@ -192,7 +192,7 @@ func (c *Controller) Swap(t *loop.Task, log *virtuallog.Log, wish chain.Wish) (*
 			if c.Wish != nil && c.Wish.ID != ahead {
 				ahead, began = c.Wish.ID, t.Now()
 			}
-			if asked = c.Wish == nil || t.Since(began) >= wishPatience; !asked {
+			if asked = c.Wish == nil || t.Since(began) >= wishTimeout; !asked {
 				return nil, nil
 			}
 			return c.Ask(settled), nil

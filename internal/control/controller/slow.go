@@ -51,12 +51,12 @@ type comparison struct {
 }
 
 // suffers reports whether a log that this node sequences may be held back by the node's link.
-func (s *steward) suffers(own *sequencer.Sequencer) bool {
-	return own.Choked() || own.Active(symptomBreak) && s.peers.Lossy()
+func (s *logState) suffers(own *sequencer.Sequencer) bool {
+	return own.Saturated() || own.Active(symptomBreak) && s.peers.Lossy()
 }
 
 // reviewLink starts a comparison if the symptom has lasted.
-func (s *steward) reviewLink(own *sequencer.Sequencer) {
+func (s *logState) reviewLink(own *sequencer.Sequencer) {
 	if !s.suffers(own) {
 		return
 	}
@@ -75,7 +75,7 @@ func (s *steward) reviewLink(own *sequencer.Sequencer) {
 }
 
 // relief names the node to which the log should go because this one is too slow, or is empty. Only a log that has suffered goes.
-func (s *steward) relief(own *sequencer.Sequencer) string {
+func (s *logState) relief(own *sequencer.Sequencer) string {
 	if faster := s.comparison.faster; faster != "" && s.Since(s.comparison.ended) < symptomLimit && s.suffers(own) && slices.Contains(s.reliefs(), faster) {
 		return faster
 	}
@@ -91,7 +91,7 @@ func (s *steward) relief(own *sequencer.Sequencer) string {
 
 // reliefs lists the nodes that might take the log from this one, the likeliest to do better first.
 // One that this node may have starved will do, after those with a clean record.
-func (s *steward) reliefs() (names []string) {
+func (s *logState) reliefs() (names []string) {
 	now, starved, records := s.Now(), s.starved(), map[string]time.Duration{}
 	for _, c := range s.placer.Candidates(s.log.Chain.Open().Standby) {
 		penalty := s.placer.Penalty(c.Node)
@@ -99,7 +99,7 @@ func (s *steward) reliefs() (names []string) {
 		if slices.Contains(starved, c.Node) {
 			record, avoided = placement.MinBackoff+1, false
 		}
-		if c.Node != s.Name && c.Fit() && !s.declined[c.Node] && s.mayRelieve(c.Node) && !avoided {
+		if c.Node != s.Name && c.Eligible() && !s.declined[c.Node] && s.mayRelieve(c.Node) && !avoided {
 			names, records[c.Node] = append(names, c.Node), record
 		}
 	}
@@ -130,7 +130,7 @@ func (c *Controller) pardon() {
 }
 
 // noteDropout charges a member of the open segment. One that is lost or degraded has shown no sign of slowness.
-func (s *steward) noteDropout(open *chain.Segment, name string) {
+func (s *logState) noteDropout(open *chain.Segment, name string) {
 	s.lastDropout = s.Now()
 	for _, m := range open.Placement.AllMembers() {
 		if m.Node == name && name != s.Name && !s.peers.Lost(name, m.Run, s.log.Opened) && s.degraded(name) == nil {
@@ -142,7 +142,7 @@ func (s *steward) noteDropout(open *chain.Segment, name string) {
 }
 
 // noteHandover is how every node learns of a slow sequencer: from the chain.
-func (s *steward) noteHandover(open *chain.Segment) {
+func (s *logState) noteHandover(open *chain.Segment) {
 	if last := s.log.Chain.Segment(open.Number - 1); open.Origin.Kind == chain.ForSlow && last != nil && s.segment != 0 {
 		s.moves.Charge(placement.SlowSequencer, s.Now())
 		s.placer.Charge(last.Sequencer, last.Run, placement.SlowSequencer)

@@ -11,7 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A log's standby follows its writers' table, and keeps a successor recorded for itself. So it
+// A log's standby follows its deduplication table, and keeps a successor recorded for itself. So it
 // can take over from a lost sequencer at once, even while the metadata store is down.
 //
 // Nobody else can hand over without ending that successor, which takes its majority or the standby's
@@ -19,8 +19,8 @@ import (
 // seal the other. And where there is a node to spare, the standby holds no copy, so that a sequencer
 // which has lost all its replicas can still have the standby's word and leave them.
 
-// reviewStandby has the sequencer replace a standby that is unfit, and the standby record its successor.
-func (s *steward) reviewStandby() {
+// reviewStandby has the sequencer replace a standby that is ineligible, and the standby record its successor.
+func (s *logState) reviewStandby() {
 	if s.upkeep.Running() || s.handover.Running() {
 		return
 	}
@@ -47,23 +47,23 @@ func (s *steward) reviewStandby() {
 	})
 }
 
-// betterStandby names the node that this one, if it is the sequencer, should have as its standby in place of an unfit one.
-func (s *steward) betterStandby() string {
+// betterStandby names the node that this one, if it is the sequencer, should have as its standby in place of an ineligible one.
+func (s *logState) betterStandby() string {
 	own, open := s.sequencers.Sequencer(s.log), s.log.Chain.Open()
-	if own == nil || own.Err != nil || open.Standby != "" && s.placer.Fitness(open.Standby) < placement.Degraded || !s.peers.Acquainted() {
+	if own == nil || own.Err != nil || open.Standby != "" && s.placer.Health(open.Standby) < placement.Degraded || !s.peers.Acquainted() {
 		return ""
 	}
 	if p := s.peers.Get(open.Standby); p.Lost && p.Up {
 		return "" // No append waits for a standby, so it is given until its link is down.
 	}
-	if better := s.placer.ChooseStandby(open); better != "" && s.placer.Fitness(better) < placement.Degraded {
+	if better := s.placer.ChooseStandby(open); better != "" && s.placer.Health(better) < placement.Degraded {
 		return better
 	}
 	return ""
 }
 
 // lacksSuccessor reports whether this node is the standby of a working segment, and has no successor ready for it.
-func (s *steward) lacksSuccessor() bool {
+func (s *logState) lacksSuccessor() bool {
 	c, own := s.log.Chain, s.sequencers.Successor(s.log)
 	open := c.Open()
 	switch {
@@ -82,7 +82,7 @@ func (s *steward) lacksSuccessor() bool {
 	return c.Successor == nil || s.Since(s.successorSince) > timeouts.Abandoned
 }
 
-func (s *steward) prepareTakeover(t *loop.Task) error {
+func (s *logState) prepareTakeover(t *loop.Task) error {
 	if err := s.logs.Store.Record(t, s.log.Name()); err != nil || !s.lacksSuccessor() {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *steward) prepareTakeover(t *loop.Task) error {
 }
 
 // standbyIsReady reports whether this node has a successor that would take appends now.
-func (s *steward) standbyIsReady(t *loop.Task) bool {
+func (s *logState) standbyIsReady(t *loop.Task) bool {
 	own := s.sequencers.Successor(s.log)
 	if own == nil || !own.Waiting() || own.Segment.Origin.Kind != "" || s.log.Chain.Successor.Forfeit != nil {
 		return false
@@ -110,7 +110,7 @@ func (s *steward) standbyIsReady(t *loop.Task) bool {
 }
 
 // planNext places the segment with which this node would take over.
-func (s *steward) planNext(cause *cause, wish *chain.Wish) (*chain.Successor, error) {
+func (s *logState) planNext(cause *cause, wish *chain.Wish) (*chain.Successor, error) {
 	layout, preferred := s.log.Chain.Layout, []string{s.Name}
 	if wish != nil {
 		layout, preferred = wish.Layout, append(preferred, wish.Nodes...)

@@ -15,7 +15,7 @@ import (
 // Package health says whether a sequencer is lost. This file says which node then takes over, and when.
 
 // assessOther says whether this node should take the log from a sequencer on another.
-func (s *steward) assessOther() *cause {
+func (s *logState) assessOther() *cause {
 	open := s.log.Chain.Open()
 	quorum := health.Quorum{Replicas: open.Placement.Nodes(), Witnesses: s.Witnesses}
 	verdict := s.peers.Judge(open.Sequencer, open.Run, s.log.Opened, quorum)
@@ -25,7 +25,7 @@ func (s *steward) assessOther() *cause {
 			s.backoff.Reset() // False alarms must not delay the answer to a true one.
 		}
 		if troubled := s.log.Troubled(); troubled > timeouts.Probe && s.peers.Get(open.Sequencer).Up {
-			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Doubtful: true}
+			return &cause{Kind: chain.ForFailure, Reason: "the sequencer made no progress", Since: s.Now().Add(-troubled), Unconfirmed: true}
 		}
 		return nil
 	}
@@ -39,12 +39,12 @@ func (s *steward) assessOther() *cause {
 	if last := s.LastHeard(open.Sequencer); last.Before(since) && s.Since(last) < time.Second {
 		since = last
 	}
-	return &cause{Kind: chain.ForTakeover, Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since, Doubtful: verdict == health.Unheard}
+	return &cause{Kind: chain.ForTakeover, Reason: fmt.Sprintf("sequencer %s was lost", open.Sequencer), Since: since, Unconfirmed: verdict == health.Unheard}
 }
 
 // turn is how long this node leaves a takeover to those that are before it in line and could serve:
 // the standby, the replicas, and then anyone.
-func (s *steward) turn(quorum health.Quorum) (wait time.Duration) {
+func (s *logState) turn(quorum health.Quorum) (wait time.Duration) {
 	open := s.log.Chain.Open()
 	line := append([]string{open.Standby}, quorum.Replicas...)
 	for _, p := range s.peers.All() {
@@ -61,17 +61,17 @@ func (s *steward) turn(quorum health.Quorum) (wait time.Duration) {
 	return wait
 }
 
-// confirm returns the cause for a handover once this node has ruled out that the fault is its own, or else nil.
+// corroborate returns the cause for a handover once this node has ruled out that the fault is its own, or else nil.
 // It is called when the metadata store has just answered.
 //
 // A sequencer that answers pings is asked whether it is coping. One that is unheard gets the time that connections
 // take to be made again, since a node that is back from a cut may reach the store before any other node.
-func (s *steward) confirm(t *loop.Task, assess func() *cause) *cause {
+func (s *logState) corroborate(t *loop.Task, assess func() *cause) *cause {
 	cause := assess()
-	if cause != nil && cause.Doubtful && cause.Kind != chain.ForTakeover && sequencer.Probe(t, s.Endpoint, s.log) == nil {
+	if cause != nil && cause.Unconfirmed && cause.Kind != chain.ForTakeover && sequencer.Probe(t, s.Endpoint, s.log) == nil {
 		return nil
 	}
-	for began := t.Now(); cause != nil && cause.Doubtful && cause.Kind == chain.ForTakeover; {
+	for began := t.Now(); cause != nil && cause.Unconfirmed && cause.Kind == chain.ForTakeover; {
 		if t.Since(began) > 2*timeouts.Reconnect {
 			if _, err := s.logs.Store.Refresh(t, s.log.Name()); err != nil || !t.Running() {
 				return nil
@@ -85,7 +85,7 @@ func (s *steward) confirm(t *loop.Task, assess func() *cause) *cause {
 }
 
 // assessLoss is assess for a cause that is the loss of the sequencer.
-func (s *steward) assessLoss() *cause {
+func (s *logState) assessLoss() *cause {
 	if cause := s.assess(); cause != nil && cause.Kind == chain.ForTakeover {
 		return cause
 	}

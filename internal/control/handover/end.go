@@ -9,12 +9,12 @@ import (
 )
 
 // EndOpen returns an end for the open segment. An operator's forfeit counts only when there is no other.
-func (d *Driver) EndOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segment, drainFor *chain.Successor) (batch.Edge, error) {
+func (d *Driver) EndOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segment, drainFor *chain.Successor) (batch.Boundary, error) {
 	switch {
 	case old.Forfeit != nil && (old.Restored != nil || old.Contested):
 		return *old.Forfeit, nil
 	case log.Chain.Held():
-		return batch.Edge{}, log.Chain.Refusal()
+		return batch.Boundary{}, log.Chain.Refusal()
 	case old.Restored != nil:
 		return *old.Restored, nil // The rebuild has decided, and no run that could append to it is left.
 	}
@@ -27,12 +27,12 @@ func (d *Driver) EndOpen(t *loop.Task, log *virtuallog.Log, old *chain.Segment, 
 
 // end stops a segment for good and returns an end for it: the first of its sequencer's commit point and
 // its loglet's tail. Given a successor to drain for, the sequencer lets its batches in flight commit, which a seal would prevent.
-func (d *Driver) end(t *loop.Task, log *virtuallog.Log, s *chain.Segment, drainFor *chain.Successor) (batch.Edge, error) {
-	closing := loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return d.sequencers.Close(t, log, s, drainFor) })
+func (d *Driver) end(t *loop.Task, log *virtuallog.Log, s *chain.Segment, drainFor *chain.Successor) (batch.Boundary, error) {
+	closing := loop.Spawn(t, func(t *loop.Task) (batch.Boundary, error) { return d.sequencers.Close(t, log, s, drainFor) })
 	if drainFor != nil && closing.DoneWithin(t, timeouts.Close) {
 		if end, err := closing.Wait(t); err == nil {
 			return end, nil
 		}
 	}
-	return loop.First(t, closing, loop.Spawn(t, func(t *loop.Task) (batch.Edge, error) { return log.Seal(t, s) }))
+	return loop.First(t, closing, loop.Spawn(t, func(t *loop.Task) (batch.Boundary, error) { return log.Seal(t, s) }))
 }

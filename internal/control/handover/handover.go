@@ -72,7 +72,7 @@ type handover struct {
 	log *virtuallog.Log
 	old *chain.Segment
 	// end is where the old segment ends, once that has been found.
-	end   *batch.Edge
+	end   *batch.Boundary
 	steps stopwatch
 }
 
@@ -157,7 +157,7 @@ func (h *handover) begin(t *loop.Task, next chain.Successor) error {
 
 // boundary returns where the successor begins. That is the end which was found for the
 // old segment, unless an operator has accepted a loss or the log has been trimmed meanwhile.
-func boundary(c *chain.Chain, old *chain.Segment, end batch.Edge) (batch.Edge, error) {
+func boundary(c *chain.Chain, old *chain.Segment, end batch.Boundary) (batch.Boundary, error) {
 	switch forfeit := c.Open().Forfeit; {
 	case c.Successor != nil && c.Successor.Forfeit != nil:
 		// Its replacement would go on at the same position.

@@ -41,10 +41,10 @@ func PinAllows(pin chain.Pin, name string) bool {
 // One that has just been relieved as the sequencer stays a replica, which has less to send.
 func (pl *Placer) Pinned(pin chain.Pin) []string {
 	nodes := slices.DeleteFunc(pin.Nodes(), func(name string) bool {
-		f := pl.Fitness(name)
+		f := pl.Health(name)
 		return f > OnProbation || f == OnProbation && pl.Penalty(name).Fault != SlowSequencer
 	})
-	slices.SortStableFunc(nodes, func(a, b string) int { return int(pl.Fitness(a) - pl.Fitness(b)) })
+	slices.SortStableFunc(nodes, func(a, b string) int { return int(pl.Health(a) - pl.Health(b)) })
 	return nodes
 }
 

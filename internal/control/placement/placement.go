@@ -33,12 +33,12 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table) *Placer {
 	return &Placer{Endpoint: e, logs: logs, peers: peers, penalties: map[string]*nodePenalty{}}
 }
 
-// A Fitness says how good a home a node is for new segments. Lower is better.
-type Fitness int
+// A Health says how good a home a node is for new segments. Lower is better.
+type Health int
 
-// The grades of fitness.
+// The grades of health.
 const (
-	Healthy Fitness = iota
+	Healthy Health = iota
 	// A node that has been too slow is used only where no other will do.
 	Distrusted
 	OnProbation
@@ -50,8 +50,8 @@ const (
 	Down
 )
 
-// Fitness returns that of a node.
-func (pl *Placer) Fitness(name string) Fitness {
+// Health returns that of a node.
+func (pl *Placer) Health(name string) Health {
 	node, _ := pl.logs.Store.Node(name)
 	switch p := pl.peers.Get(name); {
 	case !p.Up:
@@ -78,8 +78,8 @@ func (pl *Placer) Degraded(name string) *chain.Origin {
 		return &chain.Origin{Kind: chain.ForRetiring, Reason: name + " was retiring"}
 	case p.Up && p.Draining:
 		return &chain.Origin{Kind: chain.ForStopping, Reason: name + " was stopping"}
-	case p.Up && p.Sick != "":
-		return &chain.Origin{Kind: chain.ForFailure, Reason: fmt.Sprintf("the disk of %s failed: %s", name, p.Sick)}
+	case p.Up && p.Degraded != "":
+		return &chain.Origin{Kind: chain.ForFailure, Reason: fmt.Sprintf("the disk of %s failed: %s", name, p.Degraded)}
 	}
 	return nil
 }
@@ -91,17 +91,17 @@ type Candidate struct {
 	Free uint64
 	Load int
 
-	Fitness Fitness
+	Health Health
 	// Pinned is higher for a node that the log's pin asks for more, and zero for one that it does not.
 	Pinned int
 }
 
-// Fit reports whether the node can take a segment now, if perhaps slowly.
-func (c Candidate) Fit() bool { return c.Fitness <= Distrusted }
+// Eligible reports whether the node can take a segment now, if perhaps slowly.
+func (c Candidate) Eligible() bool { return c.Health <= Distrusted }
 
-// Well reports whether the node is fit but for probation. That is enough for a sequencer
+// Usable reports whether the node is healthy but for probation. That is enough for a sequencer
 // that is stopping, which would otherwise be lost and be taken over by the same nodes.
-func (c Candidate) Well() bool { return c.Fitness <= OnProbation }
+func (c Candidate) Usable() bool { return c.Health <= OnProbation }
 
 // Candidates returns the nodes, best first, after those that are preferred and answer.
 func (pl *Placer) Candidates(preferred ...string) []Candidate {
@@ -115,7 +115,7 @@ func (pl *Placer) CandidatesFor(pin chain.Pin, preferred ...string) []Candidate 
 	var all []Candidate
 	for _, n := range pl.logs.Store.Nodes() {
 		p := pl.peers.Get(n.Name)
-		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, pl.Fitness(n.Name), 1 + slices.Index(pinned, n.Name)}
+		candidate := Candidate{loglet.Member{Node: n.Name, Disk: n.Disk}, n.Zone, p.Free, p.Load, pl.Health(n.Name), 1 + slices.Index(pinned, n.Name)}
 		if p.Up {
 			candidate.Run, candidate.Disk = p.Run, p.Disk
 		}
@@ -124,33 +124,33 @@ func (pl *Placer) CandidatesFor(pin chain.Pin, preferred ...string) []Candidate 
 	return rank(all, preferred, pl.Rand)
 }
 
-// FitBeside reports whether the node that would join some others in a segment is fit to.
-func (pl *Placer) FitBeside(others []string) bool {
+// EligibleBeside reports whether the node that would join some others in a segment is eligible.
+func (pl *Placer) EligibleBeside(others []string) bool {
 	candidates := pl.Candidates(others...)
-	return len(candidates) > len(others) && candidates[len(others)].Fit()
+	return len(candidates) > len(others) && candidates[len(others)].Eligible()
 }
 
-// Crowded reports whether a fit node could spread a placement, or one of its children, over the zones more evenly.
-func (pl *Placer) Crowded(p loglet.Placement) bool {
+// Concentrated reports whether an eligible node could spread a placement, or one of its children, over the zones more evenly.
+func (pl *Placer) Concentrated(p loglet.Placement) bool {
 	var own, spares []string
 	for _, m := range p.Members {
 		n, _ := pl.logs.Store.Node(m.Node)
 		own = append(own, n.Zone)
 	}
-	if zones.Crowded(own, []string{""}) >= 0 { // This runs for every log at every review, and most have no two in a zone.
+	if zones.Concentrated(own, []string{""}) >= 0 { // This runs for every log at every review, and most have no two in a zone.
 		for _, n := range pl.logs.Store.Nodes() {
-			if !slices.Contains(p.Nodes(), n.Name) && pl.Fitness(n.Name) <= Distrusted {
+			if !slices.Contains(p.Nodes(), n.Name) && pl.Health(n.Name) <= Distrusted {
 				spares = append(spares, n.Zone)
 			}
 		}
 	}
-	return zones.Crowded(own, spares) >= 0 || slices.ContainsFunc(p.Children, pl.Crowded)
+	return zones.Concentrated(own, spares) >= 0 || slices.ContainsFunc(p.Children, pl.Concentrated)
 }
 
 // rank puts first the nodes that work. It orders them so as to spread over zones, then by the pin and by
 // penalty, and then by a draw that favours free space and a light load.
 //
-// Zones come before both: a doubtful third replica costs the majority nothing, but with two
+// Zones come before both: a suspect third replica costs the majority nothing, but with two
 // replicas in one zone the loss of that zone stops the log. And always taking the emptiest node
 // would send every log of the cluster to it at once.
 func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate {
@@ -159,7 +159,7 @@ func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate 
 		draws[n.Node] = random.ExpFloat64() * math.Sqrt(float64(1+n.Load)) / math.Pow(float64(1+n.Free), 2)
 	}
 	preference := func(n Candidate) int {
-		if i := slices.Index(preferred, n.Node); i >= 0 && n.Fitness != Down {
+		if i := slices.Index(preferred, n.Node); i >= 0 && n.Health != Down {
 			return i
 		}
 		return len(preferred)
@@ -167,8 +167,8 @@ func rank(nodes []Candidate, preferred []string, random *rand.Rand) []Candidate 
 	nodes = slices.Clone(nodes)
 	for i := range nodes {
 		for j := i + 1; j < len(nodes); j++ {
-			if a, b := nodes[j], nodes[i]; cmp.Or(preference(a)-preference(b), int(max(a.Fitness, OnProbation)-max(b.Fitness, OnProbation)),
-				taken[a.Zone]-taken[b.Zone], b.Pinned-a.Pinned, int(a.Fitness-b.Fitness), cmp.Compare(draws[a.Node], draws[b.Node])) < 0 {
+			if a, b := nodes[j], nodes[i]; cmp.Or(preference(a)-preference(b), int(max(a.Health, OnProbation)-max(b.Health, OnProbation)),
+				taken[a.Zone]-taken[b.Zone], b.Pinned-a.Pinned, int(a.Health-b.Health), cmp.Compare(draws[a.Node], draws[b.Node])) < 0 {
 				nodes[i], nodes[j] = a, b
 			}
 		}
@@ -190,8 +190,8 @@ func (pl *Placer) Plan(layout chain.Layout, candidates []Candidate, origin chain
 		if node, _ := pl.logs.Store.Node(candidate.Node); node.Joining {
 			candidate.Run = 0 // The segment is sealed to it from the start, as to a node that is down.
 		}
-		// A segment that spread onto an unwell node would be replaced at once, by another that did.
-		if i < layout.Replicas || candidate.Fitness == Healthy && PinAllows(layout.Pin, candidate.Node) {
+		// A segment that spread onto a degraded node would be replaced at once, by another that did.
+		if i < layout.Replicas || candidate.Health == Healthy && PinAllows(layout.Pin, candidate.Node) {
 			request.Candidates, request.Zones[candidate.Node] = append(request.Candidates, candidate.Member), candidate.Zone
 		}
 	}

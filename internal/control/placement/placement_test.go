@@ -7,8 +7,8 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-func candidate(name, zone string, f Fitness) Candidate {
-	return Candidate{Member: loglet.Member{Node: name}, Zone: zone, Free: 1 << 40, Fitness: f}
+func candidate(name, zone string, f Health) Candidate {
+	return Candidate{Member: loglet.Member{Node: name}, Zone: zone, Free: 1 << 40, Health: f}
 }
 
 // rankings counts the orders that a thousand draws give the first n nodes.
@@ -42,9 +42,9 @@ func TestReplicasSpreadOverZonesAsFarAsThoseAreFit(t *testing.T) {
 	if got := rankings(nodes, 3, "a"); got["ayz"]+got["azy"] != 1000 {
 		t.Errorf("with three zones, the orders were %v", got)
 	}
-	nodes[4].Fitness = Degraded
+	nodes[4].Health = Degraded
 	if got := rankings(nodes, 3, "a"); got["ayb"]+got["ayc"] != 1000 {
-		t.Errorf("with one zone unwell, the orders were %v", got)
+		t.Errorf("with one zone degraded, the orders were %v", got)
 	}
 }
 

@@ -16,7 +16,7 @@ func (pl *Placer) ChooseStandby(s *chain.Segment, warm ...string) string {
 	rank := func(n Candidate) (demerits int) {
 		node, _ := pl.logs.Store.Node(n.Node)
 		for _, bad := range []bool{
-			n.Fitness >= Stranded, n.Fitness >= Degraded, n.Zone != "" && n.Zone == own.Zone, !n.Fit(),
+			n.Health >= Stranded, n.Health >= Degraded, n.Zone != "" && n.Zone == own.Zone, !n.Eligible(),
 			slices.Contains(holders, n.Node), node.Metadata, !slices.Contains(warm, n.Node),
 		} {
 			if demerits *= 2; bad {
@@ -25,7 +25,7 @@ func (pl *Placer) ChooseStandby(s *chain.Segment, warm ...string) string {
 		}
 		return demerits
 	}
-	candidates := slices.DeleteFunc(pl.Candidates(holders...), func(n Candidate) bool { return n.Node == s.Sequencer || n.Fitness == Down })
+	candidates := slices.DeleteFunc(pl.Candidates(holders...), func(n Candidate) bool { return n.Node == s.Sequencer || n.Health == Down })
 	if len(candidates) == 0 {
 		return ""
 	}

@@ -10,10 +10,10 @@ import (
 // An archive is read so rarely that an object which a lifecycle rule has removed, or a file server
 // has corrupted, could go unnoticed until the day on which it is needed. So each archived segment's
 // caretaker scrubs it. Damage is recorded in the chain, as it is for a copy on a disk: the segment
-// is no longer whole, status says so, and the fill step writes it again from its mirror.
+// is no longer whole, status says so, and the fill action writes it again from its mirror.
 
 // scrubArchives reads this node's share of the archived segments once in every period.
-func (k *Keeper) scrubArchives(t *loop.Task) {
+func (k *Repairer) scrubArchives(t *loop.Task) {
 	inSlots(t, k.options.ScrubArchiveEvery, func(due func(id uint64) bool) {
 		for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool {
 			return s.Whole && k.isArchive(s.Placement.Protocol) && due(s.Placement.ID) && k.caretaker(s) == k.Name
@@ -25,7 +25,7 @@ func (k *Keeper) scrubArchives(t *loop.Task) {
 	})
 }
 
-func (k *Keeper) scrubArchived(t *loop.Task, w *logState, s *chain.Segment) {
+func (k *Repairer) scrubArchived(t *loop.Task, w *logState, s *chain.Segment) {
 	t.Sleep(k.spend(s.End.Bytes * uint64(len(chain.Sites(s.Placement)))))
 	store := k.logs.Protocols[s.Placement.Protocol]
 	// A segment that was trimmed or moved meanwhile is expected to be gone.
@@ -36,7 +36,7 @@ func (k *Keeper) scrubArchived(t *loop.Task, w *logState, s *chain.Segment) {
 }
 
 // damagedInArchive reports whether the last scrub of an archived segment failed, and no repair has succeeded since.
-func (k *Keeper) damagedInArchive(s *chain.Segment) bool {
+func (k *Repairer) damagedInArchive(s *chain.Segment) bool {
 	return !s.Whole && s.End != nil && !s.Empty() && k.isArchive(s.Placement.Protocol)
 }
 

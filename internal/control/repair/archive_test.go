@@ -87,7 +87,7 @@ func TestDamageToAnArchiveIsRepairedFromItsMirror(t *testing.T) {
 	}
 	for name, harms := range cases {
 		t.Run(name, func(t *testing.T) {
-			story(t, scrubbing, nodes(3), func(r *rig) {
+			scenario(t, scrubbing, nodes(3), func(r *rig) {
 				dirs := [2]string{t.TempDir(), t.TempDir()}
 				r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dirs[0], Mirror: "file://" + dirs[1]})
 				intact, version := objectsIn(t, dirs[0]), r.sealed()[0].Version
@@ -112,15 +112,15 @@ func TestDamageToAnArchiveIsRepairedFromItsMirror(t *testing.T) {
 func TestDamageToTheOnlyCopyInAnArchiveIsReportedUntilItIsRestored(t *testing.T) {
 	for name, h := range harms {
 		t.Run(name, func(t *testing.T) {
-			story(t, scrubbing, nodes(3), func(r *rig) {
+			scenario(t, scrubbing, nodes(3), func(r *rig) {
 				dir := t.TempDir()
 				r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
 				r.Sleep(time.Minute)
-				require.True(t, r.home().Keeper.Repair(r.Task).Done, "a scrub found fault with an intact archive")
+				require.True(t, r.home().Repairer.Repair(r.Task).Done, "a scrub found fault with an intact archive")
 				intact := objectsIn(t, dir)
 				h.do(t, dir)
 				r.await("the damage is reported", func() bool {
-					return slices.ContainsFunc(r.home().Keeper.Repair(r.Task).Stuck, func(problem string) bool {
+					return slices.ContainsFunc(r.home().Repairer.Repair(r.Task).Stuck, func(problem string) bool {
 						return strings.Contains(problem, `positions 0 to 100 of log "log" are damaged`) && strings.Contains(problem, "the only copy")
 					})
 				})
@@ -136,14 +136,14 @@ func TestDamageToTheOnlyCopyInAnArchiveIsReportedUntilItIsRestored(t *testing.T)
 }
 
 func TestAnArchiveGetsAMirrorLaterAndLeavesOneThatIsGone(t *testing.T) {
-	story(t, scrubbing, nodes(3), func(r *rig) {
+	scenario(t, scrubbing, nodes(3), func(r *rig) {
 		first, lost, last := t.TempDir(), filepath.Join(t.TempDir(), "lost"), t.TempDir()
 		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + first})
 		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + first, Mirror: "file://" + lost})
 
 		require.NoError(t, os.RemoveAll(lost))
 		require.NoError(t, os.WriteFile(lost, nil, 0o600)) // Nothing can be written under it now.
-		r.await("the loss is reported", func() bool { return !r.home().Keeper.Repair(r.Task).Done })
+		r.await("the loss is reported", func() bool { return !r.home().Repairer.Repair(r.Task).Done })
 		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + first, Mirror: "file://" + last})
 		r.awaitRepaired()
 		require.NoError(t, os.RemoveAll(first))

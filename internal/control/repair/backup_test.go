@@ -16,7 +16,7 @@ import (
 )
 
 func TestABackupKeepsTheCursorsAndTheAccessTokens(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
 		require.NoError(t, r.nodes["n2"].SetCursor(r.Task, theLog, "reader", 7))
 		_, err := r.nodes["n2"].Store.PutAccessToken(r.Task, metastore.AccessToken{Digest: "digest", Principal: "shop"})

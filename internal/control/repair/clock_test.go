@@ -24,7 +24,7 @@ func TestAMinorityOfWrongClocksNeitherHastensNorDelaysAPolicy(t *testing.T) {
 	for name, errors := range map[string][2]time.Duration{"ahead": {month, month}, "behind": {-month, -month}, "one of each": {month, -month}} {
 		for _, last := range []string{"n1", "n2"} {
 			t.Run(name+", applied by "+last, func(t *testing.T) {
-				story(t, repair.Options{}, nodes(5), func(r *rig) {
+				scenario(t, repair.Options{}, nodes(5), func(r *rig) {
 					r.restartWithClock("n2", errors[0])
 					r.restartWithClock("n3", errors[1])
 					r.create(chain.Layout{}, "n1", "n2", "n3")
@@ -60,7 +60,7 @@ func TestAMinorityOfWrongClocksNeitherHastensNorDelaysAPolicy(t *testing.T) {
 func TestWithNoMajorityOfRightClocksInReachRetentionWaits(t *testing.T) {
 	for name, clockError := range map[string]time.Duration{"ahead": month, "behind": -month} {
 		t.Run(name, func(t *testing.T) {
-			story(t, repair.Options{}, nodes(3), func(r *rig) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 				r.restartWithClock("n2", clockError)
 				r.create(chain.Layout{}, "n2")
 				r.kill("n3")

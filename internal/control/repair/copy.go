@@ -43,7 +43,7 @@ var errUnreadable = errors.New("no copy that answers has")
 
 // fill makes p hold all of a sealed segment. It takes each node's part by itself,
 // so as to know which is to blame for a failure, but they share what is read.
-func (k *Keeper) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
+func (k *Repairer) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
 	store, err := k.logs.Protocols.Store(p.Protocol)
 	if err != nil {
 		return err
@@ -81,9 +81,9 @@ func (k *Keeper) fill(t *loop.Task, w *logState, s *chain.Segment, p loglet.Plac
 	return err
 }
 
-// source reads a sealed segment, checked and at the keeper's pace, for as long as
+// source reads a sealed segment, checked and at the repairer's pace, for as long as
 // that version is in the chain.
-func (k *Keeper) source(w *logState, s *chain.Segment) loglet.Source {
+func (k *Repairer) source(w *logState, s *chain.Segment) loglet.Source {
 	last, resumed, chunk := s.Beginning(), k.Now(), chunkBytes
 	return func(t *loop.Task, from, to loglet.Offset) ([][]byte, error) {
 		if !w.has(s) {
@@ -106,7 +106,7 @@ func (k *Keeper) source(w *logState, s *chain.Segment) loglet.Source {
 
 // read reads a segment of the log with that ID, if it is known, in the class of repair. It waits
 // out refusals, since its callers take any error for a sign that the batches are lost.
-func (k *Keeper) read(t *loop.Task, s *chain.Segment, r loglet.Range, log uint64) ([]batch.Batch, error) {
+func (k *Repairer) read(t *loop.Task, s *chain.Segment, r loglet.Range, log uint64) ([]batch.Batch, error) {
 	r.Priority = loglet.Priority{Class: loglet.Repair, Log: log}
 	for ; ; t.Sleep(maxRest) {
 		if batches, err := k.logs.ReadSegment(t, s, r); !errors.Is(err, loglet.ErrOverloaded) {
@@ -125,7 +125,7 @@ func raw(batches []batch.Batch) [][]byte {
 
 // spend returns how long this node must wait to copy some more bytes. Idle time earns
 // no credit, because it is the bursts that appends feel.
-func (k *Keeper) spend(bytes uint64) time.Duration {
+func (k *Repairer) spend(bytes uint64) time.Duration {
 	k.Copied += bytes
 	wait := max(0, -k.Since(k.paidUntil))
 	k.paidUntil = k.Now().Add(wait + time.Duration(bytes*uint64(time.Second)/k.options.Rate))
@@ -135,13 +135,13 @@ func (k *Keeper) spend(bytes uint64) time.Duration {
 // verify reads all of a segment from a placement in another protocol, before every
 // old copy is given up for it. Another node must be able to read it too: a folder
 // that only this machine has is no archive.
-func (k *Keeper) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
+func (k *Repairer) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.Placement) error {
 	moved := *s
 	moved.Placement, moved.Moving = p, nil
 	for at, source := loglet.Offset(0), k.source(w, &moved); at < s.End.Offset; {
 		batches, err := source(t, at, s.End.Offset)
 		if err != nil {
-			return fmt.Errorf("%w: %v", loglet.ErrSpoiled, err) // The segment itself is not unreadable.
+			return fmt.Errorf("%w: %v", loglet.ErrCorrupt, err) // The segment itself is not unreadable.
 		}
 		at += loglet.Offset(len(batches))
 	}
@@ -149,15 +149,15 @@ func (k *Keeper) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.Pl
 	if len(others) == 0 {
 		return nil
 	}
-	_, err := confirmMethod.Call(t, k.Endpoint, others[t.Rand.IntN(len(others))], &moved, confirmTimeout)
+	_, err := verifyMethod.Call(t, k.Endpoint, others[t.Rand.IntN(len(others))], &moved, verifyTimeout)
 	return err
 }
 
-const confirmTimeout = 10 * time.Second
+const verifyTimeout = 10 * time.Second
 
-var confirmMethod = rpc.Method[chain.Segment, rpc.Nothing]{Name: "keeper.confirm"}
+var verifyMethod = rpc.Method[chain.Segment, rpc.Nothing]{Name: "repair.verify"}
 
-func (k *Keeper) serveConfirm(t *loop.Task, _ string, s *chain.Segment) (*rpc.Nothing, error) {
+func (k *Repairer) serveVerify(t *loop.Task, _ string, s *chain.Segment) (*rpc.Nothing, error) {
 	if s.End == nil || s.Empty() {
 		return nil, errors.New("the segment has no last batch")
 	}

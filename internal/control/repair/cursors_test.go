@@ -19,31 +19,31 @@ import (
 )
 
 func TestCursorsHoldATrimBackAndItFollowsThem(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
 		r.append(10)
-		step := func(err error, want int) {
+		action := func(err error, want int) {
 			t.Helper()
 			require.NoError(t, err)
 			r.Sleep(2 * time.Second)
 			require.EqualValues(t, want, r.chain().Trim)
 		}
 		set := func(name string, p batch.Position) error { return r.nodes["n2"].SetCursor(r.Task, theLog, name, p) }
-		step(set("a", 1), 0)
-		step(set("b", 3), 0)
+		action(set("a", 1), 0)
+		action(set("b", 3), 0)
 		point, err := r.home().Trim(r.Task, theLog, 5)
 		require.EqualValues(t, 1, point)
-		step(err, 1)
+		action(err, 1)
 
 		r.Sleep(time.Minute)
 		requests := r.requests
 		r.Sleep(time.Minute)
 		require.Equal(t, requests, r.requests, "a trim that is held back keeps asking the store")
 
-		step(set("a", 9), 3)
+		action(set("a", 9), 3)
 		r.kill("n3")
-		step(r.home().DeleteCursor(r.Task, theLog, "b"), 5)
-		step(set("a", 5), 5)
+		action(r.home().DeleteCursor(r.Task, theLog, "b"), 5)
+		action(set("a", 5), 5)
 		refusal := api.AsError(set("a", 4))
 		require.Equal(t, api.Error_TRIMMED, refusal.Code)
 		require.EqualValues(t, 5, refusal.Value)
@@ -52,7 +52,7 @@ func TestCursorsHoldATrimBackAndItFollowsThem(t *testing.T) {
 
 // A thousand readers make their cursors in the same instant, at every node. They then move once a second, and hold back a trim that follows them.
 func TestACursorStormLeavesTheChainAlone(t *testing.T) {
-	story(t, repair.Options{}, nodes(5), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
 		const seconds, readers = 10, 1000
 		r.create(chain.Layout{}, "n1")
 		r.append(2 * seconds)
@@ -80,7 +80,7 @@ func TestACursorStormLeavesTheChainAlone(t *testing.T) {
 }
 
 func TestCursorsAreLimitedForEachLogAndGoWithIt(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
 		require.NoError(t, r.home().CreateLog(r.Task, "other", chain.Wish{ID: r.NewID()}))
 		fill := func(log, owner string) (made int) {
@@ -104,7 +104,7 @@ func TestCursorsAreLimitedForEachLogAndGoWithIt(t *testing.T) {
 func TestLapsedAccessTokensAreDeletedByAMajorityOfTheClocks(t *testing.T) {
 	for name, clockError := range map[string]time.Duration{"right": 0, "ahead": month, "behind": -month} {
 		t.Run(name, func(t *testing.T) {
-			story(t, repair.Options{}, nodes(3), func(r *rig) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 				r.restartWithClock("n1", clockError) // It is the first to do the job.
 				store := r.home().Store
 				put := func(token metastore.AccessToken) (err error) {

@@ -17,7 +17,7 @@ const deletesAtOnce = 16
 
 // collectGarbage has each node delete its own dead copies. So those of a node that
 // is away cost nobody anything, and go when it returns.
-func (k *Keeper) collectGarbage() {
+func (k *Repairer) collectGarbage() {
 	own := metastore.NodeBin(k.Name)
 	empty := func(bin metastore.Bin) func(*loop.Task) error {
 		return func(t *loop.Task) error { return k.empty(t, bin) }
@@ -36,7 +36,7 @@ func (k *Keeper) collectGarbage() {
 
 // empty deletes what is in a bin. It tries a place that fails no further, since
 // there may be thousands of items for it and each may cost a timeout.
-func (k *Keeper) empty(t *loop.Task, bin metastore.Bin) error {
+func (k *Repairer) empty(t *loop.Task, bin metastore.Bin) error {
 	garbage, failure := k.logs.Store.Garbage(t, bin)
 	if len(garbage) > 0 && bin == metastore.Shared {
 		k.BeforeSharedDelete(t)

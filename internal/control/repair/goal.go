@@ -15,7 +15,7 @@ const maxLocation = 2048
 
 // Check fails if a log's segments could not be placed at a destination. A node that
 // is away counts, for the move can wait until it is back or has been replaced.
-func (k *Keeper) Check(log *virtuallog.Log, to chain.Destination) error {
+func (k *Repairer) Check(log *virtuallog.Log, to chain.Destination) error {
 	if len(to.Location) > maxLocation {
 		return api.Errorf(api.Error_INVALID, "a location has at most %d bytes, not %d", maxLocation, len(to.Location))
 	}
@@ -34,14 +34,14 @@ func (k *Keeper) Check(log *virtuallog.Log, to chain.Destination) error {
 
 // Send has the sealed segments that lie wholly before a position moved. It returns
 // where the first of the others starts.
-func (k *Keeper) Send(t *loop.Task, log *virtuallog.Log, to chain.Destination, before batch.Position) (batch.Position, error) {
+func (k *Repairer) Send(t *loop.Task, log *virtuallog.Log, to chain.Destination, before batch.Position) (batch.Position, error) {
 	stays := log.Chain.Holding(before)
 	goal := chain.Goal{Destination: to, Below: stays.Number}
 	return stays.Start, log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetGoal(goal), nil })
 }
 
 // Sending says how far a log has got towards its goal.
-func (k *Keeper) Sending(t *loop.Task, log *virtuallog.Log) (Progress, error) {
+func (k *Repairer) Sending(t *loop.Task, log *virtuallog.Log) (Progress, error) {
 	c := log.Chain
 	if c.Goal.Protocol == "" {
 		return Progress{}, api.Errorf(api.Error_INVALID, "no segments of log %q are to be moved; that may have been cancelled", c.Name)

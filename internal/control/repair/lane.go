@@ -23,11 +23,11 @@ const (
 // A lane is a queue of logs that may have work for this node. Each gets one round
 // and goes to the back, so that a long chain keeps no other log waiting.
 type lane struct {
-	keeper  *Keeper
-	fills   bool // it takes the fill steps, or else the others
-	queue   []*ticket
-	tickets map[*logState]*ticket
-	workers int
+	repairer *Repairer
+	fills    bool // it takes the fill actions, or else the others
+	queue    []*ticket
+	tickets  map[*logState]*ticket
+	workers  int
 }
 
 // A ticket is a log's place in a lane.
@@ -36,15 +36,15 @@ type ticket struct {
 	due    time.Time // or zero, if nothing has happened since its last round began
 	active bool      // it is queued, or in a round
 
-	// Every segment that has a job for this lane is listed under its step, in order of
-	// number, unless it is doubted, has changed since it was seen, or has an alarm set.
-	listed  [replace + 1][]uint64
-	doubted []uint64
-	seen    chain.Segments
+	// Every segment that has a job for this lane is listed under its action, in order of
+	// number, unless it is stale, has changed since it was seen, or has an alarm set.
+	listed [replace + 1][]uint64
+	stale  []uint64
+	seen   chain.Segments
 }
 
-func newLane(k *Keeper, fills bool) lane {
-	return lane{keeper: k, fills: fills, tickets: map[*logState]*ticket{}}
+func newLane(k *Repairer, fills bool) lane {
+	return lane{repairer: k, fills: fills, tickets: map[*logState]*ticket{}}
 }
 
 func (l *lane) add(w *logState) *ticket {
@@ -57,7 +57,7 @@ func (l *lane) add(w *logState) *ticket {
 
 func (l *lane) enqueue(next *ticket) {
 	if next.due.IsZero() {
-		next.due = l.keeper.Now().Add(gatherFor)
+		next.due = l.repairer.Now().Add(gatherFor)
 	}
 	if next.active {
 		return
@@ -65,7 +65,7 @@ func (l *lane) enqueue(next *ticket) {
 	next.active, l.queue = true, append(l.queue, next)
 	if l.workers < laneWidth {
 		l.workers++
-		l.keeper.Go(l.work)
+		l.repairer.Go(l.work)
 	}
 }
 
@@ -77,10 +77,10 @@ func (l *lane) work(t *loop.Task) {
 		t.Sleep(max(0, -t.Since(next.due)))
 		next.due = time.Time{}
 		if jobs := l.pick(t, next); len(jobs) > 0 {
-			l.keeper.round(t, next.logState, jobs)
+			l.repairer.round(t, next.logState, jobs)
 			next.due = t.Now().Add(quietFor)
 			for _, j := range jobs {
-				l.keeper.reviewSegment(next.logState, j.Number) // A failure may have made work for the other lane.
+				l.repairer.reviewSegment(next.logState, j.Number) // A failure may have made work for the other lane.
 			}
 		}
 		switch next.active = false; {
@@ -92,10 +92,10 @@ func (l *lane) work(t *loop.Task) {
 	}
 }
 
-// A job is a step, and the version of the segment that needs it.
+// A job is an action, and the version of the segment that needs it.
 type job struct {
 	*chain.Segment
-	step step
+	action action
 }
 
 // pick returns a round's worth of this node's most urgent jobs on a log.
@@ -107,20 +107,20 @@ func (l *lane) pick(t *loop.Task, log *ticket) (jobs []job) {
 		t.Breathe(looks)
 		return l.jobAt(log.logState, number)
 	}
-	changed, doubted := log.Chain.Segments.ChangedSince(log.seen), log.doubted
-	log.seen, log.doubted = log.Chain.Segments, nil
+	changed, stale := log.Chain.Segments.ChangedSince(log.seen), log.stale
+	log.seen, log.stale = log.Chain.Segments, nil
 	for s := range changed {
 		log.list(look(s.Number))
 	}
-	for _, number := range doubted {
+	for _, number := range stale {
 		log.list(look(number))
 	}
 	for bytes := uint64(0); len(jobs) < chain.MaxRevised && bytes < roundBytes; {
-		step := log.mostUrgent()
-		if step == rest || len(jobs) > 0 && step != jobs[0].step {
+		action := log.mostUrgent()
+		if action == rest || len(jobs) > 0 && action != jobs[0].action {
 			break
 		}
-		if j := look(log.take(step)); j.step == step {
+		if j := look(log.take(action)); j.action == action {
 			jobs, bytes = append(jobs, j), bytes+j.End.Bytes
 		} else {
 			log.list(j)
@@ -130,49 +130,49 @@ func (l *lane) pick(t *loop.Task, log *ticket) (jobs []job) {
 }
 
 func (log *ticket) list(j job) {
-	if j.step == rest {
+	if j.action == rest {
 		return
 	}
-	if i, found := slices.BinarySearch(log.listed[j.step], j.Number); !found {
-		log.listed[j.step] = slices.Insert(log.listed[j.step], i, j.Number)
+	if i, found := slices.BinarySearch(log.listed[j.action], j.Number); !found {
+		log.listed[j.action] = slices.Insert(log.listed[j.action], i, j.Number)
 	}
 }
 
-// take unlists the segment that is next for a step. Repair begins with the newest: fewest
+// take unlists the segment that is next for an action. Repair begins with the newest: fewest
 // readers have had it, and trimming, which comes from the other end, may spare it the rest.
-func (log *ticket) take(step step) (number uint64) {
-	list := log.listed[step]
-	if last := len(list) - 1; step == relocate {
-		number, log.listed[step] = list[0], list[1:]
+func (log *ticket) take(action action) (number uint64) {
+	list := log.listed[action]
+	if last := len(list) - 1; action == relocate {
+		number, log.listed[action] = list[0], list[1:]
 	} else {
-		number, log.listed[step] = list[last], list[:last]
+		number, log.listed[action] = list[last], list[:last]
 	}
 	return number
 }
 
-func (log *ticket) mostUrgent() step {
-	step := replace
-	for step > rest && len(log.listed[step]) == 0 {
-		step--
+func (log *ticket) mostUrgent() action {
+	action := replace
+	for action > rest && len(log.listed[action]) == 0 {
+		action--
 	}
-	return step
+	return action
 }
 
 // jobAt returns what this lane has to do for a segment now. If time alone will make
 // that more, it sets an alarm.
 func (l *lane) jobAt(w *logState, number uint64) job {
-	k, s := l.keeper, w.Chain.Segment(number)
+	k, s := l.repairer, w.Chain.Segment(number)
 	if s == nil || s.End == nil || w.Deleted || k.caretaker(s) != k.Name {
 		return job{}
 	}
 	var wait time.Duration
-	switch step := k.nextStep(w, s); {
-	case step == rest && !l.fills && k.awaitsArchive(w.Chain, s) && !k.outOfReach(s.Placement):
+	switch action := k.nextAction(w, s); {
+	case action == rest && !l.fills && k.awaitsArchive(w.Chain, s) && !k.outOfReach(s.Placement):
 		// It looks again within the hour, since the clocks may have been corrected by then.
 		wait = min(max(w.Chain.Policy.ArchiveAfter-s.Age(k.peers.Reached()), time.Second), time.Hour)
-	case step != rest && (step == fill) == l.fills:
+	case action != rest && (action == fill) == l.fills:
 		if wait = w.retryState(s).left(k.Now()); wait <= 0 {
-			return job{s, step}
+			return job{s, action}
 		}
 	}
 	if wait > 0 {

@@ -43,7 +43,7 @@ func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
 // batches do. Given a position from which all may be given up, it makes
 // that so. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
-func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (lost Loss, err error) {
+func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position) (lost Loss, err error) {
 	rebuild := log.Chain.Rebuild
 	if err := k.surveyed(log.Chain); err != nil {
 		return Loss{}, err
@@ -101,7 +101,7 @@ func (k *Keeper) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment,
 }
 
 // surveyed fails if a restored log is disabled, or may be about to gain what a node has not yet listed.
-func (k *Keeper) surveyed(c *chain.Chain) error {
+func (k *Repairer) surveyed(c *chain.Chain) error {
 	if err := c.Readable(); err != nil || !c.Held() {
 		return err
 	}
@@ -112,7 +112,7 @@ func (k *Keeper) surveyed(c *chain.Chain) error {
 }
 
 // sureOfLoss fails if what this node could not read may only be out of its own reach.
-func (k *Keeper) sureOfLoss(s *chain.Segment) error {
+func (k *Repairer) sureOfLoss(s *chain.Segment) error {
 	doubt := func(format string, args ...any) error {
 		return api.Errorf(api.Error_REFUSED, "%s may be cut off, so ask another node: %s", k.Name, fmt.Sprintf(format, args...))
 	}
@@ -137,21 +137,21 @@ func (k *Keeper) sureOfLoss(s *chain.Segment) error {
 	return nil
 }
 
-func (k *Keeper) stillHears(p *health.Peer, name string) bool {
+func (k *Repairer) stillHears(p *health.Peer, name string) bool {
 	node, known := k.logs.Store.Node(name)
 	return known && node.State != metastore.Retired && p.Reaches(name)
 }
 
-// salvage returns the edge up to which a segment can be read.
-func (k *Keeper) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, contested bool) batch.Edge {
-	read, limit := s.Beginning(), batch.Edge{Offset: math.MaxInt64}
+// salvage returns the boundary up to which a segment can be read.
+func (k *Repairer) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, contested bool) batch.Boundary {
+	read, limit := s.Beginning(), batch.Boundary{Offset: math.MaxInt64}
 	if s.End != nil {
 		limit = *s.End
 	} else if s.Restored != nil {
 		limit = *s.Restored
 	} else if contested {
 		// The successor may have given the positions beyond the commit point to other entries.
-		limit = log.Mark()
+		limit = log.CommitPoint()
 		if protocol, err := k.logs.Protocols.Store(s.Placement.Protocol); err == nil {
 			limit.Offset = max(limit.Offset, loglet.Committed(t, protocol, s.Placement))
 		}
@@ -166,7 +166,7 @@ func (k *Keeper) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, co
 }
 
 // readable yields a range of a segment's batches in order, up to the first that cannot be read.
-func (k *Keeper) readable(t *loop.Task, s *chain.Segment, from, to loglet.Offset) iter.Seq[[]batch.Batch] {
+func (k *Repairer) readable(t *loop.Task, s *chain.Segment, from, to loglet.Offset) iter.Seq[[]batch.Batch] {
 	return func(yield func([]batch.Batch) bool) {
 		for failures := 0; from < to && failures < salvageAttempts; {
 			batches, err := k.read(t, s, loglet.Range{From: from, To: to, Limit: chunkBytes}, 0)
@@ -185,7 +185,7 @@ func (k *Keeper) readable(t *loop.Task, s *chain.Segment, from, to loglet.Offset
 
 // EndSuccessor tries to make sure that a log's successor can never take over,
 // before an operator gives up the open segment. It reports whether that could be done.
-func (k *Keeper) EndSuccessor(t *loop.Task, log *virtuallog.Log) (ended bool, err error) {
+func (k *Repairer) EndSuccessor(t *loop.Task, log *virtuallog.Log) (ended bool, err error) {
 	if err = k.handovers.EndSuccessor(t, log); err != nil && !errors.Is(err, handover.ErrUnended) {
 		return false, api.Errorf(api.Error_UNKNOWN, "log %q is being handed over meanwhile", log.Name())
 	}

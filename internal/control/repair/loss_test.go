@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnAcceptedLossDoesNotCoverLaterAppends(t *testing.T) {
-	story(t, repair.Options{}, nodes(5), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
 		r.create(chain.Layout{}, "n2", "n3", "n4")
 		r.append(3)
 		r.isolated = "n1"
@@ -40,7 +40,7 @@ func TestAnAcceptedLossDoesNotCoverLaterAppends(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffAcceptsNoLoss(t *testing.T) {
-	story(t, repair.Options{}, nodes(5), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
 		for _, name := range []string{"n1", "n2", "n3"} {
 			require.NoError(t, r.home().Store.UpdateNode(r.Task, name, func(n *metastore.Node) error { n.Metadata = true; return nil }))
 		}
@@ -56,7 +56,7 @@ func TestANodeThatIsCutOffAcceptsNoLoss(t *testing.T) {
 }
 
 func TestNoMoreIsGivenUpThanTheOperatorWasShown(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{Replicas: 1}, "n2")
 		r.grow(1, 30, "n1")
 		r.awaitRepaired()

@@ -12,23 +12,23 @@ import (
 )
 
 const (
-	// The keeper changes a chain only after it has been left alone this long, and
+	// The repairer changes a chain only after it has been left alone this long, and
 	// while no handover is due. It gives way for maxDeference at most.
 	quietFor     = 20 * time.Millisecond
 	maxDeference = time.Second
 )
 
-// errOvertaken means that a segment was dropped or revised during a step.
+// errOvertaken means that a segment was dropped or revised during an action.
 var errOvertaken = errors.New("the segment has changed")
 
-// round takes some segments of a log one step further, with at most two changes
+// round takes some segments of a log through their next action, with at most two changes
 // to its chain. It may stop at any line: the chain says what is left to do.
-func (k *Keeper) round(t *loop.Task, w *logState, jobs []job) {
+func (k *Repairer) round(t *loop.Task, w *logState, jobs []job) {
 	// 1. Record the new placements, before a byte is written to them.
 	var versions []*chain.Segment
 	for i, j := range jobs {
 		b := w.retryState(j.Segment)
-		if j.step == fill || k.onCourse(w.Chain, j.Segment, j.step) && !b.corruptTarget(j.Segment) || !w.has(j.Segment) {
+		if j.action == fill || k.onCourse(w.Chain, j.Segment, j.action) && !b.corruptTarget(j.Segment) || !w.has(j.Segment) {
 			continue
 		}
 		target, err := k.target(w.Chain, j.Segment)
@@ -49,11 +49,11 @@ func (k *Keeper) round(t *loop.Task, w *logState, jobs []job) {
 	versions = nil
 	for _, j := range jobs {
 		s := w.Chain.Segment(j.Number)
-		if s == nil || w.Deleted || s.Version != j.Version || j.step != fill && s.Moving == nil {
+		if s == nil || w.Deleted || s.Version != j.Version || j.action != fill && s.Moving == nil {
 			continue
 		}
 		changes := k.view.changes
-		next, err := k.carry(t, w, s, j.step)
+		next, err := k.carry(t, w, s, j.action)
 		if next != nil {
 			versions = append(versions, next)
 			delete(w.retryStates, s.Number)
@@ -76,11 +76,11 @@ func (w *logState) has(s *chain.Segment) bool {
 	return !w.Deleted && current != nil && current.Version == s.Version
 }
 
-// carry does the copying of a step, and returns the version that records it. That
-// is nil, with no error, if the step cannot be finished until some node is back.
-func (k *Keeper) carry(t *loop.Task, w *logState, s *chain.Segment, step step) (*chain.Segment, error) {
+// carry does the copying of an action, and returns the version that records it. That
+// is nil, with no error, if the action cannot be finished until some node is back.
+func (k *Repairer) carry(t *loop.Task, w *logState, s *chain.Segment, action action) (*chain.Segment, error) {
 	target := s.Placement
-	if step != fill {
+	if action != fill {
 		target = *s.Moving
 	}
 	// Only a member that the segment has already may be passed over. So a switch
@@ -103,11 +103,11 @@ func (k *Keeper) carry(t *loop.Task, w *logState, s *chain.Segment, step step) (
 			}
 		}
 	}
-	if step == fill && !whole {
+	if action == fill && !whole {
 		return nil, nil
 	}
 	return s.Revised(func(s *chain.Segment) {
-		if s.Whole = whole; step != fill {
+		if s.Whole = whole; action != fill {
 			s.Placement, s.Moving = target, nil
 		}
 	}), nil
@@ -115,7 +115,7 @@ func (k *Keeper) carry(t *loop.Task, w *logState, s *chain.Segment, step step) (
 
 // condemnLateWrites is called after writing to p. If p died meanwhile, it may have
 // been deleted before the last of those writes landed.
-func (k *Keeper) condemnLateWrites(t *loop.Task, w *logState, number uint64, p loglet.Placement) {
+func (k *Repairer) condemnLateWrites(t *loop.Task, w *logState, number uint64, p loglet.Placement) {
 	current := w.Chain.Segment(number)
 	if w.Deleted {
 		current = nil
@@ -125,14 +125,14 @@ func (k *Keeper) condemnLateWrites(t *loop.Task, w *logState, number uint64, p l
 	}
 }
 
-func (k *Keeper) revise(t *loop.Task, w *logState, versions []*chain.Segment) {
+func (k *Repairer) revise(t *loop.Task, w *logState, versions []*chain.Segment) {
 	// It fails only if the log is gone, or a node has retired; either brings a new look.
 	_ = k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Revise(versions) })
 }
 
 // update changes a chain until edit finds nothing to do, keeping out of the way of
 // handovers: appends wait for their compare-and-swap, and for a second if it loses.
-func (k *Keeper) update(t *loop.Task, w *logState, edit func(*chain.Chain) *chain.Change) error {
+func (k *Repairer) update(t *loop.Task, w *logState, edit func(*chain.Chain) *chain.Change) error {
 	for began := t.Now(); edit(w.Chain) != nil; {
 		for t.Since(began) < maxDeference && (t.Since(w.changed) < quietFor || k.handoverDue(w)) {
 			t.Sleep(quietFor/4 + time.Duration(t.Rand.Int64N(int64(quietFor/2))))
@@ -151,7 +151,7 @@ func (k *Keeper) update(t *loop.Task, w *logState, edit func(*chain.Chain) *chai
 	return nil
 }
 
-func (k *Keeper) handoverDue(w *logState) bool {
+func (k *Repairer) handoverDue(w *logState) bool {
 	if own := k.sequencers.Sequencer(w.Log); own != nil && (own.Err != nil || own.Full()) {
 		return true
 	}

@@ -33,7 +33,7 @@ type Claim struct {
 
 // ClaimArchives claims each log wherever it has segments or garbage, or is to have segments. It takes over
 // those that the cluster named from owns, if any is named. It goes on past a location that fails.
-func (k *Keeper) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
+func (k *Repairer) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
 	places, err := k.ownedPlaces(t)
 	if err != nil {
 		return nil, err
@@ -61,19 +61,19 @@ func (k *Keeper) ClaimArchives(t *loop.Task, from string) ([]Claim, error) {
 
 // Reserve claims a log at a destination that it has yet to use, so that no cluster restored from a backup of
 // this one gets there first. It does not wait. If it fails, the first segment that is moved there tries again.
-func (k *Keeper) Reserve(c *chain.Chain, to chain.Destination) {
+func (k *Repairer) Reserve(c *chain.Chain, to chain.Destination) {
 	for _, place := range k.placesAt(to, c.ID) {
 		k.Go(func(t *loop.Task) { _ = k.claim(t, place, "") })
 	}
 }
 
-func (k *Keeper) claim(t *loop.Task, place logPlace, from string) error {
+func (k *Repairer) claim(t *loop.Task, place logPlace, from string) error {
 	site := chain.Archived{Log: place.log}.At(0, place.Location)
 	return k.logs.Protocols[place.Protocol].(chain.Archive).Claim(t, site, from)
 }
 
 // placesAt lists a log's part of each of a destination's locations, if they have owners.
-func (k *Keeper) placesAt(d chain.Destination, log uint64) (places []logPlace) {
+func (k *Repairer) placesAt(d chain.Destination, log uint64) (places []logPlace) {
 	if _, owned := k.logs.Protocols[d.Protocol].(chain.Archive); !owned {
 		return nil
 	}
@@ -86,7 +86,7 @@ func (k *Keeper) placesAt(d chain.Destination, log uint64) (places []logPlace) {
 }
 
 // ownedPlaces reads the chains before the garbage, which is the order in which a placement passes through them.
-func (k *Keeper) ownedPlaces(t *loop.Task) ([]logPlace, error) {
+func (k *Repairer) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 	store, found := k.logs.Store, map[logPlace]bool{}
 	add := func(d chain.Destination, log uint64) {
 		for _, place := range k.placesAt(d, log) {
@@ -117,7 +117,7 @@ func (k *Keeper) ownedPlaces(t *loop.Task) ([]logPlace, error) {
 }
 
 // Warnings says if this node leaves garbage in an archive because another cluster owns it.
-func (k *Keeper) Warnings() []string {
+func (k *Repairer) Warnings() []string {
 	if k.notOwned == nil {
 		return nil
 	}

@@ -8,11 +8,11 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// A step is what a sealed segment needs next. Later ones are more urgent.
-type step int
+// An action is what a sealed segment needs next. Later ones are more urgent.
+type action int
 
 const (
-	rest step = iota
+	rest action = iota
 	// relocate moves it to another protocol, or gives up a move that is no longer wanted.
 	relocate
 	// spread moves one of its copies to a zone that has fewer, or gives a single copy two more.
@@ -23,7 +23,7 @@ const (
 	replace
 )
 
-func (k *Keeper) nextStep(w *logState, s *chain.Segment) step {
+func (k *Repairer) nextAction(w *logState, s *chain.Segment) action {
 	switch {
 	case s.End == nil || s.Empty() || s.Unplaced() || w.Chain.Hold != nil || k.outOfReach(s.Placement):
 		return rest
@@ -45,20 +45,20 @@ func replacing(s *chain.Segment) bool { return s.Moving != nil && s.Moving.ID ==
 
 // outOfReach reports whether no node answers for some part of p. One with another
 // identity counts: its old files may be there, and "I have it" is always good.
-func (k *Keeper) outOfReach(p loglet.Placement) bool {
+func (k *Repairer) outOfReach(p loglet.Placement) bool {
 	return anyGroup(p, func(group []loglet.Member) bool {
 		return !slices.ContainsFunc(group, func(m loglet.Member) bool { return k.view.nodes[m.Node].up })
 	})
 }
 
 // improvable reports whether a group has an unwanted member, and a node could take its place.
-func (k *Keeper) improvable(group []loglet.Member) bool {
+func (k *Repairer) improvable(group []loglet.Member) bool {
 	return slices.ContainsFunc(group, k.unwanted) &&
 		slices.ContainsFunc(k.view.targets, func(name string) bool { return !slices.Contains(k.staying(group), name) })
 }
 
 // staying names the nodes of a group's wanted members.
-func (k *Keeper) staying(group []loglet.Member) []string {
+func (k *Repairer) staying(group []loglet.Member) []string {
 	var names []string
 	for _, m := range group {
 		if !k.unwanted(m) {
@@ -69,7 +69,7 @@ func (k *Keeper) staying(group []loglet.Member) []string {
 }
 
 // destination is where the log's goal or policy wants a sealed segment, or zero if it may stay.
-func (k *Keeper) destination(c *chain.Chain, s *chain.Segment) chain.Destination {
+func (k *Repairer) destination(c *chain.Chain, s *chain.Segment) chain.Destination {
 	if to := k.goal(c, s); to != (chain.Destination{}) {
 		return to
 	}
@@ -81,7 +81,7 @@ func (k *Keeper) destination(c *chain.Chain, s *chain.Segment) chain.Destination
 
 // goal is the part of destination that an operator asked for. It never brings a
 // segment back from an archive, to which the policy would only return it.
-func (k *Keeper) goal(c *chain.Chain, s *chain.Segment) chain.Destination {
+func (k *Repairer) goal(c *chain.Chain, s *chain.Segment) chain.Destination {
 	if s.Number >= c.Goal.Below || s.Empty() || c.Goal.Holds(s.Placement) ||
 		k.isArchive(s.Placement.Protocol) && !k.isArchive(c.Goal.Protocol) {
 		return chain.Destination{}
@@ -89,29 +89,29 @@ func (k *Keeper) goal(c *chain.Chain, s *chain.Segment) chain.Destination {
 	return c.Goal.Destination
 }
 
-func (k *Keeper) awaitsArchive(c *chain.Chain, s *chain.Segment) bool {
+func (k *Repairer) awaitsArchive(c *chain.Chain, s *chain.Segment) bool {
 	return c.Policy.Archive.Protocol != "" && !s.Empty() && !k.isArchive(s.Placement.Protocol)
 }
 
-func (k *Keeper) isArchive(protocol string) bool {
+func (k *Repairer) isArchive(protocol string) bool {
 	store, known := k.logs.Protocols[protocol]
 	_, appends := store.(loglet.Loglet)
 	return known && !appends
 }
 
-// onCourse reports whether a segment has a move that suits the step, and can still be finished.
-func (k *Keeper) onCourse(c *chain.Chain, s *chain.Segment, step step) bool {
+// onCourse reports whether a segment has a move that suits the action, and can still be finished.
+func (k *Repairer) onCourse(c *chain.Chain, s *chain.Segment, action action) bool {
 	if s.Moving == nil || anyMember(*s.Moving, func(m loglet.Member) bool { return !s.Placement.Has(m) && k.unwanted(m) }) {
 		return false
 	}
-	if step == replace {
+	if action == replace {
 		return replacing(s)
 	}
 	return k.destination(c, s).Holds(*s.Moving)
 }
 
 // target chooses a segment's next placement. It is nil if the segment should stay.
-func (k *Keeper) target(c *chain.Chain, s *chain.Segment) (*loglet.Placement, error) {
+func (k *Repairer) target(c *chain.Chain, s *chain.Segment) (*loglet.Placement, error) {
 	if anyGroup(s.Placement, k.improvable) {
 		return new(k.improve(s.Placement)), nil
 	}
@@ -126,7 +126,7 @@ func (k *Keeper) target(c *chain.Chain, s *chain.Segment) (*loglet.Placement, er
 
 // improve replaces as many of the unwanted members as there are nodes for. The
 // rest keep their copies, so only what is missing is written.
-func (k *Keeper) improve(p loglet.Placement) loglet.Placement {
+func (k *Repairer) improve(p loglet.Placement) loglet.Placement {
 	p.Members, p.Children = slices.Clone(p.Members), slices.Clone(p.Children)
 	for i, child := range p.Children {
 		p.Children[i] = k.improve(child)
@@ -157,7 +157,7 @@ func (k *Keeper) improve(p loglet.Placement) loglet.Placement {
 }
 
 // place chooses a placement at a destination.
-func (k *Keeper) place(to chain.Destination, c *chain.Chain, candidates []loglet.Member) (*loglet.Placement, error) {
+func (k *Repairer) place(to chain.Destination, c *chain.Chain, candidates []loglet.Member) (*loglet.Placement, error) {
 	store, err := k.logs.Protocols.Store(to.Protocol)
 	if err != nil {
 		return nil, err
@@ -185,7 +185,7 @@ func (k *Keeper) place(to chain.Destination, c *chain.Chain, candidates []loglet
 }
 
 // candidates ranks the nodes that take new copies, as companions of some others.
-func (k *Keeper) candidates(beside ...string) []loglet.Member {
+func (k *Repairer) candidates(beside ...string) []loglet.Member {
 	var members []loglet.Member
 	for _, c := range k.placer.Candidates(beside...) {
 		if k.view.nodes[c.Node].target && !slices.Contains(beside, c.Node) {

@@ -11,7 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// Redundancy is what the cluster could lose, beyond the repairs that [Keeper.Repair] counts.
+// Redundancy is what the cluster could lose, beyond the repairs that [Repairer.Repair] counts.
 type Redundancy struct {
 	// Copies has, for each log that nodes hold, the fewest copies that any segment has within reach.
 	Copies map[string]int
@@ -20,7 +20,7 @@ type Redundancy struct {
 }
 
 // Redundancy finds the logs that the loss of one machine or one zone would stop.
-func (k *Keeper) Redundancy(t *loop.Task) Redundancy {
+func (k *Repairer) Redundancy(t *loop.Task) Redundancy {
 	r := Redundancy{Copies: map[string]int{}}
 	say := func(format string, args ...any) { r.Exposures = append(r.Exposures, fmt.Sprintf(format, args...)) }
 	var serving, members []string
@@ -41,7 +41,7 @@ func (k *Keeper) Redundancy(t *loop.Task) Redundancy {
 	}
 
 	var single []string
-	crowded, fatal := 0, ""
+	concentrated, fatal := 0, ""
 	for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return !s.Empty() }) {
 		exposed := false
 		for _, group := range k.groups(s) {
@@ -56,15 +56,15 @@ func (k *Keeper) Redundancy(t *loop.Task) Redundancy {
 			}
 		}
 		if exposed {
-			crowded++
+			concentrated++
 		}
 	}
 	for _, name := range single {
 		r.SingleCopies = append(r.SingleCopies, fmt.Sprintf(
 			"log %q has entries with only one copy, which one lost disk destroys: run 'switchyard swap %[1]s --replicas 3', and wait for the copies", name))
 	}
-	if crowded > 0 {
-		say("%d segments have most of their copies in one zone, such as %s: bring back or add nodes in the other zones, and wait for the copies to move", crowded, fatal)
+	if concentrated > 0 {
+		say("%d segments have most of their copies in one zone, such as %s: bring back or add nodes in the other zones, and wait for the copies to move", concentrated, fatal)
 	}
 	return r
 }
@@ -77,7 +77,7 @@ type group struct {
 	placed bool
 }
 
-func (k *Keeper) groups(s *chain.Segment) (groups []group) {
+func (k *Repairer) groups(s *chain.Segment) (groups []group) {
 	if h, ok := k.holders(s.Placement); ok {
 		var g group
 		for _, name := range h.Nodes {

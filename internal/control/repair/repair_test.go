@@ -21,7 +21,7 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// slow takes a second to copy ten entries, so that a story can act in the middle of a move.
+// slow takes a second to copy ten entries, so that a scenario can act in the middle of a move.
 var slow = repair.Options{Rate: 10 * entryBytes}
 
 func (r *rig) awaitMove() {
@@ -32,7 +32,7 @@ func (r *rig) awaitMove() {
 func TestRepairWritesOnlyTheLostCopiesAndKeepsZonesApart(t *testing.T) {
 	for _, protocol := range []string{"quorum", "striped"} {
 		t.Run(protocol, func(t *testing.T) {
-			story(t, repair.Options{}, []string{"a", "b", "c", "a", "b", "c", "c"}, func(r *rig) {
+			scenario(t, repair.Options{}, []string{"a", "b", "c", "a", "b", "c", "c"}, func(r *rig) {
 				r.create(chain.Layout{Protocol: protocol}, "n1", "n2", "n3")
 				r.grow(20, 4, "n1", "n2", "n3")
 				r.awaitRepaired()
@@ -62,7 +62,7 @@ func TestRepairWritesOnlyTheLostCopiesAndKeepsZonesApart(t *testing.T) {
 }
 
 func TestRepairBeginsWithWhatTrimmingWillReachLast(t *testing.T) {
-	story(t, slow, nodes(4), func(r *rig) {
+	scenario(t, slow, nodes(4), func(r *rig) {
 		r.create(chain.Layout{}, "n1", "n2", "n3")
 		r.grow(100, 1, "n1", "n2", "n3")
 		r.awaitRepaired()
@@ -74,12 +74,12 @@ func TestRepairBeginsWithWhatTrimmingWillReachLast(t *testing.T) {
 }
 
 func TestABornSealedMemberIsFilledWhereItIs(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{}, "n1")
 		r.kill("n3")
 		r.Sleep(time.Second)
 		r.grow(3, 4)
-		require.Equal(t, 4, r.home().Keeper.Repair(r.Task).Segments)
+		require.Equal(t, 4, r.home().Repairer.Repair(r.Task).Segments)
 		before := r.sealed()[2].Placement
 
 		r.start("n3")
@@ -99,7 +99,7 @@ func TestABornSealedMemberIsFilledWhereItIs(t *testing.T) {
 func TestAMoveSurvivesTheLossOfAnyNodeThatTakesPartInIt(t *testing.T) {
 	for _, victim := range []string{"a holder", "the other holder", "the target"} {
 		t.Run(victim, func(t *testing.T) {
-			story(t, slow, nodes(7), func(r *rig) {
+			scenario(t, slow, nodes(7), func(r *rig) {
 				r.create(chain.Layout{}, "n2", "n3", "n4")
 				r.grow(1, 300, "n1", "n5", "n6")
 				r.awaitRepaired()
@@ -121,13 +121,13 @@ func TestAMoveSurvivesTheLossOfAnyNodeThatTakesPartInIt(t *testing.T) {
 }
 
 func TestACopyIsGivenUpOnlyForAWholeOne(t *testing.T) {
-	story(t, slow, nodes(5), func(r *rig) {
+	scenario(t, slow, nodes(5), func(r *rig) {
 		r.create(chain.Layout{}, "n2", "n3", "n4")
 		r.grow(1, 300, "n1", "n2", "n3")
 		r.awaitRepaired()
 		r.home().fs.SetCapacity(0) // so that it is not the target
 		r.Sleep(2 * time.Second)
-		require.NoError(t, r.home().Keeper.Retire(r.Task, "n4"))
+		require.NoError(t, r.home().Repairer.Retire(r.Task, "n4"))
 		r.awaitMove()
 		target := r.sealed()[0].Moving.Members[2]
 
@@ -154,7 +154,7 @@ func TestAMoveThatIsOvertakenLeaksNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			// The mover waits ten seconds between two writes. By the second, the target has
 			// deleted its copy and restarted, which makes it forget that it has.
-			story(t, slow, nodes(5), func(r *rig) {
+			scenario(t, slow, nodes(5), func(r *rig) {
 				r.create(chain.Layout{}, "n2", "n3", "n4")
 				r.grow(1, 300, "n1", "n2", "n3")
 				r.awaitRepaired()
@@ -191,7 +191,7 @@ func TestAFailingDiskLosesTheLogAndGetsNoCopies(t *testing.T) {
 	}
 	for name, fail := range faults {
 		t.Run(name, func(t *testing.T) {
-			story(t, repair.Options{}, nodes(5), func(r *rig) {
+			scenario(t, repair.Options{}, nodes(5), func(r *rig) {
 				r.create(chain.Layout{}, "n2", "n3", "n4")
 				r.append(5)
 				fail(r.nodes["n2"])
@@ -213,7 +213,7 @@ func TestAFailingDiskLosesTheLogAndGetsNoCopies(t *testing.T) {
 }
 
 func TestAnOlderDiskIsRefilledAndLosesItsStrays(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{}, "n1")
 		r.grow(4, 2)
 		older := r.nodes["n3"].fs.Clone()
@@ -234,7 +234,7 @@ func TestAnOlderDiskIsRefilledAndLosesItsStrays(t *testing.T) {
 
 // They may be all that is left of what a metadata store forgot when it was restored.
 func TestCopiesThatNoChainNamesStayOnADiskThatKeptItsIdentity(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.kill("n3")
 		_, err := r.nodes["n3"].fs.Create("0000000000000001-0000000000000001.copy")
 		require.NoError(t, err)
@@ -245,14 +245,14 @@ func TestCopiesThatNoChainNamesStayOnADiskThatKeptItsIdentity(t *testing.T) {
 }
 
 func TestScrubFindsDamageAndStatusShowsItUntilItIsMended(t *testing.T) {
-	story(t, repair.Options{ScrubEvery: time.Minute}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{ScrubEvery: time.Minute}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{}, "n1")
 		r.grow(1, 10)
 		r.awaitRepaired()
 		r.Sleep(5 * time.Second)
 		for _, name := range []string{"n1", "n2", "n3"} {
 			r.nodes[name].damage(5)
-			r.await("the damage is found", func() bool { return r.home().Keeper.Repair(r.Task).Segments == 1 })
+			r.await("the damage is found", func() bool { return r.home().Repairer.Repair(r.Task).Segments == 1 })
 			r.awaitRepaired()
 		}
 		r.requireReadable()
@@ -262,7 +262,7 @@ func TestScrubFindsDamageAndStatusShowsItUntilItIsMended(t *testing.T) {
 func TestDamageIsMendedThoughTheSegmentWaitsForAnAbsentNode(t *testing.T) {
 	for damaged, other := range map[string]string{"n2": "n3", "n3": "n2"} {
 		t.Run(damaged, func(t *testing.T) {
-			story(t, repair.Options{ScrubEvery: time.Minute}, nodes(4), func(r *rig) {
+			scenario(t, repair.Options{ScrubEvery: time.Minute}, nodes(4), func(r *rig) {
 				r.home().fs.SetCapacity(0) // so that there is no spare
 				r.Sleep(2 * time.Second)
 				r.create(chain.Layout{}, "n2", "n3", "n4")
@@ -284,7 +284,7 @@ func TestAMoveWhoseTargetIsDamagedIsWrittenAgainOrPlacedAnew(t *testing.T) {
 	for _, name := range []string{"index", "000000", "index, for good", "000000, for good"} {
 		object, forGood := strings.CutSuffix(name, ", for good")
 		t.Run(name, func(t *testing.T) {
-			story(t, slow, nodes(3), func(r *rig) {
+			scenario(t, slow, nodes(3), func(r *rig) {
 				r.create(chain.Layout{}, "n1")
 				r.grow(1, 200)
 				r.awaitRepaired()
@@ -312,18 +312,18 @@ func TestAMoveWhoseTargetIsDamagedIsWrittenAgainOrPlacedAnew(t *testing.T) {
 }
 
 func TestAMoveReadsItsSourceOnceHoweverManyCopiesItMakes(t *testing.T) {
-	story(t, slow, nodes(5), func(r *rig) {
+	scenario(t, slow, nodes(5), func(r *rig) {
 		r.create(chain.Layout{Protocol: "striped"})
 		r.grow(1, 500)
 		r.awaitRepaired()
 		copied := func() (bytes uint64) {
 			for _, n := range r.nodes {
-				bytes += n.Keeper.Copied
+				bytes += n.Repairer.Copied
 			}
 			return bytes
 		}
 		before := copied()
-		_, err := r.home().Keeper.Send(r.Task, r.log(), chain.Destination{Protocol: "quorum"}, r.tail)
+		_, err := r.home().Repairer.Send(r.Task, r.log(), chain.Destination{Protocol: "quorum"}, r.tail)
 		require.NoError(t, err)
 		r.await("it has moved", func() bool { return r.sealed()[0].Placement.Protocol == "quorum" })
 		require.Equal(t, 2*r.sealed()[0].End.Bytes, copied()-before, "once to copy it, and once to read it back")
@@ -331,7 +331,7 @@ func TestAMoveReadsItsSourceOnceHoweverManyCopiesItMakes(t *testing.T) {
 }
 
 func TestAQuietClusterLeavesTheStoreAloneWhateverGarbageWaits(t *testing.T) {
-	story(t, repair.Options{}, nodes(4), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
 		r.create(chain.Layout{}, "n1", "n2", "n3")
 		r.grow(150, 1, "n1", "n2", "n3")
 		r.kill("n3")
@@ -351,11 +351,11 @@ func TestAQuietClusterLeavesTheStoreAloneWhateverGarbageWaits(t *testing.T) {
 }
 
 func TestACorrectedGoalDoesNotWaitOutTheBackoffOfTheWrongOne(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
 		r.grow(3, 2)
 		send := func(protocol string) {
-			_, err := r.home().Keeper.Send(r.Task, r.log(), chain.Destination{Protocol: protocol}, r.tail)
+			_, err := r.home().Repairer.Send(r.Task, r.log(), chain.Destination{Protocol: protocol}, r.tail)
 			require.NoError(t, err)
 		}
 		send("pigeon")
@@ -364,7 +364,7 @@ func TestACorrectedGoalDoesNotWaitOutTheBackoffOfTheWrongOne(t *testing.T) {
 
 		send("striped")
 		r.Sleep(2 * time.Second)
-		progress, err := r.home().Keeper.Sending(r.Task, r.log())
+		progress, err := r.home().Repairer.Sending(r.Task, r.log())
 		require.NoError(t, err)
 		require.Equal(t, repair.Progress{Done: true}, progress)
 		r.requireReadable()
@@ -372,7 +372,7 @@ func TestACorrectedGoalDoesNotWaitOutTheBackoffOfTheWrongOne(t *testing.T) {
 }
 
 func TestARetirementWaitsForTheMetadataMember(t *testing.T) {
-	story(t, repair.Options{}, nodes(4), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
 		r.create(chain.Layout{}, "n4", "n3", "n2")
 		r.swap("n4", "n3", "n2")
 		r.grow(2, 2, "n4", "n3", "n2")
@@ -380,12 +380,12 @@ func TestARetirementWaitsForTheMetadataMember(t *testing.T) {
 			require.NoError(t, r.home().Store.UpdateNode(r.Task, "n4", func(n *metastore.Node) error { n.Metadata = member; return nil }))
 		}
 		progress := func() repair.Progress {
-			p, err := r.home().Keeper.Retirement(r.Task, "n4")
+			p, err := r.home().Repairer.Retirement(r.Task, "n4")
 			require.NoError(t, err)
 			return p
 		}
 		membership(true)
-		require.NoError(t, r.home().Keeper.Retire(r.Task, "n4"))
+		require.NoError(t, r.home().Repairer.Retire(r.Task, "n4"))
 		r.Sleep(time.Minute)
 		require.Equal(t, repair.Progress{Stuck: []string{"n4 is still a member of the metadata store, until another node has taken its place"}}, progress())
 		membership(false)
@@ -396,7 +396,7 @@ func TestARetirementWaitsForTheMetadataMember(t *testing.T) {
 
 // A restore may bring back a store that never knew the node, or knew it under an earlier identity.
 func TestCopiesThatNoChainNamesStayOnADiskThatTheStoreHasForgotten(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		backup := r.home().Store.Backup()
 		for _, name := range []string{"n1", "n2", "n3"} {
 			r.kill(name)
@@ -416,7 +416,7 @@ func TestCopiesThatNoChainNamesStayOnADiskThatTheStoreHasForgotten(t *testing.T)
 }
 
 func TestADestinationThatNoSegmentCanReachIsRefused(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{}, "n1")
 		r.grow(1, 1)
 		_, err := r.home().MoveSegments(r.Task, "log", chain.Destination{Protocol: "quorum", Location: "file:///somewhere"}, nil, "")
@@ -425,7 +425,7 @@ func TestADestinationThatNoSegmentCanReachIsRefused(t *testing.T) {
 }
 
 func TestAMoveMayBeAskedForWhileANodeIsAway(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{}, "n1")
 		r.grow(1, 1)
 		r.kill("n3")
@@ -439,10 +439,10 @@ func TestAMoveMayBeAskedForWhileANodeIsAway(t *testing.T) {
 }
 
 func TestOldSegmentsGetMoreCopiesWhenTheLogAsksForThemLater(t *testing.T) {
-	story(t, repair.Options{}, nodes(4), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
 		r.create(chain.Layout{Replicas: 1}, "n1")
 		r.grow(2, 4, "n1")
-		r.Sleep(time.Minute) // The keeper has seen these segments, and found nothing to do.
+		r.Sleep(time.Minute) // The repairer has seen these segments, and found nothing to do.
 		_, err := r.home().Swap(r.Task, "log", chain.Wish{ID: r.NewID(), Layout: chain.Layout{Replicas: 3}})
 		require.NoError(r.t, err)
 		r.await("the first segment has three copies", func() bool { return len(r.sealed()[0].Placement.Members) == 3 })

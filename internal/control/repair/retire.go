@@ -16,8 +16,8 @@ func noSuchNode(name string) error {
 }
 
 // Retire has everything moved off a node, live or dead. The mark in the store is
-// all that it takes: every keeper acts on it, and any of them finishes.
-func (k *Keeper) Retire(t *loop.Task, name string) error {
+// all that it takes: every repairer acts on it, and any of them finishes.
+func (k *Repairer) Retire(t *loop.Task, name string) error {
 	return k.logs.Store.UpdateNode(t, name, func(n *metastore.Node) error {
 		if n.Name == "" {
 			return noSuchNode(name)
@@ -30,7 +30,7 @@ func (k *Keeper) Retire(t *loop.Task, name string) error {
 }
 
 // CancelRetirement puts a node back into service. What has moved stays where it is.
-func (k *Keeper) CancelRetirement(t *loop.Task, name string) error {
+func (k *Repairer) CancelRetirement(t *loop.Task, name string) error {
 	return k.logs.Store.UpdateNode(t, name, func(n *metastore.Node) error {
 		switch {
 		case n.Name == "":
@@ -45,7 +45,7 @@ func (k *Keeper) CancelRetirement(t *loop.Task, name string) error {
 
 var errNeeded = errors.New("the node is still needed")
 
-func (k *Keeper) finishRetirements(t *loop.Task) error {
+func (k *Repairer) finishRetirements(t *loop.Task) error {
 	for _, n := range k.logs.Store.Nodes() {
 		if !k.mayRetire(t, n.Name) {
 			continue
@@ -71,7 +71,7 @@ func (k *Keeper) finishRetirements(t *loop.Task) error {
 	return nil
 }
 
-func (k *Keeper) mayRetire(t *loop.Task, name string) bool {
+func (k *Repairer) mayRetire(t *loop.Task, name string) bool {
 	if n, _ := k.logs.Store.Node(name); n.State != metastore.Retiring || n.Metadata || n.EtcdMember || k.logs.Store.Holding() {
 		return false
 	}
@@ -93,7 +93,7 @@ func (k *Keeper) mayRetire(t *loop.Task, name string) bool {
 }
 
 // Retirement says how far a node's retirement has got.
-func (k *Keeper) Retirement(t *loop.Task, name string) (Progress, error) {
+func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 	if err := k.logs.Store.Sync(t); err != nil {
 		return Progress{}, err
 	}

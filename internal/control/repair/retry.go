@@ -9,12 +9,12 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A retryState keeps a node from trying the same step on a segment over and over.
+// A retryState keeps a node from trying the same action on a segment over and over.
 // All are forgotten when the view changes, or where the log's segments are sent.
 type retryState struct {
 	version int
 	// filled is set once a fill has done what it can. The rest waits for a node, which
-	// must not hold up the segment's other steps.
+	// must not hold up the segment's other actions.
 	filled   bool
 	err      error
 	failures int
@@ -45,12 +45,12 @@ func (b *retryState) corruptTarget(s *chain.Segment) bool {
 	return b != nil && b.corruptions > b.maxCorruptions && !replacing(s)
 }
 
-func (k *Keeper) noteFailure(w *logState, s *chain.Segment, err error) {
+func (k *Repairer) noteFailure(w *logState, s *chain.Segment, err error) {
 	b := w.retryState(s)
 	if b == nil {
 		b = &retryState{version: s.Version, maxCorruptions: 1, backoff: loop.Backoff{Min: 100 * time.Millisecond, Max: 30 * time.Second}}
 	}
-	if errors.Is(err, loglet.ErrSpoiled) && !errors.Is(err, errUnreadable) {
+	if errors.Is(err, loglet.ErrCorrupt) && !errors.Is(err, errUnreadable) {
 		b.corruptions++
 	}
 	if err != nil {

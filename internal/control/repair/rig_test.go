@@ -43,7 +43,7 @@ const (
 var theLog = engine.Ref{Name: "log"}
 
 // A rig is a cluster of engines on one simulated clock, with a log named "log".
-// Stories reach it through the first node, which they therefore never kill.
+// Scenarios reach it through the first node, which they therefore never kill.
 type rig struct {
 	*loop.Task
 	t       *testing.T
@@ -70,8 +70,8 @@ type node struct {
 	clockError time.Duration
 }
 
-// story starts a node for each zone given, named n1, n2 and so on.
-func story(t *testing.T, options repair.Options, zones []string, body func(*rig)) {
+// scenario starts a node for each zone given, named n1, n2 and so on.
+func scenario(t *testing.T, options repair.Options, zones []string, body func(*rig)) {
 	t.Parallel()
 	looptest.Run(t, func(task *loop.Task) {
 		options.RepairAfter = repairAfter
@@ -253,7 +253,7 @@ func (r *rig) awaitRepaired() {
 	r.t.Helper()
 	r.Sleep(time.Second) // for the loss to be noticed
 	r.await("every segment is whole and at rest", func() bool {
-		return r.home().Keeper.Repair(r.Task).Done &&
+		return r.home().Repairer.Repair(r.Task).Done &&
 			!slices.ContainsFunc(r.sealed(), func(s *chain.Segment) bool { return s.Moving != nil || !s.Whole && !s.Empty() })
 	})
 }

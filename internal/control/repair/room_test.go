@@ -12,7 +12,7 @@ import (
 )
 
 func TestALogsAdminCannotFillTheMetadataStore(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		const most = 30
 		for _, n := range r.nodes {
 			n.Store.MaxSegments = most

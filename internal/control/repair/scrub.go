@@ -32,7 +32,7 @@ type holding struct {
 
 // holdings lists those of this node's copies, under any identity, that keep accepts.
 // A successor's count too: it takes appends before the chain shows it as open.
-func (k *Keeper) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
+func (k *Repairer) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
 	var found []holding
 	seen := 0
 	for _, w := range k.allLogStates() {
@@ -52,7 +52,7 @@ func (k *Keeper) holdings(t *loop.Task, keep func(copy uint64) bool) []holding {
 }
 
 // scrub reads each of this node's copies once in every period.
-func (k *Keeper) scrub(t *loop.Task) {
+func (k *Repairer) scrub(t *loop.Task) {
 	k.takeStock(t)
 	inSlots(t, k.options.ScrubEvery, func(due func(id uint64) bool) {
 		for _, h := range k.holdings(t, due) {
@@ -74,7 +74,7 @@ func inSlots(t *loop.Task, period time.Duration, visit func(due func(id uint64) 
 }
 
 // takeStock compares the disk with the chains, once after each start.
-func (k *Keeper) takeStock(t *loop.Task) {
+func (k *Repairer) takeStock(t *loop.Task) {
 	// A copy is recorded before it is written, so one that was here before the
 	// chains were read, and is not in them, never will be.
 	copies, unnamed := k.disk.Copies(), map[uint64]bool{}
@@ -111,7 +111,7 @@ func (k *Keeper) takeStock(t *loop.Task) {
 // settleExtents keeps the disk's extents to the copies of open segments. A copy is recorded
 // before it is written, so one that was written before the chains were read, and is not
 // open in them, never will be.
-func (k *Keeper) settleExtents(t *loop.Task) {
+func (k *Repairer) settleExtents(t *loop.Task) {
 	closed := func(copies []uint64) []uint64 {
 		open := map[uint64]bool{}
 		for _, c := range k.logs.Store.Chains() {
@@ -137,7 +137,7 @@ func (k *Keeper) settleExtents(t *loop.Task) {
 }
 
 // awaitJoined returns this node's record, once that has the identity of its folder.
-func (k *Keeper) awaitJoined(t *loop.Task) metastore.Node {
+func (k *Repairer) awaitJoined(t *loop.Task) metastore.Node {
 	for backoff := (loop.Backoff{Min: 100 * time.Millisecond, Max: time.Minute}); ; backoff.Wait(t) {
 		if self, ok := k.logs.Store.Node(k.Name); ok && self.Disk == k.peers.Get(k.Name).Disk {
 			return self
@@ -145,12 +145,12 @@ func (k *Keeper) awaitJoined(t *loop.Task) metastore.Node {
 	}
 }
 
-func (k *Keeper) suspect(copy uint64) {
+func (k *Repairer) suspect(copy uint64) {
 	k.suspects[copy] = true
 	k.audit.Trigger()
 }
 
-func (k *Keeper) auditSuspects(t *loop.Task) error {
+func (k *Repairer) auditSuspects(t *loop.Task) error {
 	k.logs.Store.AwaitLoaded(t)
 	suspects := k.suspects
 	k.suspects = map[uint64]bool{}
@@ -167,7 +167,7 @@ func lacking(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) { retur
 
 // auditCopy says in the chain if a copy is not whole. Mending it is then like
 // filling the holes of a fresh segment, and until then everyone can see the risk.
-func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
+func (k *Repairer) auditCopy(t *loop.Task, h holding) error {
 	s := h.Chain.Segment(h.segment.Number)
 	if s == nil {
 		return nil
@@ -207,9 +207,9 @@ func (k *Keeper) auditCopy(t *loop.Task, h holding) error {
 // lacksMethod tells a segment's caretaker, which may be waiting for an absent node,
 // that there is more to fill meanwhile. A new version would say so too, but would
 // also overtake any move that is under way.
-var lacksMethod = rpc.Method[address, rpc.Nothing]{Name: "keeper.lacks"}
+var lacksMethod = rpc.Method[address, rpc.Nothing]{Name: "repair.lacks"}
 
-func (k *Keeper) takeLack(_ string, l *address, reply func(*rpc.Nothing, error)) {
+func (k *Repairer) takeLack(_ string, l *address, reply func(*rpc.Nothing, error)) {
 	if w := k.logStates[k.logs.Get(l.Log)]; w != nil && w.retryStates[l.Segment].filledForNow() {
 		w.retryStates[l.Segment].filled = false
 		k.reviewSegment(w, l.Segment)

@@ -11,9 +11,9 @@ import (
 // A segment that was opened or repaired while a zone was away has two copies in another.
 // Once the zone is back, one of those moves there, after any repair that is due.
 
-// crowded returns the index of the member of a group that should move to another zone, or -1.
+// concentrated returns the index of the member of a group that should move to another zone, or -1.
 // A group with a copy out of reach waits for that copy or its repair.
-func (k *Keeper) crowded(group []loglet.Member) int {
+func (k *Repairer) concentrated(group []loglet.Member) int {
 	var own, spares []string
 	for _, m := range group {
 		if !k.present(m) || k.unwanted(m) {
@@ -26,22 +26,22 @@ func (k *Keeper) crowded(group []loglet.Member) int {
 			spares = append(spares, k.view.nodes[name].zone)
 		}
 	}
-	return zones.Crowded(own, spares)
+	return zones.Concentrated(own, spares)
 }
 
 // single reports whether a group is the one copy of a log that now wants more, and there are nodes for them.
-func (k *Keeper) single(c *chain.Chain, group []loglet.Member) bool {
+func (k *Repairer) single(c *chain.Chain, group []loglet.Member) bool {
 	return len(group) == 1 && c.Layout.Replicas > 1 && k.present(group[0]) && !k.unwanted(group[0]) && len(k.view.targets) >= 3
 }
 
-func (k *Keeper) spreadable(c *chain.Chain, s *chain.Segment) bool {
+func (k *Repairer) spreadable(c *chain.Chain, s *chain.Segment) bool {
 	return anyGroup(s.Placement, func(group []loglet.Member) bool {
-		return k.single(c, group) || k.view.zoned && k.crowded(group) >= 0
+		return k.single(c, group) || k.view.zoned && k.concentrated(group) >= 0
 	})
 }
 
-// spread moves one copy of each crowded group to the zone that has the fewest, and makes three of a single one.
-func (k *Keeper) spread(c *chain.Chain, p loglet.Placement) loglet.Placement {
+// spread moves one copy of each concentrated group to the zone that has the fewest, and makes three of a single one.
+func (k *Repairer) spread(c *chain.Chain, p loglet.Placement) loglet.Placement {
 	p.Members, p.Children = slices.Clone(p.Members), slices.Clone(p.Children)
 	for i, child := range p.Children {
 		p.Children[i] = k.spread(c, child)
@@ -52,7 +52,7 @@ func (k *Keeper) spread(c *chain.Chain, p loglet.Placement) loglet.Placement {
 	}
 	if k.single(c, p.Members) && len(spares) >= 2 {
 		p.Members = append(p.Members, spare(0), spare(1))
-	} else if i := k.crowded(p.Members); i >= 0 && len(spares) > 0 {
+	} else if i := k.concentrated(p.Members); i >= 0 && len(spares) > 0 {
 		p.Members[i] = spare(0)
 	}
 	return p

@@ -41,12 +41,12 @@ func (p *Progress) add(s *chain.Segment) {
 }
 
 // Segments yields the segments of every log, and lets the loop get on between them.
-func (k *Keeper) Segments(t *loop.Task) iter.Seq2[*chain.Chain, *chain.Segment] {
+func (k *Repairer) Segments(t *loop.Task) iter.Seq2[*chain.Chain, *chain.Segment] {
 	return k.segments(t, topic{}.covers)
 }
 
 // segments yields those that keep accepts.
-func (k *Keeper) segments(t *loop.Task, keep func(*chain.Chain, *chain.Segment) bool) iter.Seq2[*chain.Chain, *chain.Segment] {
+func (k *Repairer) segments(t *loop.Task, keep func(*chain.Chain, *chain.Segment) bool) iter.Seq2[*chain.Chain, *chain.Segment] {
 	return func(yield func(*chain.Chain, *chain.Segment) bool) {
 		seen := 0
 		for _, c := range k.logs.Store.Chains() {
@@ -61,7 +61,7 @@ func (k *Keeper) segments(t *loop.Task, keep func(*chain.Chain, *chain.Segment) 
 }
 
 // UnderReplicated reports whether one of a segment's copies is out of reach or incomplete.
-func (k *Keeper) UnderReplicated(s *chain.Segment) bool {
+func (k *Repairer) UnderReplicated(s *chain.Segment) bool {
 	if h, ok := k.holders(s.Placement); ok {
 		return !s.Empty() && !h.Whole
 	}
@@ -78,7 +78,7 @@ func (k *Keeper) UnderReplicated(s *chain.Segment) bool {
 }
 
 // Repair counts the under-replicated segments, and says what keeps them so.
-func (k *Keeper) Repair(t *loop.Task) Progress {
+func (k *Repairer) Repair(t *loop.Task) Progress {
 	type stretch struct {
 		c           *chain.Chain
 		first, last *chain.Segment
@@ -122,7 +122,7 @@ func (k *Keeper) Repair(t *loop.Task) Progress {
 
 // missing reports whether too little of a segment answers: for a sealed one, no
 // copy, and for the open one, too few to say where it ends.
-func (k *Keeper) missing(s *chain.Segment) bool {
+func (k *Repairer) missing(s *chain.Segment) bool {
 	if h, ok := k.holders(s.Placement); ok {
 		return k.holdersMissing(s, h)
 	}
@@ -135,7 +135,7 @@ func (k *Keeper) missing(s *chain.Segment) bool {
 	})
 }
 
-func (k *Keeper) describeMissing(c *chain.Chain, first, last *chain.Segment) string {
+func (k *Repairer) describeMissing(c *chain.Chain, first, last *chain.Segment) string {
 	nodes := strings.Join(k.Nodes(first), ", ")
 	if first.Unplaced() && last.End != nil {
 		return fmt.Sprintf("log %q is missing positions %d to %d, because its restore found no copy of them: restore again with the node or archive that has one, %s",
@@ -164,10 +164,10 @@ func (o topic) covers(c *chain.Chain, s *chain.Segment) bool {
 	return (o.Log == "" || o.Log == c.Name) && (o.Node == "" || slices.Contains(s.Nodes(), o.Node))
 }
 
-var problemsMethod = rpc.Method[topic, []string]{Name: "keeper.problems"}
+var problemsMethod = rpc.Method[topic, []string]{Name: "repair.problems"}
 
 // gather asks every node that is up for its problems.
-func (k *Keeper) gather(t *loop.Task, about topic) []string {
+func (k *Repairer) gather(t *loop.Task, about topic) []string {
 	all := make([][]string, len(k.view.up))
 	_ = loop.Each(t, k.view.up, func(t *loop.Task, i int, name string) error {
 		reply, err := problemsMethod.Call(t, k.Endpoint, name, &about, askTimeout)
@@ -181,15 +181,15 @@ func (k *Keeper) gather(t *loop.Task, about topic) []string {
 }
 
 // Problems describes the copying that this node keeps failing at, one segment for each log.
-func (k *Keeper) Problems() []string { return k.problems(topic{}) }
+func (k *Repairer) Problems() []string { return k.problems(topic{}) }
 
-func (k *Keeper) problems(about topic) []string {
+func (k *Repairer) problems(about topic) []string {
 	var problems []string
 	for _, w := range k.allLogStates() {
 		for _, number := range slices.Sorted(maps.Keys(w.retryStates)) {
 			s, b := w.Chain.Segment(number), w.retryStates[number]
 			if s == nil || s.Version != b.version || b.err == nil || b.failures < maxStrikes ||
-				!about.covers(w.Chain, s) || k.nextStep(w, s) == rest {
+				!about.covers(w.Chain, s) || k.nextAction(w, s) == rest {
 				continue
 			}
 			problem := fmt.Sprintf("%s cannot copy positions %d to %d of log %q: %v", k.Name, s.Start, s.End.Position, w.Name(), b.err)

@@ -15,7 +15,7 @@ const minCopies = 3
 
 // TooFewNodes says why no amount of waiting would let the cluster lose any one machine, if that is for lack of nodes.
 // With withoutAway it does not count on the nodes that have been given up for lost.
-func (k *Keeper) TooFewNodes(withoutAway bool) string {
+func (k *Repairer) TooFewNodes(withoutAway bool) string {
 	var staying, away []string
 	for _, n := range k.logs.Store.Nodes() {
 		switch {
@@ -43,8 +43,8 @@ func (k *Keeper) TooFewNodes(withoutAway bool) string {
 }
 
 // TooFewCopies describes a segment that was made with one copy, if there is one. That is for good
-// if its log still wants only one. Otherwise the keepers add the others.
-func (k *Keeper) TooFewCopies(t *loop.Task) (why string, forGood bool) {
+// if its log still wants only one. Otherwise the repairers add the others.
+func (k *Repairer) TooFewCopies(t *loop.Task) (why string, forGood bool) {
 	for c, s := range k.Segments(t) {
 		if !forGood && !s.Empty() && anyGroup(s.Placement, func(group []loglet.Member) bool { return len(group) < minCopies }) {
 			why = fmt.Sprintf("log %q would not survive the loss of %s, as segment %d has fewer than %d copies",

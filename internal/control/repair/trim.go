@@ -20,7 +20,7 @@ const (
 )
 
 // reviewTrim is cheap, because every node calls it at every change of every chain.
-func (k *Keeper) reviewTrim(w *logState) {
+func (k *Repairer) reviewTrim(w *logState) {
 	c := w.Chain
 	if k.trims(w) && (k.watchful(w) || c.Drop(c.Open().Number) != nil) {
 		w.trimming.Trigger()
@@ -32,7 +32,7 @@ func (k *Keeper) reviewTrim(w *logState) {
 
 // trims reports whether it falls to this node to trim a log. That is its sequencer,
 // but a log that has none must still be able to free the disks that keep it so.
-func (k *Keeper) trims(w *logState) bool {
+func (k *Repairer) trims(w *logState) bool {
 	if w.Chain.Hold != nil {
 		return false
 	}
@@ -42,16 +42,16 @@ func (k *Keeper) trims(w *logState) bool {
 }
 
 // watchful reports whether appends, cursors or time alone can call for a trim or a roll.
-func (k *Keeper) watchful(w *logState) bool {
+func (k *Repairer) watchful(w *logState) bool {
 	return w.Chain.Policy != chain.Policy{} || w.Chain.Trim > w.Chain.Open().Start || w.Chain.TrimWish > w.Chain.Trim
 }
 
-func (k *Keeper) trim(t *loop.Task, w *logState) error {
+func (k *Repairer) trim(t *loop.Task, w *logState) error {
 	err := k.update(t, w, func(c *chain.Chain) *chain.Change {
 		if change := k.drop(w, c); change != nil {
 			return change
 		}
-		return c.Retain(k.peers.Reached(), w.Mark())
+		return c.Retain(k.peers.Reached(), w.CommitPoint())
 	})
 	// Each change to the chain brings another run, so cursors that never rest would have it written all the time.
 	if err == nil && t.Since(w.followed) >= retainEvery {
@@ -68,7 +68,7 @@ func (k *Keeper) trim(t *loop.Task, w *logState) error {
 	}
 	// A sequencer that is starting will soon be able to drop one more.
 	own := k.sequencers.Sequencer(w.Log)
-	if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.Mark().Checkpointed() {
+	if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.CommitPoint().Checkpointed() {
 		w.trimming.TriggerIn(retainEvery)
 	}
 	return err
@@ -76,7 +76,7 @@ func (k *Keeper) trim(t *loop.Task, w *logState) error {
 
 // followCursors trims a log as far as its cursors have moved. It asks this node's mirror
 // first, so that a trim which a cursor holds back for days costs the store nothing.
-func (k *Keeper) followCursors(t *loop.Task, w *logState) error {
+func (k *Repairer) followCursors(t *loop.Task, w *logState) error {
 	c := w.Chain
 	if c.TrimWish <= c.Trim || c.TrimPaused || k.logs.Store.Cursors.Reach(c) <= c.Trim {
 		return nil
@@ -92,7 +92,7 @@ var errNoDate = errors.New("no majority of the nodes' clocks agrees")
 
 // date records when a log's segments were sealed. The handover cannot do so itself, because it would
 // have to wait for the other nodes' clocks. A log with no policy is dated too, since it may get one.
-func (k *Keeper) date(t *loop.Task, w *logState) error {
+func (k *Repairer) date(t *loop.Task, w *logState) error {
 	open, seen := w.Chain.Open().Number, t.Now()
 	t.Sleep(retainEvery) // Meanwhile every node is pinged.
 	if w.Deleted || !k.trims(w) {
@@ -107,8 +107,8 @@ func (k *Keeper) date(t *loop.Task, w *logState) error {
 
 // drop removes the segments that trimming has passed, but for the newest committed
 // checkpoint. Only a sequencer knows whether that is its own.
-func (k *Keeper) drop(w *logState, c *chain.Chain) *chain.Change {
-	if own := k.sequencers.Sequencer(w.Log); own != nil && own.Mark().Checkpointed() {
+func (k *Repairer) drop(w *logState, c *chain.Chain) *chain.Change {
+	if own := k.sequencers.Sequencer(w.Log); own != nil && own.CommitPoint().Checkpointed() {
 		return c.Drop(own.Segment.Number)
 	}
 	checkpoint, _ := c.LastCheckpoint()
@@ -117,13 +117,13 @@ func (k *Keeper) drop(w *logState, c *chain.Chain) *chain.Change {
 
 // overdue says why the open segment should be sealed before it is full, if it
 // should. Only sealed segments are deleted or archived, and an idle one never fills.
-func (k *Keeper) overdue(w *logState, own *sequencer.Sequencer) string {
-	c, start, mark, age := w.Chain, own.Segment.Start, own.Mark(), k.Since(w.Opened)
-	if mark.Position == start || age < retainEvery {
+func (k *Repairer) overdue(w *logState, own *sequencer.Sequencer) string {
+	c, start, commitPoint, age := w.Chain, own.Segment.Start, own.CommitPoint(), k.Since(w.Opened)
+	if commitPoint.Position == start || age < retainEvery {
 		return ""
 	}
-	footprint := own.Segment.Footprint(mark)
-	trimmed := c.Trim > start && c.Trim-start >= (mark.Position-start+1)/2
+	footprint := own.Segment.Footprint(commitPoint)
+	trimmed := c.Trim > start && c.Trim-start >= (commitPoint.Position-start+1)/2
 	if trimmed && (age >= idleAge || age >= trimmedAge && footprint >= worthFreeing) {
 		return "most of the segment was trimmed"
 	}
@@ -137,14 +137,14 @@ func (k *Keeper) overdue(w *logState, own *sequencer.Sequencer) string {
 			return "retention"
 		}
 	}
-	if c.Policy.Archive.Protocol != "" && age >= cmp.Or(c.Policy.ArchiveAfter, idleAge) && !k.logs.Store.Crowds(c) {
+	if c.Policy.Archive.Protocol != "" && age >= cmp.Or(c.Policy.ArchiveAfter, idleAge) && !k.logs.Store.OverShare(c) {
 		return "archiving"
 	}
 	return ""
 }
 
 // roll asks for a segment to be sealed, if it is still open.
-func (k *Keeper) roll(t *loop.Task, w *logState, open *chain.Segment, reason string) error {
+func (k *Repairer) roll(t *loop.Task, w *logState, open *chain.Segment, reason string) error {
 	wish := chain.Wish{ID: t.NewID(), By: k.Name, Reason: reason}
 	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.Roll(open.ID, wish) })
 }

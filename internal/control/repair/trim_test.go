@@ -20,7 +20,7 @@ func TestTrimmingFreesDisksThatAreAllFull(t *testing.T) {
 				name += ", whose sequencer has restarted"
 			}
 			t.Run(name, func(t *testing.T) {
-				story(t, repair.Options{}, nodes(3), func(r *rig) {
+				scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 					for _, n := range r.nodes {
 						n.fs.SetCapacity(2 << 20)
 					}
@@ -45,7 +45,7 @@ func TestTrimmingFreesDisksThatAreAllFull(t *testing.T) {
 }
 
 func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
 		require.NoError(t, r.home().SetCursor(r.Task, theLog, "slow", 5))
 		r.grow(10, 4)
@@ -70,7 +70,7 @@ func TestRetentionBySizeKeepsAtLeastThatAndStopsAtACursorUpToItsLimit(t *testing
 func TestWhatACursorSavedFromAWrongPolicyIsKeptOnceThatIsUndone(t *testing.T) {
 	for _, asked := range []int{0, 9} {
 		t.Run(fmt.Sprint("with a trim to ", asked), func(t *testing.T) {
-			story(t, repair.Options{}, nodes(3), func(r *rig) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 				r.create(chain.Layout{})
 				require.NoError(t, r.home().SetCursor(r.Task, theLog, "slow", 5))
 				r.grow(10, 4)
@@ -94,7 +94,7 @@ func TestRetentionBySizeBoundsWhatIsOnTheDisk(t *testing.T) {
 	const limit = 4 << 20
 	for _, size := range []int{100, 4100, 20_000} {
 		t.Run(fmt.Sprint(size, " bytes an entry"), func(t *testing.T) {
-			story(t, repair.Options{}, nodes(3), func(r *rig) {
+			scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 				r.entryBytes = size
 				r.create(chain.Layout{})
 				require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Bytes: limit}}))
@@ -119,7 +119,7 @@ func TestRetentionBySizeBoundsWhatIsOnTheDisk(t *testing.T) {
 }
 
 func TestRetentionByAgeNeverTrimsEarlyAndLetsAnIdleLogRest(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{})
 		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Retain: chain.Limit{Age: time.Minute}}))
 		r.append(3)
@@ -135,7 +135,7 @@ func TestRetentionByAgeNeverTrimsEarlyAndLetsAnIdleLogRest(t *testing.T) {
 
 // Under this policy, every look at a segment reads the clock to find its age.
 func TestAChangeCostsNoMoreLooksAtALongChainThanAtAShortOne(t *testing.T) {
-	story(t, repair.Options{}, nodes(3), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
 		r.create(chain.Layout{}, "n1")
 		archive := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
 		require.NoError(t, r.home().SetPolicy(r.Task, theLog, chain.Policy{Archive: archive, ArchiveAfter: 5 * time.Minute}))

@@ -25,7 +25,7 @@ type UnprovenEntry struct {
 
 // saveUnproven writes the entries that would be given up with a segment to a new file. It
 // returns how many there were and, if any, the file's path.
-func (k *Keeper) saveUnproven(t *loop.Task, c *chain.Chain, s *chain.Segment) (entries uint64, path string, err error) {
+func (k *Repairer) saveUnproven(t *loop.Task, c *chain.Chain, s *chain.Segment) (entries uint64, path string, err error) {
 	name := fmt.Sprintf("%s-%016x.jsonl", c.Name, t.NewID())
 	for _, u := range s.Unproven {
 		for batches := range k.readable(t, &chain.Segment{ID: u.ID, Placement: u.Placement}, u.From, u.To) {

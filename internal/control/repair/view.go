@@ -31,15 +31,15 @@ type nodeView struct {
 	up   bool
 	disk uint64 // if it is up
 	zone string
-	// failed is set if its disk is hung or dead, and sick for that or any lesser fault.
-	sick, failed bool
+	// failed is set if its disk is hung or dead, and degraded for that or any lesser fault.
+	degraded, failed bool
 	// target is set if it takes new copies, and leaving if its copies are to be replaced.
 	target, leaving bool
 	seed            uint64
 }
 
-// surveyNodes brings the view up to date.
-func (k *Keeper) surveyNodes(*loop.Task) error {
+// refreshView brings the view up to date.
+func (k *Repairer) refreshView(*loop.Task) error {
 	v := view{nodes: map[string]nodeView{}, changes: k.view.changes}
 	for _, name := range k.logs.Store.Retired() {
 		v.nodes[name] = nodeView{leaving: true}
@@ -49,12 +49,12 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 		hash.Write([]byte(n.Name))
 		s := nodeView{up: p.Up, zone: n.Zone, leaving: n.State != metastore.Serving || k.away(p), seed: hash.Sum64()}
 		if p.Up {
-			s.disk, s.sick, s.failed = p.Disk, p.Sick != "", p.DiskState == health.DiskFailed
-			s.target = !s.leaving && !s.sick && !p.Draining && !n.Joining
+			s.disk, s.degraded, s.failed = p.Disk, p.Degraded != "", p.DiskState == health.DiskFailed
+			s.target = !s.leaving && !s.degraded && !p.Draining && !n.Joining
 			v.up = append(v.up, n.Name)
 		}
-		if v.zoned = v.zoned || n.Zone != ""; !s.leaving && (!p.Up || s.sick) {
-			k.survey.TriggerIn(k.options.RepairAfter / 16)
+		if v.zoned = v.zoned || n.Zone != ""; !s.leaving && (!p.Up || s.degraded) {
+			k.viewRefresh.TriggerIn(k.options.RepairAfter / 16)
 		}
 		if s.target {
 			v.targets = append(v.targets, n.Name)
@@ -77,7 +77,7 @@ func (k *Keeper) surveyNodes(*loop.Task) error {
 }
 
 // away reports whether a node has for long had a bad disk, or been down, and not only to this one.
-func (k *Keeper) away(p *health.Peer) bool {
+func (k *Repairer) away(p *health.Peer) bool {
 	if !p.Down || k.Since(p.Since) < k.options.RepairAfter {
 		return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter
 	}
@@ -85,34 +85,34 @@ func (k *Keeper) away(p *health.Peer) bool {
 }
 
 // Leaving reports whether a node is retiring, or has been away for so long that its copies are replaced.
-func (k *Keeper) Leaving(name string) bool { return k.view.nodes[name].leaving }
+func (k *Repairer) Leaving(name string) bool { return k.view.nodes[name].leaving }
 
 // present reports whether a member answers, from the disk that it was given.
-func (k *Keeper) present(m loglet.Member) bool {
+func (k *Repairer) present(m loglet.Member) bool {
 	s := k.view.nodes[m.Node]
 	return s.up && s.disk == m.Disk && !s.failed
 }
 
 // broken reports whether a copy has proved that it cannot be filled.
-func (k *Keeper) broken(m loglet.Member) bool {
+func (k *Repairer) broken(m loglet.Member) bool {
 	strikes := k.strikes[m.Copy]
-	return strikes >= maxStrikes || strikes > 0 && k.view.nodes[m.Node].sick
+	return strikes >= maxStrikes || strikes > 0 && k.view.nodes[m.Node].degraded
 }
 
-func (k *Keeper) fillable(m loglet.Member) bool { return k.present(m) && !k.broken(m) }
+func (k *Repairer) fillable(m loglet.Member) bool { return k.present(m) && !k.broken(m) }
 
 // unwanted reports whether a member should give way to another.
-func (k *Keeper) unwanted(m loglet.Member) bool {
+func (k *Repairer) unwanted(m loglet.Member) bool {
 	s := k.view.nodes[m.Node]
 	return s.leaving || s.up && s.disk != m.Disk || k.broken(m)
 }
 
 // caretaker names the node that works on a segment: of those that hold it, if any
 // is up, the one that a hash picks. That spreads the work as evenly as the data.
-func (k *Keeper) caretaker(s *chain.Segment) string {
+func (k *Repairer) caretaker(s *chain.Segment) string {
 	var holders []string
 	for _, m := range s.Placement.AllMembers() {
-		if k.present(m) && !k.view.nodes[m.Node].sick {
+		if k.present(m) && !k.view.nodes[m.Node].degraded {
 			holders = append(holders, m.Node)
 		}
 	}

@@ -4,10 +4,10 @@
 // A node without a zone fails by itself, and so counts as a zone of its own.
 package zones
 
-// Crowded returns the index of a member that should give its place to one of the spare nodes, or
+// Concentrated returns the index of a member that should give its place to one of the spare nodes, or
 // -1 if no such exchange would spread the group more evenly. Both are given by their zones.
 // The member is the last of the fullest zone.
-func Crowded(group, spares []string) int {
+func Concentrated(group, spares []string) int {
 	i, most := fullest(group)
 	for _, spare := range spares {
 		if count(group, spare) < most-1 {

@@ -18,7 +18,7 @@ func spell(nodes string) (zones []string) {
 func TestWhichMemberGivesWay(t *testing.T) {
 	for _, c := range []struct {
 		group, spares string
-		crowded       int
+		concentrated  int
 		fatal         string
 	}{
 		{"abc", "abc", -1, ""},
@@ -34,7 +34,7 @@ func TestWhichMemberGivesWay(t *testing.T) {
 		{"a", "b", -1, ""},
 		{"", "a", -1, ""},
 	} {
-		require.Equal(t, c.crowded, Crowded(spell(c.group), spell(c.spares)), "%+v", c)
+		require.Equal(t, c.concentrated, Concentrated(spell(c.group), spell(c.spares)), "%+v", c)
 		require.Equal(t, c.fatal, Fatal(spell(c.group)), "%+v", c)
 	}
 }

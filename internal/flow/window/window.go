@@ -66,7 +66,7 @@ func (w *Window) Delay(now time.Time, queued int) time.Duration {
 	switch {
 	case w.bytes >= min(initialBytes+w.opened, max(w.MaxBytes, min(int(w.recent), w.FastBytes))):
 		return UntilAnswered
-	case len(w.flights) < unspaced || queued >= api.StepBytes:
+	case len(w.flights) < unspaced || queued >= api.CoalesceBytes:
 		return 0
 	}
 	oldest, newest := w.flights[0], w.flights[len(w.flights)-1]

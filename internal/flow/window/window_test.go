@@ -33,7 +33,7 @@ func TestSmallMessagesAreSpacedAndLargeOnesAreNot(t *testing.T) {
 	}
 	require.Positive(t, w.Delay(start.Add(spacing-1), 1))
 	require.Zero(t, w.Delay(start.Add(spacing), 1))
-	require.Zero(t, w.Delay(start, api.StepBytes))
+	require.Zero(t, w.Delay(start, api.CoalesceBytes))
 	require.Zero(t, w.Delay(start.Add(-time.Hour), 1), "a clock that was set back holds the stream")
 }
 

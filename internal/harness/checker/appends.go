@@ -50,7 +50,7 @@ func (c *checker) answers() iter.Seq2[AppendID, sending] {
 	}
 }
 
-// settleRetries checks that the answers to one token tell one story.
+// settleRetries checks that the answers to one token agree with each other.
 func (c *checker) settleRetries() {
 	c.retried = map[AppendID]sending{}
 	for _, r := range c.Retries {

@@ -10,45 +10,47 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 )
 
-// A story writes a history in which each thing happens after the one before.
-type story struct {
+// A scenario writes a history in which each thing happens after the one before.
+type scenario struct {
 	*Log
 	history History
 	clock   time.Duration
 	sizes   map[AppendID]int
 }
 
-func newStory() *story {
-	s := &story{sizes: map[AppendID]int{}}
+func newScenario() *scenario {
+	s := &scenario{sizes: map[AppendID]int{}}
 	s.Log = s.history.Log("orders")
 	return s
 }
 
-func (s *story) now() time.Duration { s.clock++; return s.clock }
+func (s *scenario) now() time.Duration { s.clock++; return s.clock }
 
-func (s *story) send(b Batch) AppendID {
+func (s *scenario) send(b Batch) AppendID {
 	id := s.BeginAppend(s.now(), b)
 	s.sizes[id] = b.Entries
 	return id
 }
 
-func (s *story) acked(b Batch, position uint64) AppendID {
+func (s *scenario) acked(b Batch, position uint64) AppendID {
 	id := s.send(b)
 	s.EndAppend(id, s.now(), position, nil)
 	return id
 }
 
-func (s *story) failed(b Batch, c api.Error_Code, value uint64) AppendID {
+func (s *scenario) failed(b Batch, c api.Error_Code, value uint64) AppendID {
 	id := s.send(b)
 	s.EndAppend(id, s.now(), 0, failure(c, value))
 	return id
 }
 
-func (s *story) lost(b Batch) AppendID { return s.failed(b, api.Error_UNKNOWN, 0) }
+func (s *scenario) lost(b Batch) AppendID { return s.failed(b, api.Error_UNKNOWN, 0) }
 
-func (s *story) tail(answer *api.TailResponse) { s.EndTail(s.BeginTail(s.now()), s.now(), answer, nil) }
+func (s *scenario) tail(answer *api.TailResponse) {
+	s.EndTail(s.BeginTail(s.now()), s.now(), answer, nil)
+}
 
-func (s *story) entries(ids ...AppendID) (entries [][]byte) {
+func (s *scenario) entries(ids ...AppendID) (entries [][]byte) {
 	for _, id := range ids {
 		entries = append(entries, s.Entries(id, s.sizes[id], 40)...)
 	}
@@ -56,16 +58,16 @@ func (s *story) entries(ids ...AppendID) (entries [][]byte) {
 }
 
 // read reads from a position, and then finds the tail.
-func (s *story) read(from uint64, entries [][]byte) { s.readUntil(nil, from, entries) }
+func (s *scenario) read(from uint64, entries [][]byte) { s.readUntil(nil, from, entries) }
 
-func (s *story) readUntil(err error, from uint64, entries [][]byte) {
+func (s *scenario) readUntil(err error, from uint64, entries [][]byte) {
 	r := s.BeginRead(s.now(), &api.ReadRequest{From: &from})
 	s.got(r, from, entries)
 	s.EndRead(r, s.now(), err)
 }
 
 // got describes the entries truly, all with the same time.
-func (s *story) got(r ReadID, from uint64, entries [][]byte) {
+func (s *scenario) got(r ReadID, from uint64, entries [][]byte) {
 	spans := make([]Span, len(entries))
 	for i, data := range entries {
 		spans[i] = Span{Count: 1, Time: s.Epoch, BatchSize: 1}
@@ -77,7 +79,7 @@ func (s *story) got(r ReadID, from uint64, entries [][]byte) {
 	s.Got(r, s.now(), from, entries, spans)
 }
 
-func (s *story) chain(segments ...*api.Segment) { s.SawChain(s.now(), s.now(), segments) }
+func (s *scenario) chain(segments ...*api.Segment) { s.SawChain(s.now(), s.now(), segments) }
 
 func failure(c api.Error_Code, value uint64) error { return api.Errorf(c, "failed").With(value) }
 
@@ -91,227 +93,227 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 	lies := []struct {
 		name   string
 		breaks Promise
-		tell   func(s *story)
+		tell   func(s *scenario)
 	}{
-		{"an entry moves", FixedPosition, func(s *story) {
+		{"an entry moves", FixedPosition, func(s *scenario) {
 			b := s.lost(one)
 			a := s.acked(one, 0)
 			s.read(0, s.entries(b, a))
 		}},
-		{"a retry gets another position", FixedPosition, func(s *story) {
+		{"a retry gets another position", FixedPosition, func(s *scenario) {
 			a := s.acked(writer, 0)
 			s.Retried(a, s.now(), s.now(), 1, nil)
 		}},
-		{"a failed condition passes when retried", FixedPosition, func(s *story) {
+		{"a failed condition passes when retried", FixedPosition, func(s *scenario) {
 			a := s.failed(Batch{Writer: 1, Entries: 1, ExpectTail: new(uint64(1))}, api.Error_WRONG_TAIL, 0)
 			s.Retried(a, s.now(), s.now(), 1, nil)
 		}},
-		{"the last entry cannot be read back", StaysReadable, func(s *story) {
+		{"the last entry cannot be read back", StaysReadable, func(s *scenario) {
 			a := s.acked(one, 0)
 			s.acked(one, 1)
 			s.read(0, s.entries(a))
 		}},
-		{"more is trimmed than was asked", StaysReadable, func(s *story) {
+		{"more is trimmed than was asked", StaysReadable, func(s *scenario) {
 			s.read(0, s.entries(s.acked(two, 0)))
 			s.BeginTrim(s.now(), 1)
 			s.readUntil(failure(api.Error_TRIMMED, 2), 1, nil)
 		}},
-		{"a trim happens before it is asked for", StaysReadable, func(s *story) {
+		{"a trim happens before it is asked for", StaysReadable, func(s *scenario) {
 			s.read(0, s.entries(s.acked(two, 0)))
 			s.tail(&api.TailResponse{Tail: 2, TrimPoint: 2})
 			s.BeginTrim(s.now(), 2)
 		}},
-		{"an entry is dated after its acknowledgement", TrueTime, func(s *story) {
+		{"an entry is dated after its acknowledgement", TrueTime, func(s *scenario) {
 			a := s.acked(one, 0)
 			r := s.BeginRead(s.now(), &api.ReadRequest{})
 			s.Got(r, s.now(), 0, s.entries(a), []Span{{Count: 1, Time: s.Epoch.Add(s.now()), BatchSize: 1}})
 			s.EndRead(r, s.now(), nil)
 		}},
-		{"two readers differ", ReadersAgree, func(s *story) {
+		{"two readers differ", ReadersAgree, func(s *scenario) {
 			a, b := s.lost(one), s.lost(one)
 			s.read(0, s.entries(a))
 			s.read(0, s.entries(b))
 		}},
-		{"a position is skipped", NoGaps, func(s *story) {
+		{"a position is skipped", NoGaps, func(s *scenario) {
 			s.lost(one)
 			s.read(1, s.entries(s.acked(one, 1)))
 		}},
-		{"a reader skips", NoGaps, func(s *story) {
+		{"a reader skips", NoGaps, func(s *scenario) {
 			a, b := s.acked(one, 0), s.acked(one, 1)
 			s.read(0, s.entries(a, b))
 			r := s.BeginRead(s.now(), &api.ReadRequest{From: new(uint64(0))})
 			s.got(r, 1, s.entries(b))
 			s.EndRead(r, s.now(), nil)
 		}},
-		{"an acknowledgement is absurd", NoGaps, func(s *story) { s.acked(two, 1<<64-1) }},
-		{"a read is absurd", NoGaps, func(s *story) { s.read(1<<60, s.entries(s.lost(one))) }},
-		{"a tail is absurd", NoGaps, func(s *story) { s.tail(&api.TailResponse{Tail: 1 << 60}) }},
-		{"segments do not meet", NoGaps, func(s *story) {
+		{"an acknowledgement is absurd", NoGaps, func(s *scenario) { s.acked(two, 1<<64-1) }},
+		{"a read is absurd", NoGaps, func(s *scenario) { s.read(1<<60, s.entries(s.lost(one))) }},
+		{"a tail is absurd", NoGaps, func(s *scenario) { s.tail(&api.TailResponse{Tail: 1 << 60}) }},
+		{"segments do not meet", NoGaps, func(s *scenario) {
 			s.read(0, s.entries(s.acked(one, 0)))
 			s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2, Start: 1})
 		}},
-		{"a resend lands again", AtMostOnce, func(s *story) {
+		{"a resend lands again", AtMostOnce, func(s *scenario) {
 			a, b := s.lost(two), s.lost(one)
 			s.read(0, s.entries(a, b, a))
 		}},
-		{"a token is accepted with other bytes", AtMostOnce, func(s *story) {
+		{"a token is accepted with other bytes", AtMostOnce, func(s *scenario) {
 			s.Reused(s.acked(writer, 0), s.now(), s.now(), 0, nil)
 		}},
-		{"the writers' table is lost", AtMostOnce, func(s *story) {
+		{"the deduplication table is lost", AtMostOnce, func(s *scenario) {
 			s.Retried(s.acked(writer, 0), s.now(), s.now(), 0, failure(api.Error_OUT_OF_SEQUENCE, 0))
 		}},
-		{"a tail check misses an acknowledgement", TailCovers, func(s *story) {
+		{"a tail check misses an acknowledgement", TailCovers, func(s *scenario) {
 			s.acked(one, 0)
 			s.tail(&api.TailResponse{Tail: 0})
 		}},
-		{"a tail check misses what was read", TailCovers, func(s *story) {
+		{"a tail check misses what was read", TailCovers, func(s *scenario) {
 			s.read(0, s.entries(s.lost(one)))
 			s.tail(&api.TailResponse{Tail: 0})
 		}},
-		{"a read stops short", TailCovers, func(s *story) {
+		{"a read stops short", TailCovers, func(s *scenario) {
 			a, b := s.acked(one, 0), s.acked(one, 1)
 			s.read(0, s.entries(a, b))
 			s.read(0, s.entries(a))
 		}},
-		{"a read from the trim point gets nothing", TailCovers, func(s *story) {
+		{"a read from the trim point gets nothing", TailCovers, func(s *scenario) {
 			s.acked(one, 0)
 			s.EndRead(s.BeginRead(s.now(), &api.ReadRequest{}), s.now(), nil)
 		}},
-		{"a written position is past the tail", TailCovers, func(s *story) {
+		{"a written position is past the tail", TailCovers, func(s *scenario) {
 			s.acked(two, 0)
 			s.readUntil(failure(api.Error_PAST_TAIL, 0), 1, nil)
 		}},
-		{"a read hangs", ReadsFinish, func(s *story) { s.BeginRead(s.now(), &api.ReadRequest{}) }},
-		{"a tail check hangs", ReadsFinish, func(s *story) { s.BeginTail(s.now()) }},
-		{"a follower is sent away", ReadsFinish, func(s *story) {
+		{"a read hangs", ReadsFinish, func(s *scenario) { s.BeginRead(s.now(), &api.ReadRequest{}) }},
+		{"a tail check hangs", ReadsFinish, func(s *scenario) { s.BeginTail(s.now()) }},
+		{"a follower is sent away", ReadsFinish, func(s *scenario) {
 			s.EndRead(s.BeginRead(s.now(), &api.ReadRequest{Follow: true}), s.now(), nil)
 		}},
-		{"an append hangs", NoSilentDrop, func(s *story) { s.send(one) }},
-		{"an acknowledged append is overwritten", NoSilentDrop, func(s *story) {
+		{"an append hangs", NoSilentDrop, func(s *scenario) { s.send(one) }},
+		{"an acknowledged append is overwritten", NoSilentDrop, func(s *scenario) {
 			s.acked(one, 0)
 			s.read(0, s.entries(s.lost(one)))
 		}},
-		{"one position is given out twice, and trimmed", NoSilentDrop, func(s *story) {
+		{"one position is given out twice, and trimmed", NoSilentDrop, func(s *scenario) {
 			s.acked(one, 0)
 			s.acked(one, 0)
 			s.BeginTrim(s.now(), 1)
 		}},
-		{"a writer's append is skipped", NoSilentDrop, func(s *story) {
+		{"a writer's append is skipped", NoSilentDrop, func(s *scenario) {
 			s.lost(writer)
 			s.read(0, s.entries(s.acked(writer, 0)))
 		}},
-		{"a retry is taken for the duplicate of nothing", NoSilentDrop, func(s *story) {
+		{"a retry is taken for the duplicate of nothing", NoSilentDrop, func(s *scenario) {
 			s.Retried(s.lost(writer), s.now(), s.now(), 0, failure(api.Error_ALREADY_LANDED, 0))
 		}},
-		{"a bit flips", WholeEntries, func(s *story) {
+		{"a bit flips", WholeEntries, func(s *scenario) {
 			entries := s.entries(s.lost(one))
 			entries[0][39] ^= 1
 			s.read(0, entries)
 		}},
-		{"an entry comes from another log", WholeEntries, func(s *story) {
+		{"an entry comes from another log", WholeEntries, func(s *scenario) {
 			s.read(0, s.history.Log("other").Entries(s.lost(one), 1, 40))
 		}},
-		{"half a batch lands", WholeEntries, func(s *story) { s.read(0, s.entries(s.lost(two))[:1]) }},
-		{"a batch is interleaved", WholeEntries, func(s *story) {
+		{"half a batch lands", WholeEntries, func(s *scenario) { s.read(0, s.entries(s.lost(two))[:1]) }},
+		{"a batch is interleaved", WholeEntries, func(s *scenario) {
 			e := s.entries(s.lost(two), s.lost(one))
 			s.read(0, [][]byte{e[0], e[2], e[1]})
 		}},
-		{"a tail is inside a batch", WholeEntries, func(s *story) {
+		{"a tail is inside a batch", WholeEntries, func(s *scenario) {
 			a := s.lost(two)
 			s.tail(&api.TailResponse{Tail: 1})
 			s.read(0, s.entries(a))
 		}},
-		{"a writer's appends change places", Order, func(s *story) {
+		{"a writer's appends change places", Order, func(s *scenario) {
 			a, b := s.lost(writer), s.lost(writer)
 			s.read(0, s.entries(b, a))
 		}},
-		{"an append lands before an older one", Order, func(s *story) {
+		{"an append lands before an older one", Order, func(s *scenario) {
 			a, b := s.acked(one, 1), s.acked(one, 0)
 			s.read(0, s.entries(b, a))
 		}},
-		{"a sealed segment grows", NoGhost, func(s *story) {
+		{"a sealed segment grows", NoGhost, func(s *scenario) {
 			s.chain(&api.Segment{Number: 1, End: new(uint64(0))})
 			s.read(0, s.entries(s.acked(one, 0)))
 			s.chain(&api.Segment{Number: 1, End: new(uint64(1))})
 		}},
-		{"an unconfirmed segment starts elsewhere than the one before it ends", NoGaps, func(s *story) {
+		{"an unconfirmed segment starts elsewhere than the one before it ends", NoGaps, func(s *scenario) {
 			s.read(0, s.entries(s.acked(one, 0)))
 			s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 2, Unconfirmed: true})
 		}},
-		{"a restore moves a boundary that the next segment had gone on from", NoGhost, func(s *story) {
+		{"a restore moves a boundary that the next segment had gone on from", NoGhost, func(s *scenario) {
 			s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2})
 			s.read(0, s.entries(s.acked(one, 0)))
 			s.Restored(s.now(), s.now())
 			s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 1})
 		}},
-		{"a restore lengthens a segment whose successor had no entries", NoGhost, func(s *story) {
+		{"a restore lengthens a segment whose successor had no entries", NoGhost, func(s *scenario) {
 			inFlight := s.lost(one)
 			s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2})
 			s.Restored(s.now(), s.now())
 			s.chain(&api.Segment{Number: 1, End: new(uint64(1))}, &api.Segment{Number: 2, Start: 1})
 			s.read(0, s.entries(inFlight))
 		}},
-		{"an entry below an accepted loss is gone too", StaysReadable, func(s *story) {
+		{"an entry below an accepted loss is gone too", StaysReadable, func(s *scenario) {
 			s.acked(one, 0)
 			s.acked(one, 1)
 			s.GaveUp(1)
 		}},
-		{"a reader sees what the seal then cuts off", NoGhost, func(s *story) {
+		{"a reader sees what the seal then cuts off", NoGhost, func(s *scenario) {
 			s.read(0, s.entries(s.lost(one)))
 			s.chain(&api.Segment{Number: 1})
 			s.chain(&api.Segment{Number: 1, End: new(uint64(0))}, &api.Segment{Number: 2})
 		}},
-		{"a refused append lands", HonestErrors, func(s *story) {
+		{"a refused append lands", HonestErrors, func(s *scenario) {
 			s.read(0, s.entries(s.failed(one, api.Error_REFUSED, 0)))
 		}},
-		{"the log is said not to exist", HonestErrors, func(s *story) { s.failed(one, api.Error_NO_SUCH_LOG, 0) }},
-		{"the next token is out of sequence", HonestErrors, func(s *story) {
+		{"the log is said not to exist", HonestErrors, func(s *scenario) { s.failed(one, api.Error_NO_SUCH_LOG, 0) }},
+		{"the next token is out of sequence", HonestErrors, func(s *scenario) {
 			s.acked(writer, 0)
 			s.failed(writer, api.Error_OUT_OF_SEQUENCE, 0)
 		}},
-		{"a read above the trim point is trimmed", HonestErrors, func(s *story) {
+		{"a read above the trim point is trimmed", HonestErrors, func(s *scenario) {
 			s.readUntil(failure(api.Error_TRIMMED, 0), 0, nil)
 		}},
-		{"an expected tail is ignored", ConditionsHold, func(s *story) {
+		{"an expected tail is ignored", ConditionsHold, func(s *scenario) {
 			s.read(0, s.entries(s.acked(one, 0), s.acked(Batch{Entries: 1, ExpectTail: new(uint64(0))}, 1)))
 		}},
-		{"a fence is forgotten", ConditionsHold, func(s *story) {
+		{"a fence is forgotten", ConditionsHold, func(s *scenario) {
 			s.acked(Batch{Fence: 2}, 0)
 			s.read(0, s.entries(s.acked(Batch{Entries: 1, Fence: 1}, 0)))
 		}},
-		{"a fence is made up", ConditionsHold, func(s *story) { s.failed(one, api.Error_FENCED, 7) }},
-		{"a tail check shows an old fence", ConditionsHold, func(s *story) {
+		{"a fence is made up", ConditionsHold, func(s *scenario) { s.failed(one, api.Error_FENCED, 7) }},
+		{"a tail check shows an old fence", ConditionsHold, func(s *scenario) {
 			s.read(0, s.entries(s.acked(Batch{Entries: 1, Fence: 1}, 0)))
 			s.tail(&api.TailResponse{Tail: 1})
 		}},
-		{"a fence is seen and then undone", Linearizable, func(s *story) {
+		{"a fence is seen and then undone", Linearizable, func(s *scenario) {
 			s.lost(Batch{Fence: 2})
 			s.failed(Batch{Entries: 1, Fence: 1}, api.Error_FENCED, 2)
 			s.read(0, s.entries(s.acked(Batch{Entries: 1, Fence: 1}, 0)))
 		}},
-		{"a pipeline goes on after a failure", PipelineStops, func(s *story) {
+		{"a pipeline goes on after a failure", PipelineStops, func(s *scenario) {
 			s.failed(Batch{Writer: 1, Entries: 1, ExpectTail: new(uint64(1))}, api.Error_WRONG_TAIL, 0)
 			s.read(0, s.entries(s.lost(Batch{Writer: 1, Entries: 1, Pipelined: true})))
 		}},
-		{"the retry of an append that landed is stopped", HonestErrors, func(s *story) {
+		{"the retry of an append that landed is stopped", HonestErrors, func(s *scenario) {
 			a := s.acked(writer, 0)
 			s.read(0, s.entries(a))
 			s.Retried(a, s.now(), s.now(), 0, failure(api.Error_STOPPED, 0))
 		}},
-		{"a pipeline stops for no reason", HonestErrors, func(s *story) {
+		{"a pipeline stops for no reason", HonestErrors, func(s *scenario) {
 			s.read(0, s.entries(s.acked(writer, 0)))
 			s.failed(Batch{Writer: 1, Entries: 1, Pipelined: true}, api.Error_STOPPED, 0)
 		}},
-		{"a stuck log stops another", NoneStopsAnother, func(s *story) { s.history.Violate(NoneStopsAnother, s.now(), "it was refused") }},
-		{"a node crashes", ServiceResumes, func(s *story) { s.history.Violate(ServiceResumes, s.now(), "n1 exited") }},
-		{"a lost zone stops a log", NoOutage, func(s *story) { s.history.Violate(NoOutage, s.now(), "no service") }},
-		{"status hides a lost zone", TrueStatus, func(s *story) { s.history.Violate(TrueStatus, s.now(), "it is healthy") }},
+		{"a stuck log stops another", NoneStopsAnother, func(s *scenario) { s.history.Violate(NoneStopsAnother, s.now(), "it was refused") }},
+		{"a node crashes", ServiceResumes, func(s *scenario) { s.history.Violate(ServiceResumes, s.now(), "n1 exited") }},
+		{"a lost zone stops a log", NoOutage, func(s *scenario) { s.history.Violate(NoOutage, s.now(), "no service") }},
+		{"status hides a lost zone", TrueStatus, func(s *scenario) { s.history.Violate(TrueStatus, s.now(), "it is healthy") }},
 	}
 	caught := map[Promise]bool{}
 	for _, lie := range lies {
 		caught[lie.breaks] = true
 		t.Run(lie.name, func(t *testing.T) {
-			s := newStory()
+			s := newScenario()
 			lie.tell(s)
 			report := s.history.Check()
 			if report.Broken[lie.breaks] == 0 {
@@ -330,7 +332,7 @@ func TestEachCheckCatchesItsLie(t *testing.T) {
 }
 
 func TestWhatIsAllowedPasses(t *testing.T) {
-	s := newStory()
+	s := newScenario()
 	s.chain(&api.Segment{Number: 1})
 	a, b := s.send(writer), s.send(writer)
 	slow := s.BeginTail(s.now())
@@ -364,8 +366,8 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 }
 
 // long tells of n appends, every hundredth of which raises the fence if fences is set.
-func long(n uint64, fences bool) *story {
-	s := newStory()
+func long(n uint64, fences bool) *scenario {
+	s := newScenario()
 	r := s.BeginRead(s.now(), &api.ReadRequest{})
 	for p := range n {
 		b := Batch{Writer: uint32(p%8) + 1, Entries: 1}
@@ -422,7 +424,7 @@ func TestASearchThatRanOutOfTimeIsNotOK(t *testing.T) {
 }
 
 func TestARestoreExcusesItsOwnChainsAndWhatWasGivenUp(t *testing.T) {
-	s := newStory()
+	s := newScenario()
 	s.read(0, s.entries(s.acked(one, 0)))
 	s.acked(one, 1)
 	s.chain(&api.Segment{Number: 1, End: new(uint64(2))}, &api.Segment{Number: 2, Start: 2})
@@ -437,7 +439,7 @@ func TestARestoreExcusesItsOwnChainsAndWhatWasGivenUp(t *testing.T) {
 
 func TestOnlyALossExplainsAFenceThatNoEntryHas(t *testing.T) {
 	for _, lost := range []bool{false, true} {
-		s := newStory()
+		s := newScenario()
 		s.read(0, s.entries(s.acked(one, 0)))
 		s.lost(Batch{Entries: 1, Fence: 2})
 		s.failed(Batch{Entries: 1, Fence: 1}, api.Error_FENCED, 2)

@@ -10,9 +10,9 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 )
 
-// A dated story has four entries with fence 3, in two atomic batches, whose times are 10 and 20.
+// A dated scenario has four entries with fence 3, in two atomic batches, whose times are 10 and 20.
 type dated struct {
-	*story
+	*scenario
 	entries [][]byte
 	spans   []Span
 }
@@ -20,10 +20,10 @@ type dated struct {
 func at(d time.Duration) time.Time { return time.Unix(1000, 0).Add(d) }
 
 func newDated() *dated {
-	s := &dated{story: newStory()}
+	s := &dated{scenario: newScenario()}
 	s.SetClock(at(0), 5)
 	s.clock = 100
-	s.entries = s.story.entries(s.acked(Batch{Entries: 2, Fence: 3}, 0), s.acked(Batch{Entries: 2, Fence: 3}, 2))
+	s.entries = s.scenario.entries(s.acked(Batch{Entries: 2, Fence: 3}, 0), s.acked(Batch{Entries: 2, Fence: 3}, 2))
 	for p := range uint64(4) {
 		s.spans = append(s.spans, Span{Count: 1, Time: at(time.Duration(10 + p/2*10)), Fence: 3, BatchStart: p / 2 * 2, BatchSize: 2})
 	}

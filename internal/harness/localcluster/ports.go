@@ -64,7 +64,7 @@ func (p *Ports) Release() { p.claim.Close() }
 // which on a busy machine can be after the port's rightful owner has started.
 func checkFree(first, count int) error {
 	for port := first; port < first+count; port++ {
-		conn, err := net.DialTimeout("tcp", loopback(port), probePatience)
+		conn, err := net.DialTimeout("tcp", loopback(port), probeTimeout)
 		if err == nil {
 			conn.Close()
 			return fmt.Errorf("something listens on %s", loopback(port))

@@ -20,15 +20,15 @@ import (
 )
 
 const (
-	pollInterval  = 20 * time.Millisecond
-	probePatience = time.Second
-	// portPatience covers the processes of a parent that was killed a moment ago.
-	portPatience = 2 * time.Second
+	pollInterval = 20 * time.Millisecond
+	probeTimeout = time.Second
+	// portTimeout covers the processes of a parent that was killed a moment ago.
+	portTimeout = 2 * time.Second
 )
 
 // awaitPorts makes sure that whatever answers at p's address later is p.
 func (p *Process) awaitPorts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, portPatience)
+	ctx, cancel := context.WithTimeout(ctx, portTimeout)
 	defer cancel()
 	for {
 		err := checkFree(p.port, p.ports)
@@ -53,7 +53,7 @@ func awaitReady(ctx context.Context, processes []*Process) error {
 func (p *Process) WaitReady(ctx context.Context) error {
 	r := p.latest()
 	for {
-		attempt, cancel := context.WithTimeout(ctx, probePatience)
+		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
 		err := p.probe(attempt)
 		cancel()
 		if err == nil {

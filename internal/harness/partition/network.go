@@ -202,7 +202,7 @@ func (n *Network) trace() {
 
 // Cut cuts links until the function that it returns is called. If that is told
 // to reset, what was held back is lost with its connections, as when a cut
-// outlasts TCP's patience.
+// outlasts TCP's timeout.
 func (n *Network) Cut(links []Link) (heal func(reset bool)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

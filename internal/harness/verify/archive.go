@@ -29,7 +29,7 @@ func (n *nemesis) startArchiving(t *target, rng *rand.Rand) (stop func()) {
 	return n.move(rng, &api.MoveSegmentsRequest{Log: t.name, Protocol: api.ArchiveProtocol, Location: folderURL(dirs[0]), Mirror: folderURL(dirs[1])})
 }
 
-// damageArchive archives a log, and meanwhile removes and spoils objects in one of the two folders.
+// damageArchive archives a log, and meanwhile removes and corrupts objects in one of the two folders.
 func (n *nemesis) damageArchive(rng *rand.Rand) (string, func()) {
 	log, stopArchiving := n.archive(rng)
 	dir := n.archiveDirs()[n.Seed%2]

@@ -26,7 +26,7 @@ func (n *nemesis) holdCuts(rng *rand.Rand) (string, func()) {
 	if len(outside) > 1 && !w.placeOnCore(rng, outside, core) {
 		return "", nil
 	}
-	members := w.status(surveyTime)[core[0].Name].GetNodes()
+	members := w.status(statusTime)[core[0].Name].GetNodes()
 	var (
 		links []partition.Link
 		cuts  []string
@@ -61,7 +61,7 @@ func (n *nemesis) holdCuts(rng *rand.Rand) (string, func()) {
 // placeOnCore swaps each log to where the core has a majority of it, mostly with a sequencer outside. A log that
 // rolls often gets five replicas, since its next segment may be anywhere.
 func (w *workload) placeOnCore(rng *rand.Rand, outside, core []*localcluster.Process) bool {
-	return w.patiently(checker.ServiceResumes, "no swap with every fault undone", func(ctx context.Context) error {
+	return w.mustFinish(checker.ServiceResumes, "no swap with every fault undone", func(ctx context.Context) error {
 		for _, t := range w.targets() {
 			inside := shuffled(rng, core)
 			layout := &api.Layout{Protocol: "quorum", Replicas: 3, Nodes: []string{oneOf(rng, outside).Name, inside[0].Name, inside[1].Name}}
@@ -100,7 +100,7 @@ func (w *workload) holdsMajorities(core []*localcluster.Process, nodes []*api.No
 	asked := w.gateways[slices.IndexFunc(w.gateways, func(g *gateway) bool { return inCore(g.name) })]
 	holds := true
 	for _, t := range w.targets() {
-		w.patiently(checker.NoOutage, asked.name+" did not show the chain of "+t.name, func(ctx context.Context) error {
+		w.mustFinish(checker.NoOutage, asked.name+" did not show the chain of "+t.name, func(ctx context.Context) error {
 			return retry(ctx, func() error {
 				chain, err := asked.GetChain(ctx, &api.GetChainRequest{Log: t.name})
 				if err != nil {

@@ -20,11 +20,11 @@ import (
 const rollBackBy = 1500 * time.Millisecond
 
 func (n *nemesis) wipe(rng *rand.Rand) (string, func()) {
-	return n.spoil(rng, func(p *localcluster.Process) (func() error, error) { return p.Wipe, nil })
+	return n.corrupt(rng, func(p *localcluster.Process) (func() error, error) { return p.Wipe, nil })
 }
 
 func (n *nemesis) rollBack(rng *rand.Rand) (string, func()) {
-	return n.spoil(rng, func(p *localcluster.Process) (func() error, error) {
+	return n.corrupt(rng, func(p *localcluster.Process) (func() error, error) {
 		defer time.Sleep(between(rng, rollBackBy, 2*rollBackBy))
 		parts := oneOf(rng, [][]string{nil, nil, nil, {"segments"}, {"metadata"}, {"counter.0", "counter.1"}})
 		if _, err := os.Stat(filepath.Join(p.Dir, "metadata")); err != nil && slices.Contains(parts, "metadata") {
@@ -34,8 +34,8 @@ func (n *nemesis) rollBack(rng *rand.Rand) (string, func()) {
 	})
 }
 
-// spoil kills a node and changes its folder, in a way that is prepared while it runs.
-func (n *nemesis) spoil(rng *rand.Rand, prepare func(*localcluster.Process) (change func() error, err error)) (string, func()) {
+// corrupt kills a node and changes its folder, in a way that is prepared while it runs.
+func (n *nemesis) corrupt(rng *rand.Rand, prepare func(*localcluster.Process) (change func() error, err error)) (string, func()) {
 	if n.inForce > 0 || !n.workload.awaitWhole() {
 		return "", nil
 	}
@@ -49,25 +49,25 @@ func (n *nemesis) spoil(rng *rand.Rand, prepare func(*localcluster.Process) (cha
 	if err := change(); err != nil {
 		n.sayf("changed only part of the folder of %s: %v", p.Name, err)
 	}
-	n.spoilt = true
+	n.diskLost = true
 	return p.Name + role, restart
 }
 
 // mend reports whether a healed cluster has made up for a lost disk, if it lost one.
 func (n *nemesis) mend() bool {
-	spoilt := n.spoilt
-	n.spoilt = false
-	return !spoilt || n.workload.awaitWhole()
+	diskLost := n.diskLost
+	n.diskLost = false
+	return !diskLost || n.workload.awaitWhole()
 }
 
 // awaitWhole waits until every node finds every segment and the metadata store at full strength.
 func (w *workload) awaitWhole() bool {
-	return w.patiently(checker.ServiceResumes, "the healed cluster did not become whole", func(ctx context.Context) error {
+	return w.mustFinish(checker.ServiceResumes, "the healed cluster did not become whole", func(ctx context.Context) error {
 		if err := w.cluster.WaitReady(ctx); err != nil {
 			return err
 		}
 		return retry(ctx, func() error {
-			all := w.status(surveyTime)
+			all := w.status(statusTime)
 			for _, g := range w.gateways {
 				if status := all[g.name]; !status.GetHealthy() || status.UnderReplicatedSegments > 0 {
 					return fmt.Errorf("%s reports %q", g.name, status.GetProblems())

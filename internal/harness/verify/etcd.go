@@ -31,19 +31,19 @@ func (n *nemesis) etcdMembers() []*localcluster.Process {
 }
 
 func (n *nemesis) wipeEtcdMember(rng *rand.Rand) (string, func()) {
-	return n.spoilEtcdMember(rng, func(p *localcluster.Process) (func() error, error) { return p.Wipe, nil })
+	return n.corruptEtcdMember(rng, func(p *localcluster.Process) (func() error, error) { return p.Wipe, nil })
 }
 
 func (n *nemesis) rollBackEtcdMember(rng *rand.Rand) (string, func()) {
-	return n.spoilEtcdMember(rng, func(p *localcluster.Process) (func() error, error) { return p.Snapshot() })
+	return n.corruptEtcdMember(rng, func(p *localcluster.Process) (func() error, error) { return p.Snapshot() })
 }
 
-// spoilEtcdMember sets the stage on which a lesser disk does most harm. Just under half of the
+// corruptEtcdMember sets the stage on which a lesser disk does most harm. Just under half of the
 // etcd protocol's members fall behind. One of the others, whose vote the latest commits needed,
 // comes back on an empty or an older disk. Then it can reach only those that are behind, and with
 // them it would be a majority that lacks those commits. Only that protocol's traffic is cut, so
 // that no node seems to be down and none is replaced.
-func (n *nemesis) spoilEtcdMember(rng *rand.Rand, prepare func(*localcluster.Process) (change func() error, err error)) (string, func()) {
+func (n *nemesis) corruptEtcdMember(rng *rand.Rand, prepare func(*localcluster.Process) (change func() error, err error)) (string, func()) {
 	if n.inForce > 0 || !slices.Contains(n.Protocols, "etcd") || !n.workload.swapAllToEtcd() || !n.workload.awaitWhole() {
 		return "", nil
 	}
@@ -69,7 +69,7 @@ func (n *nemesis) spoilEtcdMember(rng *rand.Rand, prepare func(*localcluster.Pro
 	if err := change(); err != nil {
 		n.sayf("changed only part of the folder of %s: %v", victim.Name, err)
 	}
-	n.spoilt = true
+	n.diskLost = true
 	restart()
 	time.Sleep(etcdStart)
 	healBehind()
@@ -87,7 +87,7 @@ func (n *nemesis) cutEtcd(some []*localcluster.Process) (heal func()) {
 }
 
 func (w *workload) swapAllToEtcd() bool {
-	return w.patiently(checker.ServiceResumes, "the healed cluster did not swap to etcd", func(ctx context.Context) error {
+	return w.mustFinish(checker.ServiceResumes, "the healed cluster did not swap to etcd", func(ctx context.Context) error {
 		for _, t := range w.targets() {
 			began := w.now()
 			opened, err := w.gateways[0].client.Log(t.name).Swap(ctx, &api.Layout{Protocol: "etcd"}, client.Confirmed)

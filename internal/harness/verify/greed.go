@@ -98,8 +98,8 @@ func (r *run) checkMemory() {
 // node. The modest one is on the others, and nothing that is done to the greedy one may stop it.
 type neighbourhood struct {
 	*nemesis
-	holder, door *localcluster.Process
-	gateway      *gateway // at door
+	holder, endpoint *localcluster.Process
+	gateway          *gateway // at endpoint
 }
 
 const greedyLog, modestLog = "greedy", "modest"
@@ -110,13 +110,13 @@ var megabyte = &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes)}}
 // that node while their log is stuck. It needs a healthy cluster, so it is over when it returns.
 func (n *nemesis) greedyNeighbour(rng *rand.Rand) (string, func()) {
 	w := n.workload
-	if n.inForce > 0 || n.spoilt || n.guest != nil || len(w.gateways) < 4 || !w.settle(fork(rng)) {
+	if n.inForce > 0 || n.diskLost || n.guest != nil || len(w.gateways) < 4 || !w.settle(fork(rng)) {
 		return "", nil
 	}
 	gateways := shuffled(rng, w.gateways)
 	h := neighbourhood{n, n.cluster.Node(gateways[0].name), n.cluster.Node(gateways[1].name), gateways[1]}
 	c := h.gateway.client
-	_ = w.patiently(checker.ServiceResumes, "two new logs could not be made and filled", func(ctx context.Context) error {
+	_ = w.mustFinish(checker.ServiceResumes, "two new logs could not be made and filled", func(ctx context.Context) error {
 		err := errors.Join(
 			c.CreateLog(ctx, greedyLog, &api.Layout{Protocol: "quorum", Replicas: 1, Nodes: []string{h.holder.Name}}, client.Confirmed),
 			c.CreateLog(ctx, modestLog, &api.Layout{Protocol: "quorum", Nodes: []string{gateways[1].name, gateways[2].name, gateways[3].name}}))
@@ -125,10 +125,10 @@ func (n *nemesis) greedyNeighbour(rng *rand.Rand) (string, func()) {
 		}
 		return err
 	}) &&
-		w.patiently(checker.NoneStopsAnother, "stalled reads stopped another reader", h.readBesideStalledReads) &&
-		w.patiently(checker.NoneStopsAnother, "a stuck log stopped another", h.appendBesideAStuckLog)
+		w.mustFinish(checker.NoneStopsAnother, "stalled reads stopped another reader", h.readBesideStalledReads) &&
+		w.mustFinish(checker.NoneStopsAnother, "a stuck log stopped another", h.appendBesideAStuckLog)
 	n.checkMemory()
-	w.patiently(checker.ServiceResumes, "two logs could not be deleted", func(ctx context.Context) error {
+	w.mustFinish(checker.ServiceResumes, "two logs could not be deleted", func(ctx context.Context) error {
 		for _, name := range []string{greedyLog, modestLog} {
 			if err := c.DeleteLog(ctx, name); err != nil && !errors.Is(err, client.ErrNoSuchLog) {
 				return err
@@ -136,13 +136,13 @@ func (n *nemesis) greedyNeighbour(rng *rand.Rand) (string, func()) {
 		}
 		return nil
 	})
-	return fmt.Sprintf("a log on %s, through %s", h.holder.Name, h.door.Name), nil
+	return fmt.Sprintf("a log on %s, through %s", h.holder.Name, h.endpoint.Name), nil
 }
 
 func (h neighbourhood) readBesideStalledReads(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	stalling := h.stall(ctx, h.door, &api.ReadRequest{Log: greedyLog})
+	stalling := h.stall(ctx, h.endpoint, &api.ReadRequest{Log: greedyLog})
 	readAll := func() error {
 		var next uint64
 		return retry(ctx, func() error {
@@ -163,7 +163,7 @@ func (h neighbourhood) appendBesideAStuckLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	conn, err := grpc.NewClient(h.door.Endpoint, options...)
+	conn, err := grpc.NewClient(h.endpoint.Endpoint, options...)
 	if err != nil {
 		return err
 	}

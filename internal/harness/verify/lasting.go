@@ -96,9 +96,9 @@ func limp(d *localcluster.Disk) error { return d.Slow(800 * time.Millisecond) }
 // awaitConfession requires each node to stop saying that the cluster is healthy, while a fault lasts.
 // A dead node whose work has all moved to others is only a warning, and that will do.
 func (w *workload) awaitConfession(fault string) bool {
-	return w.patiently(checker.TrueStatus, "status stayed healthy during "+fault, func(ctx context.Context) error {
+	return w.mustFinish(checker.TrueStatus, "status stayed healthy during "+fault, func(ctx context.Context) error {
 		return retry(ctx, func() error {
-			all := w.status(surveyTime)
+			all := w.status(statusTime)
 			for name, status := range all {
 				if !status.Healthy {
 					continue
@@ -142,14 +142,14 @@ func (w *workload) checkWarning(ctx context.Context, from string, status *api.St
 	return nil
 }
 
-// surveyTime is how long a status may take while some nodes do not answer.
-const surveyTime = 3 * time.Second
+// statusTime is how long a status may take while some nodes do not answer.
+const statusTime = 3 * time.Second
 
 // challenge is run beside a probe, until that has been served. If the probe waits through two
 // rounds of statuses and a pause between them, those must not all be healthy.
 func (w *workload) challenge(waiting context.Context, when string) {
-	for healthy := 0; sleep.For(waiting, surveyTime); {
-		all := w.status(surveyTime)
+	for healthy := 0; sleep.For(waiting, statusTime); {
+		all := w.status(statusTime)
 		if healthy++; len(all) == 0 {
 			healthy = 0
 		}
@@ -167,7 +167,7 @@ func (w *workload) challenge(waiting context.Context, when string) {
 
 // awaitRelief requires a node with a bad disk to lose its logs, and its copies and its metadata membership where there is a node to spare.
 func (w *workload) awaitRelief(bad string) bool {
-	return w.patiently(checker.NoOutage, "the bad disk of "+bad+" was not relieved", func(ctx context.Context) error {
+	return w.mustFinish(checker.NoOutage, "the bad disk of "+bad+" was not relieved", func(ctx context.Context) error {
 		asked := w.gateways[slices.IndexFunc(w.gateways, func(g *gateway) bool { return g.name != bad })]
 		return retry(ctx, func() error {
 			status, err := asked.Status(ctx, &api.StatusRequest{})

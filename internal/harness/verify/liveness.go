@@ -17,20 +17,20 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
-// promptly is patiently for something that a client waits for. If that takes longer than
+// promptly is mustFinish for something that a client waits for. If that takes longer than
 // MaxOutage it is a violation, and the run goes on to find out how long it does take.
 func (w *workload) promptly(p checker.Promise, what string, do func(context.Context) error) bool {
 	began := w.now()
-	finished := w.patiently(p, what, do)
+	finished := w.mustFinish(p, what, do)
 	if took := w.now() - began; finished && took > w.MaxOutage {
 		w.violate(p, "%s, for %v", what, took.Round(time.Millisecond))
 	}
 	return finished
 }
 
-// patiently runs something that must finish. If it does not, that is a violation.
+// mustFinish runs something that must finish. If it does not, that is a violation.
 // If it takes long, what the nodes have to say for themselves is shown.
-func (w *workload) patiently(p checker.Promise, what string, do func(context.Context) error) bool {
+func (w *workload) mustFinish(p checker.Promise, what string, do func(context.Context) error) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), w.Timeout)
 	defer cancel()
 	defer time.AfterFunc(min(w.MaxOutage, w.Timeout/4), func() {
@@ -78,7 +78,7 @@ func (w *workload) probe(promise checker.Promise, when string) bool {
 		return nil
 	})
 	// This log's deduplication table is full on purpose, so a new writer may have to wait for its turn.
-	return served && w.patiently(promise, what, func(ctx context.Context) error { return w.probeLog(ctx, w.churn) })
+	return served && w.mustFinish(promise, what, func(ctx context.Context) error { return w.probeLog(ctx, w.churn) })
 }
 
 func (w *workload) probeLog(ctx context.Context, t *target) error {
@@ -112,7 +112,7 @@ func (w *workload) probeAppend(ctx context.Context, t *target) error {
 // may still be under way. Half the time the metadata leader is made the sequencer,
 // which is the worst machine to lose.
 func (w *workload) settle(rng *rand.Rand) bool {
-	return w.patiently(checker.ServiceResumes, "the healed cluster did not settle", func(ctx context.Context) error {
+	return w.mustFinish(checker.ServiceResumes, "the healed cluster did not settle", func(ctx context.Context) error {
 		if err := errors.Join(w.cluster.WaitReady(ctx), retry(ctx, w.allUp)); err != nil {
 			return err
 		}
@@ -132,7 +132,7 @@ func (w *workload) settle(rng *rand.Rand) bool {
 }
 
 func (w *workload) allUp() error {
-	all := w.status(surveyTime)
+	all := w.status(statusTime)
 	for _, g := range w.gateways {
 		if all[g.name] == nil {
 			return fmt.Errorf("%s does not answer", g.name)
@@ -157,7 +157,7 @@ func (w *workload) finish() bool {
 	w.stopLoading()
 	timer := time.AfterFunc(w.Timeout, w.stopWaiting)
 	w.clients.Wait()
-	finished := timer.Stop() && w.patiently(checker.ReadsFinish, "a follower fell behind for good", w.awaitFollowers)
+	finished := timer.Stop() && w.mustFinish(checker.ReadsFinish, "a follower fell behind for good", w.awaitFollowers)
 	w.stopFollowing()
 	w.followers.Wait()
 	w.lives.Check(w.history)
@@ -194,7 +194,7 @@ func (w *workload) readBack() bool {
 
 // readBackFrom is readBack for some logs, each from a position that is not being trimmed.
 func (w *workload) readBackFrom(targets []*target, from func(*target) uint64) bool {
-	return w.patiently(checker.StaysReadable, "the logs could not be read back", func(ctx context.Context) error {
+	return w.mustFinish(checker.StaysReadable, "the logs could not be read back", func(ctx context.Context) error {
 		var group errgroup.Group
 		for _, t := range targets {
 			for _, g := range w.gateways {

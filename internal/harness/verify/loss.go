@@ -31,8 +31,8 @@ const (
 	commandBytes = 4 << 10
 )
 
-// A lossTrial is one such loss.
-type lossTrial struct {
+// A lossCase is one such loss.
+type lossCase struct {
 	*nemesis
 	client *client.Client
 	log    *client.Log
@@ -47,12 +47,12 @@ type lossTrial struct {
 // acceptLoss needs a cluster that is whole, so it is over when it returns.
 func (n *nemesis) acceptLoss(rng *rand.Rand) (string, func()) {
 	w := n.workload
-	if n.inForce > 0 || n.spoilt || n.guest != nil || n.lost != 0 || !w.awaitWhole() {
+	if n.inForce > 0 || n.diskLost || n.guest != nil || n.lost != 0 || !w.awaitWhole() {
 		return "", nil
 	}
 	gateways := shuffled(rng, w.gateways)
 	safe, victim := gateways[0].name, n.cluster.Node(gateways[1].name)
-	l := &lossTrial{nemesis: n, client: gateways[2].client, log: gateways[2].client.Log(fragileLog)}
+	l := &lossCase{nemesis: n, client: gateways[2].client, log: gateways[2].client.Log(fragileLog)}
 	what, middle := "the end of a log, on "+victim.Name, oneIn(rng, 2)
 	if middle {
 		what = "the middle of a log, on " + victim.Name
@@ -64,14 +64,14 @@ func (n *nemesis) acceptLoss(rng *rand.Rand) (string, func()) {
 		follower errgroup.Group
 		release  = make(chan struct{})
 	)
-	_ = w.patiently(checker.ServiceResumes, "a database could not fill its log", func(ctx context.Context) error {
+	_ = w.mustFinish(checker.ServiceResumes, "a database could not fill its log", func(ctx context.Context) error {
 		return l.fill(ctx, rng, safe, victim.Name, middle)
-	}) && w.patiently(checker.StaysReadable, "a loss could not be accepted as it was", func(ctx context.Context) error {
+	}) && w.mustFinish(checker.StaysReadable, "a loss could not be accepted as it was", func(ctx context.Context) error {
 		c := oneOf(rng, w.gateways).client
 		follower.Go(func() error { return l.follow(following, c, release) })
 		return l.lose(ctx, victim)
-	}) && w.patiently(checker.StaysReadable, "a database did not keep what its log kept", l.checkDatabases) &&
-		w.patiently(checker.StaysReadable, "a follower did not get what its log kept", func(ctx context.Context) error {
+	}) && w.mustFinish(checker.StaysReadable, "a database did not keep what its log kept", l.checkDatabases) &&
+		w.mustFinish(checker.StaysReadable, "a follower did not get what its log kept", func(ctx context.Context) error {
 			defer context.AfterFunc(ctx, stopFollowing)()
 			close(release)
 			return follower.Wait()
@@ -81,14 +81,14 @@ func (n *nemesis) acceptLoss(rng *rand.Rand) (string, func()) {
 	if l.running != nil {
 		_ = l.running.Close()
 	}
-	w.patiently(checker.ServiceResumes, "a log could not be deleted after its loss", func(ctx context.Context) error {
+	w.mustFinish(checker.ServiceResumes, "a log could not be deleted after its loss", func(ctx context.Context) error {
 		return retry(ctx, func() error { return l.client.DeleteLog(ctx, fragileLog) })
 	})
 	return what, nil
 }
 
 // fill writes a backlog on one node, a few commands on another, and perhaps some more on the first again.
-func (l *lossTrial) fill(ctx context.Context, rng *rand.Rand, safe, victim string, middle bool) error {
+func (l *lossCase) fill(ctx context.Context, rng *rand.Rand, safe, victim string, middle bool) error {
 	on := func(node string) *api.Layout {
 		return &api.Layout{Protocol: "quorum", Replicas: 1, Nodes: []string{node}, Pin: new(true)}
 	}
@@ -113,7 +113,7 @@ func (l *lossTrial) fill(ctx context.Context, rng *rand.Rand, safe, victim strin
 	return err
 }
 
-func (l *lossTrial) propose(ctx context.Context, commands int) error {
+func (l *lossCase) propose(ctx context.Context, commands int) error {
 	var (
 		proposers errgroup.Group
 		mu        sync.Mutex
@@ -134,9 +134,9 @@ func (l *lossTrial) propose(ctx context.Context, commands int) error {
 }
 
 // lose wipes a node, and gives up its segments. The chain says what may be lost with each.
-func (l *lossTrial) lose(ctx context.Context, victim *localcluster.Process) error {
+func (l *lossCase) lose(ctx context.Context, victim *localcluster.Process) error {
 	restart := l.kill([]*localcluster.Process{victim})
-	l.spoilt = true
+	l.diskLost = true
 	err := victim.Wipe()
 	if restart(); err != nil {
 		return err
@@ -168,12 +168,12 @@ func (l *lossTrial) lose(ctx context.Context, victim *localcluster.Process) erro
 	return nil
 }
 
-func (l *lossTrial) lost(position uint64) bool {
+func (l *lossCase) lost(position uint64) bool {
 	return slices.ContainsFunc(l.gaps, func(g gap) bool { return g.from <= position && position < g.to })
 }
 
 // checkDatabases requires both replicas to take a command, and to have exactly the acknowledged commands that the log has kept.
-func (l *lossTrial) checkDatabases(ctx context.Context) error {
+func (l *lossCase) checkDatabases(ctx context.Context) error {
 	late, err := startDatabase(ctx, l.log)
 	if err != nil {
 		return fmt.Errorf("starting a replica: %w", err)
@@ -211,7 +211,7 @@ func (l *lossTrial) checkDatabases(ctx context.Context) error {
 }
 
 // follow takes the log's first entry, and the rest only once it is released. It may get lost entries, which nodes can have in memory.
-func (l *lossTrial) follow(ctx context.Context, c *client.Client, release <-chan struct{}) error {
+func (l *lossCase) follow(ctx context.Context, c *client.Client, release <-chan struct{}) error {
 	for next := uint64(0); ; {
 		for entry, err := range c.Log(fragileLog).Read(ctx, client.From(next), client.Follow()) {
 			select {
@@ -237,7 +237,7 @@ func (l *lossTrial) follow(ctx context.Context, c *client.Client, release <-chan
 }
 
 // lostRange reports whether some positions, at least one, have all been given up.
-func (l *lossTrial) lostRange(from, to uint64) bool {
+func (l *lossCase) lostRange(from, to uint64) bool {
 	reached := from
 	for _, g := range l.gaps {
 		if g.from <= reached && reached < g.to {

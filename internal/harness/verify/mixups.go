@@ -26,7 +26,7 @@ const mixUpLasts = 10 * time.Second
 
 // calm reports whether the cluster is whole, and has nothing left over from this round's other faults.
 func (n *nemesis) calm() bool {
-	return n.inForce == 0 && n.guest == nil && !n.spoilt && n.workload.awaitWhole()
+	return n.inForce == 0 && n.guest == nil && !n.diskLost && n.workload.awaitWhole()
 }
 
 // swapVolumes starts every node on the next one's volume of segments, and then puts that right.
@@ -75,7 +75,7 @@ func (n *nemesis) startOnVolumes(nodes, owners []*localcluster.Process, limit ti
 
 // copyMember "repairs" a node with a copy of another's data for the metadata store and the etcd protocol.
 func (n *nemesis) copyMember(rng *rand.Rand) (string, func()) {
-	return n.spoil(rng, func(p *localcluster.Process) (func() error, error) {
+	return n.corrupt(rng, func(p *localcluster.Process) (func() error, error) {
 		donor := oneOf(rng, slices.DeleteFunc(n.cluster.Nodes(), func(other *localcluster.Process) bool { return other == p }))
 		// The donor is not frozen for the copy. That could cost it its membership, and the victim would then be a second fault.
 		return func() (err error) {
@@ -128,7 +128,7 @@ func (w *workload) keepAndReadBack(t *target, harm func()) {
 	const cursor = "rehearsal"
 	var from uint64
 	log := w.gateways[0].client.Log(t.name)
-	if !w.patiently(checker.ServiceResumes, "no cursor could be set on "+t.name, func(ctx context.Context) error {
+	if !w.mustFinish(checker.ServiceResumes, "no cursor could be set on "+t.name, func(ctx context.Context) error {
 		for { // It races with the trims.
 			from = t.trimmed.Load()
 			if err := log.SetCursor(ctx, cursor, from); !errors.Is(err, client.ErrTrimmed) {
@@ -140,7 +140,7 @@ func (w *workload) keepAndReadBack(t *target, harm func()) {
 	}
 	harm()
 	if w.readBackFrom([]*target{t}, func(*target) uint64 { return from }) {
-		w.patiently(checker.ServiceResumes, "the cursor on "+t.name+" could not be deleted", func(ctx context.Context) error { return log.DeleteCursor(ctx, cursor) })
+		w.mustFinish(checker.ServiceResumes, "the cursor on "+t.name+" could not be deleted", func(ctx context.Context) error { return log.DeleteCursor(ctx, cursor) })
 	}
 }
 

@@ -82,7 +82,7 @@ func (n *nemesis) dismissGuest(rng *rand.Rand) bool {
 	defer os.RemoveAll(guest.Dir)
 	defer guest.Kill()
 	c := oneOf(rng, w.gateways).client
-	return w.patiently(checker.ServiceResumes, guest.Name+" did not retire", func(ctx context.Context) error {
+	return w.mustFinish(checker.ServiceResumes, guest.Name+" did not retire", func(ctx context.Context) error {
 		return retry(ctx, func() error {
 			if err := c.RetireNode(ctx, guest.Name); err != nil {
 				return errors.New(err.Error()) // It may be yet to join.
@@ -101,7 +101,7 @@ func (n *nemesis) dismissGuest(rng *rand.Rand) bool {
 
 // awaitRepair reports whether every segment of a healed cluster came to have all its copies.
 func (w *workload) awaitRepair() bool {
-	return w.patiently(checker.StaysReadable, "redundancy was not restored", func(ctx context.Context) error {
+	return w.mustFinish(checker.StaysReadable, "redundancy was not restored", func(ctx context.Context) error {
 		return retry(ctx, func() error {
 			status, err := w.gateways[0].client.Status(ctx)
 			if n := status.GetUnderReplicatedSegments(); n > 0 {

@@ -25,8 +25,8 @@ type nemesis struct {
 	guest  *localcluster.Process
 	guests int
 	// inForce counts the faults that are yet to be undone, and spoilt is set if this round has cost a disk.
-	inForce int
-	spoilt  bool
+	inForce  int
+	diskLost bool
 	// backup is the file of the last backup of the metadata, and lost is when this round lost the store, if it did.
 	backup string
 	lost   time.Duration

@@ -86,7 +86,7 @@ func (n *nemesis) lose(rng *rand.Rand, p *localcluster.Process) (undo func()) {
 
 // requireService needs the open segments, and then a swap of each log, and so the metadata store.
 func (w *workload) requireService(when string) bool {
-	return w.probe(checker.NoOutage, when) && w.patiently(checker.NoOutage, "no swap "+when, func(ctx context.Context) error {
+	return w.probe(checker.NoOutage, when) && w.mustFinish(checker.NoOutage, "no swap "+when, func(ctx context.Context) error {
 		for _, t := range w.targets() {
 			if _, err := w.gateways[0].client.Log(t.name).Swap(ctx, nil); err != nil {
 				return fmt.Errorf("swapping %s: %w", t.name, err)
@@ -99,7 +99,7 @@ func (w *workload) requireService(when string) bool {
 // awaitRemoval waits until, by the word of every other node, a machine has no membership.
 func (n *nemesis) awaitRemoval(lost *localcluster.Process) bool {
 	defer time.Sleep(segmentsMoveAfter)
-	return n.workload.patiently(checker.NoOutage, "the cluster did not do without "+lost.Name, func(ctx context.Context) error {
+	return n.workload.mustFinish(checker.NoOutage, "the cluster did not do without "+lost.Name, func(ctx context.Context) error {
 		return retry(ctx, func() error {
 			all := n.workload.status(5 * time.Second)
 			for _, p := range n.cluster.Nodes() {
@@ -117,7 +117,7 @@ func (n *nemesis) awaitRemoval(lost *localcluster.Process) bool {
 
 // awaitThirdVoter waits until no member says that the metadata store or the etcd protocol has only two voters.
 func (n *nemesis) awaitThirdVoter() bool {
-	return n.workload.patiently(checker.NoOutage, "the restarted nodes did not vote again", func(ctx context.Context) error {
+	return n.workload.mustFinish(checker.NoOutage, "the restarted nodes did not vote again", func(ctx context.Context) error {
 		return retry(ctx, func() error {
 			for name, status := range n.workload.status(5 * time.Second) {
 				for _, finding := range slices.Concat(status.GetProblems(), status.GetConsequences()) {
@@ -133,7 +133,7 @@ func (n *nemesis) awaitThirdVoter() bool {
 
 // awaitRedundancy is what `status --wait` waits for.
 func (w *workload) awaitRedundancy() bool {
-	return w.awaitWhole() && w.patiently(checker.ServiceResumes, "the healed cluster could not lose a machine", func(ctx context.Context) error {
+	return w.awaitWhole() && w.mustFinish(checker.ServiceResumes, "the healed cluster could not lose a machine", func(ctx context.Context) error {
 		return retry(ctx, func() error {
 			p, err := w.gateways[0].client.Redundancy(ctx)
 			if err == nil && !p.Done {

@@ -75,7 +75,7 @@ func (w *workload) liveOneLife(rng *rand.Rand) {
 // awaitDeletion requires one more of the log's lives to end while a fault lasts.
 func (w *workload) awaitDeletion(fault string) bool {
 	before := w.deletions.Load()
-	return w.patiently(checker.NoOutage, "no log was deleted during "+fault, func(ctx context.Context) error {
+	return w.mustFinish(checker.NoOutage, "no log was deleted during "+fault, func(ctx context.Context) error {
 		for w.deletions.Load() == before {
 			if !sleep.For(ctx, 10*time.Millisecond) {
 				return ctx.Err()

@@ -73,7 +73,7 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	}
 	if oneMissing {
 		what += ", and without " + names(late)
-		n.workload.patiently(checker.ServiceResumes, "the restored logs did not go on without "+names(late), n.checkTails)
+		n.workload.mustFinish(checker.ServiceResumes, "the restored logs did not go on without "+names(late), n.checkTails)
 	} else if len(late) > 0 {
 		what += ", and " + names(late) + " late"
 	}
@@ -117,7 +117,7 @@ func (n *nemesis) finishRestore() bool {
 		n.lost = 0
 		n.workload.betweenLives.Unlock()
 	}()
-	return n.workload.patiently(checker.ServiceResumes, "the restored logs did not go on", func(ctx context.Context) error {
+	return n.workload.mustFinish(checker.ServiceResumes, "the restored logs did not go on", func(ctx context.Context) error {
 		if err := n.cluster.WaitReady(ctx); err != nil {
 			return err
 		}

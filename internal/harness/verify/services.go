@@ -27,7 +27,7 @@ func (w *workload) startServices() error {
 	if err != nil {
 		return err
 	}
-	// An idle service sends little, so its links must fail often, and quickly, to put its appends in doubt.
+	// An idle service sends little, so its links must fail often, and quickly, to leave its appends unresolved.
 	shaky, err := w.badLinks(8, 50*time.Millisecond)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func (w *workload) withClient(endpoints []string, rng *rand.Rand, service func(*
 // liveBriefly is a service that lives for a moment, and dies with appends in flight.
 func (w *workload) liveBriefly(endpoints []string, rng *rand.Rand) {
 	w.withClient(endpoints, rng, func(c *client.Client) {
-		t, number, impatient := w.orders, w.writers.Add(1), oneIn(rng, 3)
+		t, number, abandoning := w.orders, w.writers.Add(1), oneIn(rng, 3)
 		var options []client.WriterOption
 		if oneIn(rng, 3) {
 			options = append(options, client.Named(fmt.Sprint("service-", number), 0))
@@ -89,7 +89,7 @@ func (w *workload) liveBriefly(endpoints []string, rng *rand.Rand) {
 			id := t.BeginAppend(w.now(), checker.Batch{Writer: number, Entries: entries, Pipelined: true})
 			batch := client.Batch{Entries: t.Entries(id, entries, size)}
 			done := func(position uint64, err error) { t.EndAppend(id, w.now(), position, err) }
-			if impatient {
+			if abandoning {
 				ctx, cancel := context.WithTimeout(life, between(rng, time.Millisecond, 20*time.Millisecond))
 				position, err := writer.Append(ctx, batch)
 				cancel()
@@ -132,7 +132,7 @@ func (w *workload) appendRarely(endpoints []string, rng *rand.Rand) {
 			if t.mayHaveExpired(err, w.now()-began) {
 				t.EndAppend(id, w.now(), position, err)
 			} else {
-				w.endPatientAppend(t, id, position, err)
+				w.endUnboundedAppend(t, id, position, err)
 			}
 		}
 	})

@@ -46,7 +46,7 @@ func (w *workload) writePipelined(g *gateway, named bool, rng *rand.Rand) {
 			entries, size := w.draw(rng)
 			id := t.BeginAppend(w.now(), checker.Batch{Writer: number, Entries: entries})
 			err := writer.Send(w.waiting, client.Batch{Entries: t.Entries(id, entries, size)}, func(position uint64, err error) {
-				w.endPatientAppend(t, id, position, err)
+				w.endUnboundedAppend(t, id, position, err)
 			})
 			if !w.insist(err, "sending for writer %d", number) {
 				return
@@ -56,9 +56,9 @@ func (w *workload) writePipelined(g *gateway, named bool, rng *rand.Rand) {
 	w.insist(writer.Flush(w.waiting), "flushing writer %d", number)
 }
 
-// endPatientAppend records the answer to an append whose client never gives up,
+// endUnboundedAppend records the answer to an append whose client never gives up,
 // and which can therefore fail only by its conditions.
-func (w *workload) endPatientAppend(t *target, id checker.AppendID, position uint64, err error) {
+func (w *workload) endUnboundedAppend(t *target, id checker.AppendID, position uint64, err error) {
 	if w.gaveUp() {
 		return
 	}
@@ -92,7 +92,7 @@ func (w *workload) contend(rng *rand.Rand) {
 		}
 		id := t.BeginAppend(w.now(), b)
 		position, err := writer.Append(w.waiting, client.Batch{Entries: t.Entries(id, b.Entries, w.Size), ExpectTail: b.ExpectTail, Fence: b.Fence})
-		w.endPatientAppend(t, id, position, err)
+		w.endUnboundedAppend(t, id, position, err)
 		switch {
 		case err == nil:
 			tail = position + uint64(b.Entries)
@@ -118,12 +118,12 @@ func (w *workload) writeAhead(rng *rand.Rand) {
 			id := t.BeginAppend(w.now(), b)
 			batch := client.Batch{Entries: t.Entries(id, 1, w.Size), ExpectTail: b.ExpectTail, Fence: b.Fence}
 			err := writer.Send(w.waiting, batch, func(position uint64, err error) {
-				if w.endPatientAppend(t, id, position, err); errors.Is(err, client.ErrFenced) {
+				if w.endUnboundedAppend(t, id, position, err); errors.Is(err, client.ErrFenced) {
 					fence = api.AsError(err).GetValue()
 				}
 			})
 			if err != nil {
-				w.endPatientAppend(t, id, 0, err)
+				w.endUnboundedAppend(t, id, 0, err)
 			}
 		}
 		w.insist(writer.Flush(w.waiting), "flushing writer %d", number)

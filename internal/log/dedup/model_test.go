@@ -182,7 +182,7 @@ func (m *machine) Commit(t *rapid.T) {
 	elapsed := time.Duration(rapid.IntRange(0, 3).Draw(t, "seconds")) * time.Second
 	anyTimeOfDay := time.Unix(rapid.Int64Range(0, 1<<32).Draw(t, "time of day"), 0)
 	records := append([]batch.Record{Tick(elapsed, 0, m.model.limits)}, m.uncommitted[:n]...)
-	b := batch.Encode(1, batch.Edge{Position: m.table.Tail}, anyTimeOfDay, records).Heads()
+	b := batch.Encode(1, batch.Boundary{Position: m.table.Tail}, anyTimeOfDay, records).Heads()
 	m.uncommitted = m.uncommitted[n:]
 	m.draft.Commit(b)
 	m.follower.Apply(b)
@@ -210,7 +210,7 @@ func (m *machine) TakeOver(t *rapid.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m.follower.Apply(batch.Checkpoint(1, batch.Edge{}, time.Time{}, nil, table.Checkpoint(), true).Heads())
+	m.follower.Apply(batch.Checkpoint(1, batch.Boundary{}, time.Time{}, nil, table.Checkpoint(), true).Heads())
 	m.table, m.draft, m.uncommitted = table, NewDraft(table), nil
 	m.model.decisions = m.model.decisions[:m.model.committed]
 }
@@ -271,7 +271,7 @@ func TestAgainstAModel(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	table := NewTable(DefaultLimits)
 	records := []batch.Record{{Born: true}, {Sequence: 1}, {Writer: batch.WriterID{1}, Named: true}}
-	table.Apply(batch.Encode(1, batch.Edge{}, time.Unix(1000, 0), records).Heads())
+	table.Apply(batch.Encode(1, batch.Boundary{}, time.Unix(1000, 0), records).Heads())
 	f.Add(table.Checkpoint())
 	f.Fuzz(func(t *testing.T, checkpoint []byte) {
 		table, err := Restore(checkpoint)
@@ -283,7 +283,7 @@ func FuzzRestore(f *testing.F) {
 		}
 		draft, record := NewDraft(table), batch.Record{Fence: table.Fence}
 		if _, fresh := draft.Decide(&record); fresh {
-			draft.Commit(batch.Encode(1, batch.Edge{Position: table.Tail}, time.Unix(1000, 0), []batch.Record{record}).Heads())
+			draft.Commit(batch.Encode(1, batch.Boundary{Position: table.Tail}, time.Unix(1000, 0), []batch.Record{record}).Heads())
 		}
 	})
 }

@@ -39,7 +39,7 @@ func (r *rig) send(records ...batch.Record) (last Answer) {
 }
 
 func (r *rig) commit(records ...batch.Record) {
-	r.draft.Commit(batch.Encode(1, batch.Edge{Position: r.Tail}, r.timeOfDay, records).Heads())
+	r.draft.Commit(batch.Encode(1, batch.Boundary{Position: r.Tail}, r.timeOfDay, records).Heads())
 }
 
 func (r *rig) wait(d time.Duration) { r.commit(Tick(d, 0, r.limits)) }

@@ -43,28 +43,28 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A Gateway is one node's door to every log.
+// A Gateway is one node's way in to every log.
 type Gateway struct {
 	// StripeBytes is about the size of a stripe. A simulation lowers it, so that little data makes a read heavy.
 	StripeBytes int
 
-	endpoint *rpc.Endpoint
-	peers    *health.Table
-	logs     *virtuallog.Logs
-	headroom *headroom.Limiter
-	doors    map[*virtuallog.Log]*door
-	traffic  Traffic
-	readers  list.List // of *Reader
+	endpoint  *rpc.Endpoint
+	peers     *health.Table
+	logs      *virtuallog.Logs
+	headroom  *headroom.Limiter
+	logStates map[*virtuallog.Log]*logState
+	traffic   Traffic
+	readers   list.List // of *Reader
 	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
 	full  []string
 	roomy int
 }
 
-// A door is the gateway's state for one log.
-type door struct {
-	confirmations confirmations
-	outbox        outbox
-	tails         tails
+// A logState is the gateway's state for one log.
+type logState struct {
+	existenceChecks existenceChecks
+	outbox          outbox
+	tails           tails
 
 	traffic     Traffic
 	looks       []look // oldest first, and never none
@@ -73,32 +73,32 @@ type door struct {
 
 // New returns a node's gateway.
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *headroom.Limiter) *Gateway {
-	g := &Gateway{StripeBytes: DefaultStripeBytes, endpoint: e, peers: peers, logs: logs, headroom: headroom, doors: map[*virtuallog.Log]*door{}}
+	g := &Gateway{StripeBytes: DefaultStripeBytes, endpoint: e, peers: peers, logs: logs, headroom: headroom, logStates: map[*virtuallog.Log]*logState{}}
 	logs.OnChange(func(log *virtuallog.Log) {
-		if d := g.doors[log]; d != nil {
+		if d := g.logStates[log]; d != nil {
 			d.outbox.chainChanged()
 			d.tails.chainChanged()
 		}
 		if log.Deleted {
-			delete(g.doors, log)
+			delete(g.logStates, log)
 		}
 	})
 	e.Every(time.Second, g.reviewReaders)
 	e.Every(time.Second, g.sampleLoads)
 	e.Every(time.Second, func() { g.reviewRoom(logs) })
-	peers.OnChange(g.surveyDisks)
+	peers.OnChange(g.reviewDisks)
 	return g
 }
 
-func (g *Gateway) door(log *virtuallog.Log) *door {
-	if g.doors[log] == nil {
-		g.doors[log] = &door{
+func (g *Gateway) logState(log *virtuallog.Log) *logState {
+	if g.logStates[log] == nil {
+		g.logStates[log] = &logState{
 			outbox: newOutbox(g, log),
 			tails:  tails{Gateway: g, log: log},
 			looks:  []look{{at: g.endpoint.Now()}},
 		}
 	}
-	return g.doors[log]
+	return g.logStates[log]
 }
 
 // Append calls done once, with an answer for each record or with an error that
@@ -114,7 +114,7 @@ func (g *Gateway) Append(log *virtuallog.Log, records []batch.Record, done func(
 		done(nil, err)
 		return
 	}
-	g.door(log).outbox.add(&request{records: records, done: done})
+	g.logState(log).outbox.add(&request{records: records, done: done})
 }
 
 // CheckTail calls done once, with a tail that covers every append acknowledged before now.
@@ -123,7 +123,7 @@ func (g *Gateway) CheckTail(log *virtuallog.Log, done func(*sequencer.Tail, erro
 		done(nil, log.Gone())
 		return
 	}
-	g.door(log).tails.add(done)
+	g.logState(log).tails.add(done)
 	g.count(log, func(t *Traffic) { t.TailChecks++ })
 }
 

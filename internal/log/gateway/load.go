@@ -54,14 +54,14 @@ func (l *Load) Latency(quantile float64) time.Duration {
 	return 0
 }
 
-// A look is a door's counts at one moment.
+// A look is a logState's counts at one moment.
 type look struct {
 	at      time.Time
 	traffic Traffic
 	long    bool // the queue was
 }
 
-func (d *door) look(now time.Time) look {
+func (d *logState) look(now time.Time) look {
 	o := &d.outbox
 	l := look{at: now, traffic: d.traffic}
 	l.long = len(o.queue) > 0 && (now.Sub(o.queue[0].arrived) > standingAge || o.unsentBytes+o.window.Bytes() > standingBytes)
@@ -70,14 +70,14 @@ func (d *door) look(now time.Time) look {
 
 // sampleLoads is called once a second.
 func (g *Gateway) sampleLoads() {
-	for _, d := range g.doors {
+	for _, d := range g.logStates {
 		d.looks = append(d.looks[:copy(d.looks, d.looks[max(0, len(d.looks)+1-loadSeconds):])], d.look(g.endpoint.Now()))
 	}
 }
 
 // LoadOf returns a log's load at this gateway.
 func (g *Gateway) LoadOf(log *virtuallog.Log) (load Load) {
-	d := g.doors[log]
+	d := g.logStates[log]
 	if d == nil {
 		return load
 	}

@@ -29,8 +29,8 @@ func TestALogIsSaturatedWhileItsQueueIsLongAtEveryLook(t *testing.T) {
 		"a burst that has only just come": {[]queue{large}, false},
 	} {
 		looptest.Run(t, func(task *loop.Task) {
-			g, log := &Gateway{endpoint: rpctest.New(task.Loop).Join("a"), doors: map[*virtuallog.Log]*door{}}, new(virtuallog.Log)
-			outbox := &g.door(log).outbox
+			g, log := &Gateway{endpoint: rpctest.New(task.Loop).Join("a"), logStates: map[*virtuallog.Log]*logState{}}, new(virtuallog.Log)
+			outbox := &g.logState(log).outbox
 			for _, q := range test.looks {
 				task.Sleep(time.Second)
 				outbox.queue, outbox.unsentBytes = []*request{{arrived: task.Now().Add(-q.age)}}, q.bytes

@@ -40,8 +40,8 @@ type outbox struct {
 	unsentBytes int
 	window      window.Window
 
-	target   *chain.Segment // where the stream goes
-	step     sequencer.Step // the next
+	target   *chain.Segment           // where the stream goes
+	sequence sequencer.StreamSequence // the next
 	nextSend loop.Alarm
 	endPause func() // set while waiting to retry
 
@@ -61,8 +61,8 @@ type request struct {
 	answers []dedup.Answer
 	// latest is the highest Attempt of the segments that it has been sent to.
 	latest uint64
-	// inDoubt is set if its answers have a refusal that a later segment may overrule.
-	inDoubt bool
+	// unresolved is set if its answers have a refusal that a later segment may overrule.
+	unresolved bool
 }
 
 // A standby invites appends before it has ended the open segment. If the gateway then loses the standby, it
@@ -71,7 +71,7 @@ var errHeldBySuccessor = api.Errorf(api.Error_UNKNOWN, "the append was turned do
 
 func newOutbox(g *Gateway, log *virtuallog.Log) outbox {
 	return outbox{
-		Gateway: g, log: log, step: sequencer.Step{Sender: g.endpoint.NewID()},
+		Gateway: g, log: log, sequence: sequencer.StreamSequence{Sender: g.endpoint.NewID()},
 		window: window.Window{Spacing: submissionSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
 	}
 }
@@ -117,7 +117,7 @@ func (o *outbox) rewind() {
 		o.endPause()
 		o.endPause = nil
 	}
-	o.step.Stream, o.step.Index, o.streamBegan = o.step.Stream+1, 0, o.endpoint.Now()
+	o.sequence.Stream, o.sequence.Index, o.streamBegan = o.sequence.Stream+1, 0, o.endpoint.Now()
 	for _, r := range o.queue[:o.sent] {
 		r.answers, o.unsentBytes = nil, o.unsentBytes+r.bytes
 	}
@@ -149,12 +149,12 @@ func (o *outbox) sendAll() {
 }
 
 func (o *outbox) send() {
-	if o.step.Index == 0 && o.sent != 0 {
+	if o.sequence.Index == 0 && o.sent != 0 {
 		panic("gateway: a new stream does not start at the oldest unanswered append")
 	}
 	var records []batch.Record
 	from, bytes := o.sent, 0
-	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.StepBytes); o.sent++ {
+	for ; o.sent < len(o.queue) && (bytes == 0 || bytes+o.queue[o.sent].bytes <= api.CoalesceBytes); o.sent++ {
 		r := o.queue[o.sent]
 		r.attempts, r.latest = r.attempts+1, max(r.latest, o.target.Attempt)
 		records, bytes = append(records, r.records...), bytes+r.bytes
@@ -162,10 +162,10 @@ func (o *outbox) send() {
 	o.window.Sent(o.endpoint.Now(), bytes)
 	o.unsentBytes -= bytes
 
-	stream, to, requests := o.step.Stream, o.target, slices.Clone(o.queue[from:o.sent])
+	stream, to, requests := o.sequence.Stream, o.target, slices.Clone(o.queue[from:o.sent])
 	o.peers.Quicken()
-	sequencer.Submit(o.endpoint, o.log, to, o.step, records, func(answers []dedup.Answer, err error) {
-		switch current := stream == o.step.Stream; {
+	sequencer.Submit(o.endpoint, o.log, to, o.sequence, records, func(answers []dedup.Answer, err error) {
+		switch current := stream == o.sequence.Stream; {
 		case err == nil && current:
 			o.window.Answered(o.endpoint.Now())
 			o.deliver(to, requests, answers)
@@ -179,7 +179,7 @@ func (o *outbox) send() {
 			o.retry(err)
 		}
 	})
-	o.step.Index++
+	o.sequence.Index++
 }
 
 func (o *outbox) retry(err error) {
@@ -201,7 +201,7 @@ func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []ded
 		}
 		if r.answers == nil {
 			r.answers = answers[:len(r.records)]
-			r.inDoubt = from.Attempt < r.latest && slices.ContainsFunc(r.answers, dedup.Answer.Temporary)
+			r.unresolved = from.Attempt < r.latest && slices.ContainsFunc(r.answers, dedup.Answer.Temporary)
 		}
 		answers = answers[len(r.records):]
 	}
@@ -219,7 +219,7 @@ func (o *outbox) deliver(from *chain.Segment, requests []*request, answers []ded
 		}
 		o.progress = now
 		o.log.Progress()
-		if r.inDoubt {
+		if r.unresolved {
 			o.countAppends(r, nil, now)
 			r.done(nil, errHeldBySuccessor)
 		} else {

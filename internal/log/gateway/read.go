@@ -119,7 +119,7 @@ func admit(log *virtuallog.Log, r Range) error {
 		to = *r.To
 	}
 	if r.Last != nil {
-		from = r.lastBefore(log, min(to, log.Mark().Position))
+		from = r.lastBefore(log, min(to, log.CommitPoint().Position))
 	}
 	return log.Admit(from, virtuallog.Reading{To: r.limited(from, to), Follow: r.Follow, Client: quota.Client(r.Client)})
 }
@@ -146,14 +146,14 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 		ended = !yield(c) || *from == r.To
 		return !ended
 	}
-	bookmark, err := log.Seek(t, *from, r, func(p batch.Piece) bool {
+	readPosition, err := log.Seek(t, *from, r, func(p batch.Piece) bool {
 		return send(Chunk{Position: *from, Pieces: []batch.Entries{p.Entries}, Spans: p.Spans, Count: p.Count, Bytes: len(p.Entries)})
 	})
 	if ended || err != nil {
 		return cmp.Or(trimmed, err)
 	}
 	chunk := Chunk{Position: *from}
-	for page, err := range log.Read(t, bookmark, *from, r) {
+	for page, err := range log.Read(t, readPosition, *from, r) {
 		if log.Chain.Rebuild != rebuild || log.Chain.LostTo != lostTo {
 			return errRebuilt
 		} else if err != nil {
@@ -188,15 +188,15 @@ func (g *Gateway) resolve(t *loop.Task, log *virtuallog.Log, r Range) (from, to 
 	if r.From != nil {
 		to = r.limited(*r.From, to)
 	}
-	tail := log.Mark().Position
+	tail := log.CommitPoint().Position
 	if (!r.Follow || r.Last != nil) && to > tail {
 		checked, err := g.Tail(t, log)
 		if err != nil {
 			return 0, 0, err
 		}
-		tail = checked.Mark.Position
+		tail = checked.CommitPoint.Position
 	} else if !r.Stripe { // The read that a stripe belongs to was confirmed when it began.
-		if err := g.confirm(t, log); err != nil {
+		if err := g.verifyExists(t, log); err != nil {
 			return 0, 0, err
 		}
 	}

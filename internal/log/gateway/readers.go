@@ -30,7 +30,7 @@ type Reader struct {
 	element *list.Element // nil until Position is known
 	stripe  bool
 	taking  bool // the client has yet to take a chunk, so any delay is its own
-	starved int  // seconds
+	waiting int  // seconds
 }
 
 // A readFailure is a committed entry that this node could not fetch.
@@ -54,9 +54,9 @@ func (g *Gateway) offer(r *Reader, c Chunk, yield func(Chunk, error) bool) bool 
 	if waits := r.stripe && c.Count == 0; r.element == nil && !waits {
 		r.element = g.readers.PushBack(r)
 	}
-	r.Position, r.starved = c.Position+batch.Position(c.Count), 0
+	r.Position, r.waiting = c.Position+batch.Position(c.Count), 0
 	if !r.Log.Deleted {
-		if d := g.door(r.Log); c.Position <= d.readFailure.position && d.readFailure.position < r.Position {
+		if d := g.logState(r.Log); c.Position <= d.readFailure.position && d.readFailure.position < r.Position {
 			d.readFailure = readFailure{}
 		}
 	}
@@ -74,17 +74,17 @@ func (g *Gateway) dismiss(r *Reader, err error) {
 		return
 	}
 	g.readers.Remove(r.element)
-	if d := g.doors[r.Log]; d != nil && r.behind() && api.AsError(err).GetCode() == api.Error_UNKNOWN {
+	if d := g.logStates[r.Log]; d != nil && r.behind() && api.AsError(err).GetCode() == api.Error_UNKNOWN {
 		d.readFailure = readFailure{r.Position, err, g.endpoint.Now()}
 	}
 }
 
-func (r *Reader) behind() bool { return r.Position < r.Log.Mark().Position }
+func (r *Reader) behind() bool { return r.Position < r.Log.CommitPoint().Position }
 
 func (g *Gateway) reviewReaders() {
 	for r := range g.Readers() {
 		if r.behind() && !r.taking {
-			r.starved++
+			r.waiting++
 		}
 	}
 }
@@ -96,11 +96,11 @@ func (g *Gateway) Problems() []string {
 		problems = append(problems, fmt.Sprintf("%s cannot read log %q at position %d (%v): bring back the nodes that hold it", g.endpoint.Name, log.Name(), p, why))
 	}
 	for r := range g.Readers() {
-		if r.starved > stuckSeconds {
+		if r.waiting > stuckSeconds {
 			say(r.Log, r.Position, "no copy answers")
 		}
 	}
-	for log, d := range g.doors {
+	for log, d := range g.logStates {
 		if f := d.readFailure; f.err != nil && g.endpoint.Since(f.time) < failureMemory {
 			say(log, f.position, f.err)
 		}

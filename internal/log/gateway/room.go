@@ -25,7 +25,7 @@ func (g *Gateway) NoRoom(log *virtuallog.Log) error {
 	return api.Errorf(api.Error_REFUSED, "log %q takes no appends, because the disks of %v are full: trim a log, free some space or add nodes", log.Name(), g.full)
 }
 
-func (g *Gateway) surveyDisks() {
+func (g *Gateway) reviewDisks() {
 	g.full, g.roomy = nil, 0
 	for _, p := range g.peers.All() {
 		if p.Up && p.DiskState == health.DiskFull {
@@ -38,7 +38,7 @@ func (g *Gateway) surveyDisks() {
 
 // refuse fails a log's appends for lack of room. Those that the gateway already holds may yet land.
 func (g *Gateway) refuse(log *virtuallog.Log, appends int, why error) {
-	if outbox := &g.door(log).outbox; len(outbox.queue) > 0 {
+	if outbox := &g.logState(log).outbox; len(outbox.queue) > 0 {
 		outbox.failAll(api.Errorf(api.Error_UNKNOWN, "%v", why))
 	}
 	g.count(log, func(t *Traffic) { t.Rejected += uint64(appends) })
@@ -50,7 +50,7 @@ func (g *Gateway) reviewRoom(logs *virtuallog.Logs) {
 		return
 	}
 	for _, c := range logs.Store.Chains() {
-		if log := logs.Get(c.Name); g.doors[log] != nil {
+		if log := logs.Get(c.Name); g.logStates[log] != nil {
 			if err := g.NoRoom(log); err != nil {
 				g.refuse(log, 0, err)
 			}

@@ -55,7 +55,7 @@ func (g *Gateway) Routes() Routes {
 		r.Otherwise = down
 	}
 	r.Elsewhere = map[string][]string{}
-	for log := range g.doors {
+	for log := range g.logStates {
 		var to []string
 		if target := log.Target(); g.outOfReach(target, r.Otherwise != nil) {
 			if to = r.Otherwise; to == nil {

@@ -58,7 +58,7 @@ func (g *Gateway) stripes(log *virtuallog.Log, p batch.Position) *stripe.Advice 
 	}
 	// With a power of two, nodes agree although their estimates differ.
 	entries := math.Exp2(max(math.Round(math.Log2(bytes/log.EntryBytes(p))), 0))
-	return &stripe.Advice{Entries: uint64(entries), Committed: uint64(log.Mark().Position), Feeders: g.feeders(log)}
+	return &stripe.Advice{Entries: uint64(entries), Committed: uint64(log.CommitPoint().Position), Feeders: g.feeders(log)}
 }
 
 // feeders names the working nodes that hold no copy of the open segment, for [stripe.Advice]. A reader

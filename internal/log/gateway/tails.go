@@ -85,7 +85,7 @@ func (c *tails) ask(t *loop.Task) {
 		c.peers.Quicken()
 		tail, err := sequencer.CheckTail(t, c.endpoint, c.log)
 		if err == nil {
-			if len(c.door(c.log).outbox.queue) == 0 { // A sequencer can answer tail checks and still commit nothing.
+			if len(c.logState(c.log).outbox.queue) == 0 { // A sequencer can answer tail checks and still commit nothing.
 				c.log.Progress()
 			}
 			c.answer(sharing, tail, nil)

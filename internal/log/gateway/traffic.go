@@ -42,7 +42,7 @@ func (g *Gateway) Traffic() Traffic { return g.traffic }
 
 // TrafficOf returns the counts for one log.
 func (g *Gateway) TrafficOf(log *virtuallog.Log) Traffic {
-	if d := g.doors[log]; d != nil {
+	if d := g.logStates[log]; d != nil {
 		return d.traffic
 	}
 	return Traffic{}
@@ -50,7 +50,7 @@ func (g *Gateway) TrafficOf(log *virtuallog.Log) Traffic {
 
 func (g *Gateway) count(log *virtuallog.Log, add func(*Traffic)) {
 	add(&g.traffic)
-	if d := g.doors[log]; d != nil {
+	if d := g.logStates[log]; d != nil {
 		add(&d.traffic)
 	}
 }

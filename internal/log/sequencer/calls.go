@@ -19,10 +19,10 @@ import (
 // Each function here calls the sequencer of a log's open segment, from any node.
 
 var (
-	submitMethod = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
-	tailMethod   = rpc.Method[address, Tail]{Name: "sequencer.tail"}
-	markMethod   = rpc.Method[markRequest, markReply]{Name: "sequencer.mark"}
-	probeMethod  = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
+	submitMethod      = rpc.Method[submitRequest, submitReply]{Name: "sequencer.submit", Lane: rpc.Stream}
+	tailMethod        = rpc.Method[address, Tail]{Name: "sequencer.tail"}
+	commitPointMethod = rpc.Method[commitPointRequest, commitPointReply]{Name: "sequencer.commitpoint"}
+	probeMethod       = rpc.Method[address, rpc.Nothing]{Name: "sequencer.probe"}
 )
 
 type address struct {
@@ -33,8 +33,8 @@ type address struct {
 func addressOf(log *virtuallog.Log) *address { return &address{log.Name(), log.Chain.Open().ID} }
 
 type submitRequest struct {
-	To   address
-	Step Step
+	To             address
+	StreamSequence StreamSequence
 	// Heads are the records without their entries, which are the blobs.
 	Heads []byte
 	rpc.Payload
@@ -69,20 +69,20 @@ func (r *submitReply) unpack(count int) ([]dedup.Answer, error) {
 	return answers, nil
 }
 
-type markRequest struct {
+type commitPointRequest struct {
 	To    address
 	After loglet.Offset
 }
 
-// A markReply has the commit point. Its blobs, if any, are committed batches from the request's offset on.
-type markReply struct {
-	Mark batch.Edge
+// A commitPointReply has the commit point. Its blobs, if any, are committed batches from the request's offset on.
+type commitPointReply struct {
+	CommitPoint batch.Boundary
 	rpc.Payload
 }
 
 // Submit has records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
-func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, step Step, records []batch.Record, done func([]dedup.Answer, error)) {
-	request := &submitRequest{To: address{log.Name(), to.ID}, Step: step, Heads: make([]byte, 0, 40*len(records))}
+func Submit(e *rpc.Endpoint, log *virtuallog.Log, to *chain.Segment, sequence StreamSequence, records []batch.Record, done func([]dedup.Answer, error)) {
+	request := &submitRequest{To: address{log.Name(), to.ID}, StreamSequence: sequence, Heads: make([]byte, 0, 40*len(records))}
 	request.Blobs = make([][]byte, len(records))
 	for i := range records {
 		request.Heads, request.Blobs[i] = records[i].AppendHead(request.Heads), records[i].Entries
@@ -102,7 +102,7 @@ func CheckTail(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log) (*Tail, error
 	to := addressOf(log)
 	tail, err := tailMethod.Call(t, e, log.Chain.Open().Sequencer, to, timeouts.Ask)
 	if err == nil {
-		log.Publish(to.Segment, tail.Mark)
+		log.Publish(to.Segment, tail.CommitPoint)
 	}
 	return tail, err
 }
@@ -113,20 +113,20 @@ type Source struct {
 	Peers    *health.Table
 }
 
-// Mark implements [virtuallog.Source].
-func (s Source) Mark(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
+// CommitPoint implements [virtuallog.Source].
+func (s Source) CommitPoint(t *loop.Task, log *virtuallog.Log, after loglet.Offset) (batch.Boundary, error) {
 	open := log.Chain.Open()
-	reply, err := markMethod.Call(t, s.Endpoint, open.Sequencer, &markRequest{*addressOf(log), after}, markHold+timeouts.Ask)
+	reply, err := commitPointMethod.Call(t, s.Endpoint, open.Sequencer, &commitPointRequest{*addressOf(log), after}, longPoll+timeouts.Ask)
 	if err != nil {
-		return batch.Edge{}, err
+		return batch.Boundary{}, err
 	}
-	if reply.Mark.Offset > after {
+	if reply.CommitPoint.Offset > after {
 		s.Peers.Quicken()
 	}
 	if batches, err := virtuallog.CheckBatches(open, after, reply.Blobs); err == nil {
 		log.Keep(open.ID, batches...)
 	}
-	return reply.Mark, nil
+	return reply.CommitPoint, nil
 }
 
 // AskSuccessor implements [virtuallog.Source].
@@ -153,12 +153,12 @@ func (h *Host) serve() {
 			reply(nil, err)
 			return
 		}
-		s.submit(req.Step, records, func(answers []dedup.Answer, err error) { reply(packAnswers(answers), err) })
+		s.submit(req.StreamSequence, records, func(answers []dedup.Answer, err error) { reply(packAnswers(answers), err) })
 	})
 	tailMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*Tail, error)) {
 		with(h, req, reply, func(s *Sequencer) { s.checkTail(reply) })
 	})
-	markMethod.Handle(h.Endpoint, func(_ string, req *markRequest, reply func(*markReply, error)) {
+	commitPointMethod.Handle(h.Endpoint, func(_ string, req *commitPointRequest, reply func(*commitPointReply, error)) {
 		with(h, &req.To, reply, func(s *Sequencer) { s.followWithBatches(req.After, reply) })
 	})
 	probeMethod.Handle(h.Endpoint, func(_ string, req *address, reply func(*rpc.Nothing, error)) {

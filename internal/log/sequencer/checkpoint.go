@@ -5,7 +5,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
-// Each segment has a checkpoint of the writers' table as of its start, so that a node
+// Each segment has a checkpoint of the deduplication table as of its start, so that a node
 // with no table need not replay the segments before it, and those can be trimmed.
 //
 // A small table goes in the segment's first batch, if no appends are waiting. Otherwise it must not
@@ -15,7 +15,7 @@ const partBytes = 64 << 10
 
 // sendBegin sends the segment's first batch, which has its description.
 func (s *Sequencer) sendBegin(description []byte) {
-	s.ledger.encode(s.host.Loop, func(checkpoint []byte, _ virtuallog.Bookmark) {
+	s.dedupState.encode(s.host.Loop, func(checkpoint []byte, _ virtuallog.ReadPosition) {
 		s.unwritten, s.checkpointBytes = checkpoint, uint64(len(checkpoint))
 		s.sendPart()
 	})

@@ -20,7 +20,7 @@ import (
 const progressTimeout = 250 * time.Millisecond
 
 var (
-	closeMethod    = rpc.Method[closeRequest, feed]{Name: "sequencer.close"}
+	closeMethod    = rpc.Method[closeRequest, delta]{Name: "sequencer.close"}
 	announceMethod = rpc.Method[announcement, rpc.Nothing]{Name: "sequencer.announce"}
 	progressMethod = rpc.Method[address, Progress]{Name: "sequencer.progress"}
 )
@@ -29,8 +29,8 @@ type closeRequest struct {
 	To address
 	// Next is the successor, if the sequencer should let its batches in flight commit first.
 	Next *chain.Successor
-	// After is where the caller's ledger is.
-	After virtuallog.Bookmark
+	// After is where the caller's deduplication state is.
+	After virtuallog.ReadPosition
 }
 
 // An announcement tells every node of a handover. Until it is committed, it only says where to send
@@ -45,22 +45,22 @@ type announcement struct {
 // point. Nothing beyond that was or will be published, so it is a valid end whatever became of the loglet.
 //
 // Given the successor, the sequencer first lets its batches in flight commit, so that none is written twice.
-func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, next *chain.Successor) (batch.Edge, error) {
+func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, next *chain.Successor) (batch.Boundary, error) {
 	request := &closeRequest{To: address{log.Name(), s.ID}, Next: next}
 	if r := h.roles[log]; r != nil && r.following.Running() {
-		request.After = r.ledger.at
+		request.After = r.dedupState.at
 	}
 	f, err := closeMethod.Call(t, h.Endpoint, s.Sequencer, request, timeouts.Ask)
 	if err != nil {
-		return batch.Edge{}, err
+		return batch.Boundary{}, err
 	}
 	if s.ID == log.Chain.Open().ID {
-		log.Publish(s.ID, f.Mark)
+		log.Publish(s.ID, f.CommitPoint)
 		if r := h.roles[log]; r != nil && r.following.Running() {
-			_ = r.ledger.take(f, t.Now()) // Failing that, the rest is read from the loglet.
+			_ = r.dedupState.take(f, t.Now()) // Failing that, the rest is read from the loglet.
 		}
 	}
-	return f.Mark, nil
+	return f.CommitPoint, nil
 }
 
 // closeFor closes the sequencer, and then calls done. For a successor, it first sends the gateways
@@ -108,19 +108,19 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 		return errors.New("the successor has been closed or replaced")
 	}
 	if r.open != nil {
-		r.open.close(ErrClosed) // It may not have noticed the seal, and has the ledger.
+		r.open.close(ErrClosed) // It may not have noticed the seal, and has the deduplication state.
 	}
 	r.following.Cancel()
 	s.Segment, s.handover, s.since = &handover.Next.Segment, handover, since
-	s.mark, s.next = s.Segment.Beginning(), s.Segment.Beginning()
-	undecided := handover.End != log.Mark() || handover.Next.Start != handover.End.Position
-	r.ledger.undecided, r.beginning = undecided, true
+	s.commitPoint, s.next = s.Segment.Beginning(), s.Segment.Beginning()
+	undecided := handover.End != log.CommitPoint() || handover.Next.Start != handover.End.Position
+	r.dedupState.undecided, r.beginning = undecided, true
 	defer func() {
 		r.beginning = false
 		if s.Started.IsZero() {
 			s.close(ErrClosed)
 			if undecided {
-				r.ledger = new(ledger)
+				r.dedupState = new(dedupState)
 			}
 			h.arrange(log)
 		}
@@ -129,7 +129,7 @@ func (h *Host) Begin(t *loop.Task, log *virtuallog.Log, handover *chain.Handover
 	if err := s.start(t, r, log.Preview(handover)); err != nil {
 		return err
 	}
-	r.ledger.undecided = undecided
+	r.dedupState.undecided = undecided
 	h.announce(log, handover, false)
 	for s.Err == nil && s.Stalled() < timeouts.Stall {
 		r.changed.WaitFor(t, timeouts.Stall-s.Stalled())
@@ -171,9 +171,9 @@ func Ask(t *loop.Task, e *rpc.Endpoint, log *virtuallog.Log, s *chain.Successor)
 }
 
 func (h *Host) serveHandovers() {
-	closeMethod.Handle(h.Endpoint, func(_ string, req *closeRequest, reply func(*feed, error)) {
+	closeMethod.Handle(h.Endpoint, func(_ string, req *closeRequest, reply func(*delta, error)) {
 		with(h, &req.To, reply, func(s *Sequencer) {
-			s.closeFor(req.Next, func() { reply(s.feedAfter(req.After), nil) })
+			s.closeFor(req.Next, func() { reply(s.deltaAfter(req.After), nil) })
 		})
 	})
 	announceMethod.Handle(h.Endpoint, func(_ string, a *announcement, reply func(*rpc.Nothing, error)) {

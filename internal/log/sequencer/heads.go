@@ -19,7 +19,7 @@ import (
 // maxHeadsBatches bounds what is asked for. A node that is further behind reads the batches.
 const maxHeadsBatches = 1024
 
-var headsMethod = rpc.Method[headsRequest, feed]{Name: "sequencer.heads"}
+var headsMethod = rpc.Method[headsRequest, delta]{Name: "sequencer.heads"}
 
 type headsRequest struct {
 	// Segment has its end, with which the replica compares its copy.
@@ -27,15 +27,15 @@ type headsRequest struct {
 	From    loglet.Offset
 }
 
-// fetchHeads brings a ledger that is close to the end of a sealed segment all the way there, if it can.
-func (h *Host) fetchHeads(t *loop.Task, l *ledger, s *chain.Segment) {
+// fetchHeads brings a deduplication state that is close to the end of a sealed segment all the way there, if it can.
+func (h *Host) fetchHeads(t *loop.Task, l *dedupState, s *chain.Segment) {
 	holders, from := s.Placement.Nodes(), l.at.Offset
 	if l.at.Segment != s.Number || from == 0 || !inReach(s, from) || len(holders) == 0 || slices.Contains(holders, h.Name) {
 		return
 	}
-	var replies []*loop.Future[*feed]
+	var replies []*loop.Future[*delta]
 	for _, node := range holders {
-		replies = append(replies, loop.Spawn(t, func(t *loop.Task) (*feed, error) {
+		replies = append(replies, loop.Spawn(t, func(t *loop.Task) (*delta, error) {
 			return headsMethod.Call(t, h.Endpoint, node, &headsRequest{s, from}, timeouts.Silence)
 		}))
 	}
@@ -48,13 +48,13 @@ func inReach(s *chain.Segment, from loglet.Offset) bool {
 	return s != nil && s.End != nil && from < s.End.Offset && s.End.Offset-from <= maxHeadsBatches
 }
 
-func (h *Host) serveHeads(t *loop.Task, _ string, req *headsRequest) (*feed, error) {
+func (h *Host) serveHeads(t *loop.Task, _ string, req *headsRequest) (*delta, error) {
 	s := req.Segment
 	if !inReach(s, req.From) {
 		return nil, errors.New("those batches are not near the end of a sealed segment")
 	}
-	start := virtuallog.Bookmark{Segment: s.Number, Offset: req.From}
-	f := &feed{Mark: *s.End, Whole: true, From: start, To: start}
+	start := virtuallog.ReadPosition{Segment: s.Number, Offset: req.From}
+	f := &delta{CommitPoint: *s.End, Whole: true, From: start, To: start}
 	for f.To.Offset < s.End.Offset {
 		batches, err := h.logs.ReadSegment(t, s, loglet.Range{From: f.To.Offset, To: s.End.Offset, Limit: loglet.BulkRead - 1})
 		if err != nil {

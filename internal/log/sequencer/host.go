@@ -37,13 +37,13 @@ type role struct {
 	open, successor *Sequencer
 	changed         loop.Signal
 
-	// The ledger belongs to a sequencer that has begun, and otherwise to the task that is following one.
+	// The dedupState belongs to a sequencer that has begun, and otherwise to the task that is following one.
 	// A takeover keeps it until [Host.Begin] returns, even if its successor is closed or replaced, since it may still be replaying into it.
-	ledger    *ledger
-	beginning bool
-	following *loop.Task
-	warmed    loop.Signal
-	takeovers int // handovers to this node that are under way
+	dedupState *dedupState
+	beginning  bool
+	following  *loop.Task
+	warmed     loop.Signal
+	takeovers  int // handovers to this node that are under way
 }
 
 // NewHost starts to serve. New logs get the given limits.
@@ -95,7 +95,7 @@ func (h *Host) Load() (n int) {
 
 func (h *Host) role(log *virtuallog.Log) *role {
 	if h.roles[log] == nil {
-		h.roles[log] = &role{ledger: new(ledger)}
+		h.roles[log] = &role{dedupState: new(dedupState)}
 	}
 	return h.roles[log]
 }
@@ -122,8 +122,8 @@ func (h *Host) arrange(log *virtuallog.Log) {
 		}
 		// A node that was cut off may have followed a successor that an operator has given up since, and
 		// the segment that replaced it has the same number. So no follower takes its table across a gap.
-		if r.open == nil && r.ledger.table != nil && r.ledger.table.Tail < c.LostTo {
-			r.ledger = new(ledger)
+		if r.open == nil && r.dedupState.table != nil && r.dedupState.table.Tail < c.LostTo {
+			r.dedupState = new(dedupState)
 		}
 	}
 	if r.successor != nil && (r.successor.Segment.ID != c.SuccessorID() || log.Deleted) {
@@ -158,8 +158,8 @@ func (h *Host) arrange(log *virtuallog.Log) {
 
 func (h *Host) newSequencer(log *virtuallog.Log, s *chain.Segment) *Sequencer {
 	return &Sequencer{
-		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]Step{}},
-		mark: s.Beginning(), next: s.Beginning(), window: window.Window{Spacing: batchSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
+		Segment: s, host: h, log: log, inbox: inbox{streams: map[uint64]StreamSequence{}},
+		commitPoint: s.Beginning(), next: s.Beginning(), window: window.Window{Spacing: batchSpacing, MaxBytes: windowBytes, FastBytes: fastWindowBytes},
 	}
 }
 

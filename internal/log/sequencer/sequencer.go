@@ -35,7 +35,7 @@ const (
 	backlogBytes = 4 << 20
 )
 
-// ErrClosed means that the sequencer was asked to stop at its mark. See [Host.Close].
+// ErrClosed means that the sequencer was asked to stop at its commit point. See [Host.Close].
 var ErrClosed = errors.New("the sequencer has closed the segment")
 
 var (
@@ -48,12 +48,12 @@ type Sequencer struct {
 	Segment *chain.Segment
 	state   State
 
-	host     *Host
-	log      *virtuallog.Log
-	protocol loglet.Loglet
-	appender loglet.Appender // nil until it begins
-	ledger   *ledger
-	draft    *dedup.Draft
+	host       *Host
+	log        *virtuallog.Log
+	protocol   loglet.Loglet
+	appender   loglet.Appender // nil until it begins
+	dedupState *dedupState
+	draft      *dedup.Draft
 
 	// handover is the one that the segment's begin makes, and since is when appends began to wait for it.
 	handover *chain.Handover
@@ -71,17 +71,17 @@ type Sequencer struct {
 	longestCommit time.Duration
 	records       []batch.Record // scratch
 
-	// The batches from mark to next are out with the loglet.
-	mark, next batch.Edge
-	flights    []flight
-	window     window.Window
+	// The batches from commitPoint to next are out with the loglet.
+	commitPoint, next batch.Boundary
+	flights           []flight
+	window            window.Window
 	// progress is when something last committed, or work last arrived while idle.
 	progress time.Time
 	// Replayed is when it had the table, and Started when its first batch committed.
 	Replayed, Started time.Time
 	// TableFull is when it last refused an append for lack of room in the deduplication table.
 	TableFull time.Time
-	// committed is the fence and the age as of the mark.
+	// committed is the fence and the age as of the commit point.
 	committed dedup.State
 
 	// unwritten is the rest of the checkpoint, once that has been encoded. See checkpoint.go.
@@ -89,7 +89,7 @@ type Sequencer struct {
 	partOut         bool
 	checkpointBytes uint64
 
-	followers []*follower
+	commitWaiters []*commitWaiter
 	// followed is set once a node with readers has asked for the commit point.
 	followed     bool
 	checks       []func(*Tail, error) // waiting for the next round
@@ -103,16 +103,16 @@ type Sequencer struct {
 	closeErr error
 }
 
-// A Step numbers a submission. Those of one stream are decided in order or not at
+// A StreamSequence numbers a submission. Those of one stream are decided in order or not at
 // all, so that each writer's appends keep theirs. A sender's later stream replaces
 // its earlier one, and repeats whatever that left unanswered.
-type Step struct {
+type StreamSequence struct {
 	Sender, Stream, Index uint64
 }
 
 // An inbox is the submissions that are not yet in a batch.
 type inbox struct {
-	streams     map[uint64]Step // the next of each sender
+	streams     map[uint64]StreamSequence // the next of each sender
 	queue       []*submission
 	queuedBytes int
 }
@@ -131,7 +131,7 @@ type submission struct {
 	reply   func([]dedup.Answer, error)
 }
 
-// start brings the role's ledger to the segment's start, opens the loglet and sends the first
+// start brings the role's deduplication state to the segment's start, opens the loglet and sends the first
 // batch. The log is as it is with this segment open. If start fails, the sequencer has closed.
 func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	if s.is(Closed) {
@@ -139,16 +139,16 @@ func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	}
 	s.replay()
 	protocol, err := s.host.logs.Protocols.Loglet(s.Segment.Placement.Protocol)
-	var l *ledger
+	var l *dedupState
 	if err == nil {
-		l, err = r.ledger.catchUp(t, log, s.host)
+		l, err = r.dedupState.catchUp(t, log, s.host)
 	}
 	if err := cmp.Or(err, s.Err); err != nil {
 		s.close(err)
 		return err
 	}
-	r.ledger, l.draft = l, dedup.NewDraft(l.table)
-	s.ledger, s.draft, s.committed = l, l.draft, l.table.State
+	r.dedupState, l.draft = l, dedup.NewDraft(l.table)
+	s.dedupState, s.draft, s.committed = l, l.draft, l.table.State
 	s.draft.OnFull = func() { s.TableFull = s.host.Now() }
 	s.Replayed, s.lastTick = t.Now(), t.Now()
 	s.protocol, s.appender = protocol, protocol.Open(s.Segment.Placement)
@@ -159,7 +159,7 @@ func (s *Sequencer) start(t *loop.Task, r *role, log *virtuallog.Log) error {
 	return nil
 }
 
-func (s *Sequencer) submit(step Step, records []batch.Record, reply func([]dedup.Answer, error)) {
+func (s *Sequencer) submit(sequence StreamSequence, records []batch.Record, reply func([]dedup.Answer, error)) {
 	switch s.state {
 	case Prepared:
 		reply(nil, errNoTakeover)
@@ -168,18 +168,18 @@ func (s *Sequencer) submit(step Step, records []batch.Record, reply func([]dedup
 		reply(nil, s.Err)
 		return
 	}
-	switch next := s.streams[step.Sender]; {
-	case step.Stream > next.Stream && step.Index == 0:
-		s.abandon(func(sub *submission) bool { return sub.sender == step.Sender }, errDisorder)
-	case step.Stream == next.Stream && step.Index < next.Index:
+	switch next := s.streams[sequence.Sender]; {
+	case sequence.Stream > next.Stream && sequence.Index == 0:
+		s.abandon(func(sub *submission) bool { return sub.sender == sequence.Sender }, errDisorder)
+	case sequence.Stream == next.Stream && sequence.Index < next.Index:
 		return // The network repeated it, and the original will be answered.
-	case step != next:
+	case sequence != next:
 		reply(nil, errDisorder)
 		return
 	}
-	step.Index++
-	s.streams[step.Sender] = step
-	s.queue = append(s.queue, &submission{step.Sender, records, make([]dedup.Answer, 0, len(records)), reply})
+	sequence.Index++
+	s.streams[sequence.Sender] = sequence
+	s.queue = append(s.queue, &submission{sequence.Sender, records, make([]dedup.Answer, 0, len(records)), reply})
 	s.queuedBytes += size(records)
 	s.cutSoon()
 }
@@ -228,7 +228,7 @@ func (s *Sequencer) cut(description []byte) {
 	used, whole := len(description), 0
 	for _, sub := range s.queue {
 		s.draft.Prefetch(sub.records)
-		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= api.StepBytes); sub.records = sub.records[1:] {
+		for ; len(sub.records) > 0 && (used == 0 || used+sub.records[0].MaxSize() <= api.CoalesceBytes); sub.records = sub.records[1:] {
 			record := sub.records[0]
 			s.queuedBytes -= record.MaxSize()
 			answer, fresh := s.draft.Decide(&record)
@@ -248,9 +248,9 @@ func (s *Sequencer) cut(description []byte) {
 	s.records, s.queue = s.records[:0], slices.Delete(s.queue, 0, whole)
 }
 
-// limits are those that the writers' table should have, by the log's policy.
+// limits are those that the deduplication table should have, by the log's policy.
 func (s *Sequencer) limits() dedup.Limits {
-	limits, policy := s.ledger.table.Limits(), s.log.Chain.Policy
+	limits, policy := s.dedupState.table.Limits(), s.log.Chain.Policy
 	limits.Window = cmp.Or(policy.DedupWindow, s.host.limits.Window)
 	limits.Bytes = cmp.Or(int(policy.DedupBytes), s.host.limits.Bytes)
 	return limits
@@ -278,13 +278,13 @@ func (s *Sequencer) send(b batch.Batch, completes []*submission) {
 }
 
 func (s *Sequencer) commit(b batch.Batch, heads batch.Heads) {
-	s.assert(b.Start().Offset == s.mark.Offset, "the loglet has committed a batch out of order")
+	s.assert(b.Start().Offset == s.commitPoint.Offset, "the loglet has committed a batch out of order")
 	f := s.flights[0]
 	s.flights = slices.Delete(s.flights, 0, 1)
 	s.progress = s.host.Now()
 	s.longestCommit = max(s.longestCommit, s.window.Answered(s.progress))
-	s.mark, s.committed = b.End(), f.state
-	s.ledger.advance(update{heads, virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}, s.progress})
+	s.commitPoint, s.committed = b.End(), f.state
+	s.dedupState.advance(update{heads, virtuallog.ReadPosition{Segment: s.Segment.Number, Offset: s.commitPoint.Offset}, s.progress})
 	if s.is(Beginning) {
 		s.decide()
 	}
@@ -317,19 +317,19 @@ func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
 	})
 }
 
-// Mark is the edge below which everything is committed.
-func (s *Sequencer) Mark() batch.Edge { return s.mark }
+// CommitPoint is the boundary below which everything is committed.
+func (s *Sequencer) CommitPoint() batch.Boundary { return s.commitPoint }
 
 // Full reports whether the segment has reached its size, and has its checkpoint.
-func (s *Sequencer) Full() bool { return s.fills(s.mark) && s.mark.Checkpointed() }
+func (s *Sequencer) Full() bool { return s.fills(s.commitPoint) && s.commitPoint.Checkpointed() }
 
 // A large checkpoint raises the limit, or a log with many writers and small
 // segments would write little else. A trickle of small batches reaches it sooner,
 // because each takes a whole block of a disk.
-func (s *Sequencer) fills(e batch.Edge) bool {
+func (s *Sequencer) fills(e batch.Boundary) bool {
 	const block, minBlocks = 4 << 10, 16 << 10
 	limit := max(s.log.Chain.Layout.SegmentBytes, 4*s.checkpointBytes)
-	if s.host.logs.Store.Crowds(s.log.Chain) {
+	if s.host.logs.Store.OverShare(s.log.Chain) {
 		limit = max(limit, chain.DefaultSegmentBytes)
 	}
 	return e.Bytes >= limit || uint64(e.Offset) >= max(limit/block, minBlocks)
@@ -356,5 +356,5 @@ func (s *Sequencer) Failing() []string {
 	return loglet.Failing(s.appender)
 }
 
-// Choked reports whether batches are queueing to leave this node.
-func (s *Sequencer) Choked() bool { return s.Err == nil && loglet.Choked(s.appender) }
+// Saturated reports whether batches are queueing to leave this node.
+func (s *Sequencer) Saturated() bool { return s.Err == nil && loglet.Saturated(s.appender) }

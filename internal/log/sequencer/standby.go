@@ -11,7 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A node that may take a log over keeps its ledger close behind the sequencer's. It asks
+// A node that may take a log over keeps its deduplication state close behind the sequencer's. It asks
 // the sequencer for the heads of the batches that have committed, so it reads no entries
 // and no disk, and need not hold a copy of the segment.
 
@@ -24,48 +24,48 @@ const (
 )
 
 var (
-	feedMethod  = rpc.Method[feedRequest, feed]{Name: "sequencer.feed"}
+	deltaMethod = rpc.Method[deltaRequest, delta]{Name: "sequencer.delta"}
 	tableMethod = rpc.Method[address, tableReply]{Name: "sequencer.table", Lane: rpc.Bulk}
 
-	errFarBehind = errors.New("the ledger is too far behind the sequencer's")
+	errFarBehind = errors.New("the deduplication state is too far behind the sequencer's")
 )
 
-type feedRequest struct {
+type deltaRequest struct {
 	To    address
-	After virtuallog.Bookmark
+	After virtuallog.ReadPosition
 }
 
-// A feed is a sequencer's commit point, and what takes a ledger there.
-type feed struct {
-	Mark batch.Edge
+// A delta is a sequencer's commit point, and what takes a deduplication state there.
+type delta struct {
+	CommitPoint batch.Boundary
 	// If Whole is set, the blobs are the heads of all the batches from From to To, and Ends the place after each.
 	Whole    bool
-	From, To virtuallog.Bookmark
-	Ends     []virtuallog.Bookmark
+	From, To virtuallog.ReadPosition
+	Ends     []virtuallog.ReadPosition
 	rpc.Payload
 }
 
 type tableReply struct {
-	At virtuallog.Bookmark
+	At virtuallog.ReadPosition
 	rpc.Payload
 }
 
-// feedAfter returns the feed for a ledger that is at a place.
-func (s *Sequencer) feedAfter(place virtuallog.Bookmark) *feed {
-	f := &feed{Mark: s.mark, From: place, To: virtuallog.Bookmark{Segment: s.Segment.Number, Offset: s.mark.Offset}}
-	if s.Started.IsZero() || s.ledger.at != f.To {
-		return f // The ledger is not, or no longer, this sequencer's.
+// deltaAfter returns the delta for a deduplication state that is at a place.
+func (s *Sequencer) deltaAfter(place virtuallog.ReadPosition) *delta {
+	f := &delta{CommitPoint: s.commitPoint, From: place, To: virtuallog.ReadPosition{Segment: s.Segment.Number, Offset: s.commitPoint.Offset}}
+	if s.Started.IsZero() || s.dedupState.at != f.To {
+		return f // The deduplication state is not, or no longer, this sequencer's.
 	}
 	var updates []update
-	updates, f.Whole = s.ledger.since(place)
+	updates, f.Whole = s.dedupState.since(place)
 	for _, u := range updates {
 		f.Ends, f.Blobs = append(f.Ends, u.end), append(f.Blobs, u.heads)
 	}
 	return f
 }
 
-// take moves the ledger as far as a feed goes. Part of the feed may be old news.
-func (l *ledger) take(f *feed, now time.Time) error {
+// take moves the deduplication state as far as a delta goes. Part of the delta may be old news.
+func (l *dedupState) take(f *delta, now time.Time) error {
 	if l.table == nil || !f.Whole || f.From.Compare(l.at) > 0 || len(f.Ends) != len(f.Blobs) {
 		return errFarBehind
 	}
@@ -82,15 +82,15 @@ func (l *ledger) take(f *feed, now time.Time) error {
 	return nil
 }
 
-// follow keeps a role's ledger close behind the sequencer of the open segment, until it is cancelled.
+// follow keeps a role's deduplication state close behind the sequencer of the open segment, until it is cancelled.
 func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 	for {
 		open, to := log.Chain.Open(), addressOf(log)
-		request := &feedRequest{*to, r.ledger.at}
-		f, err := feedMethod.Call(t, h.Endpoint, open.Sequencer, request, markHold+timeouts.Ask)
+		request := &deltaRequest{*to, r.dedupState.at}
+		f, err := deltaMethod.Call(t, h.Endpoint, open.Sequencer, request, longPoll+timeouts.Ask)
 		if err == nil {
-			log.Publish(open.ID, f.Mark)
-			err = r.ledger.take(f, t.Now())
+			log.Publish(open.ID, f.CommitPoint)
+			err = r.dedupState.take(f, t.Now())
 		}
 		if errors.Is(err, errFarBehind) {
 			err = h.fetchTable(t, open.Sequencer, to, r)
@@ -104,7 +104,7 @@ func (h *Host) follow(t *loop.Task, log *virtuallog.Log, r *role) {
 }
 
 func (h *Host) fetchTable(t *loop.Task, from string, to *address, r *role) error {
-	reply, err := tableMethod.Call(t, h.Endpoint, from, to, markHold)
+	reply, err := tableMethod.Call(t, h.Endpoint, from, to, longPoll)
 	if err != nil {
 		return err
 	} else if len(reply.Blobs) != 1 {
@@ -112,7 +112,7 @@ func (h *Host) fetchTable(t *loop.Task, from string, to *address, r *role) error
 	}
 	table, err := decode(t, reply.Blobs[0])
 	if err == nil {
-		r.ledger = newLedger(table, reply.At)
+		r.dedupState = newDedupState(table, reply.At)
 	}
 	return err
 }
@@ -131,23 +131,23 @@ func (h *Host) TakeOver(log *virtuallog.Log) (release func()) {
 
 // Warm waits until a node that is keeping a log's table has one, or has failed to fetch it.
 func (h *Host) Warm(t *loop.Task, log *virtuallog.Log) {
-	if r := h.roles[log]; r != nil && r.ledger.table == nil && r.following.Running() {
+	if r := h.roles[log]; r != nil && r.dedupState.table == nil && r.following.Running() {
 		r.warmed.WaitFor(t, warmTimeout)
 	}
 }
 
 func (h *Host) serveStandbys() {
-	feedMethod.Handle(h.Endpoint, func(_ string, req *feedRequest, reply func(*feed, error)) {
+	deltaMethod.Handle(h.Endpoint, func(_ string, req *deltaRequest, reply func(*delta, error)) {
 		with(h, &req.To, reply, func(s *Sequencer) {
 			after := req.After.Offset
 			if req.After.Segment != s.Segment.Number {
 				after = 0
 			}
-			s.follow(after, func(_ *batch.Edge, err error) {
+			s.follow(after, func(_ *batch.Boundary, err error) {
 				if err != nil {
 					reply(nil, err)
 				} else {
-					reply(s.feedAfter(req.After), nil)
+					reply(s.deltaAfter(req.After), nil)
 				}
 			})
 		})
@@ -158,7 +158,7 @@ func (h *Host) serveStandbys() {
 				reply(nil, errNotHere)
 				return
 			}
-			s.ledger.encode(h.Loop, func(checkpoint []byte, at virtuallog.Bookmark) {
+			s.dedupState.encode(h.Loop, func(checkpoint []byte, at virtuallog.ReadPosition) {
 				reply(&tableReply{at, rpc.Payload{Blobs: [][]byte{checkpoint}}}, nil)
 			})
 		})

@@ -95,7 +95,7 @@ func (s *Sequencer) replay() {
 
 // begin writes the first batch, with the appends that are queued.
 func (s *Sequencer) begin(description []byte) {
-	s.assert(s.ledger.table.Tail == s.Segment.Start, "the deduplication table is not that of the boundary")
+	s.assert(s.dedupState.table.Tail == s.Segment.Start, "the deduplication table is not that of the boundary")
 	s.move("Begin", Beginning, Replaying)
 	s.sendBegin(description)
 	s.cutSoon()
@@ -103,13 +103,13 @@ func (s *Sequencer) begin(description []byte) {
 
 // decide is called when the begin has committed, before anything is answered. It tells every node.
 func (s *Sequencer) decide() {
-	s.assert(s.mark.Offset == 1, "the batch that committed is not the begin")
+	s.assert(s.commitPoint.Offset == 1, "the batch that committed is not the begin")
 	s.move("Decide", Open, Beginning)
 	s.Started = s.host.Now()
 	if s.handover != nil {
 		decided := *s.handover
 		decided.Next.Origin.Pause = s.Started.Sub(s.since)
-		s.handover, s.Segment, s.ledger.undecided = &decided, &decided.Next.Segment, false
+		s.handover, s.Segment, s.dedupState.undecided = &decided, &decided.Next.Segment, false
 		s.host.announce(s.log, s.handover, true)
 	}
 	s.host.Soon(s.check)
@@ -146,7 +146,7 @@ func (s *Sequencer) endAppends(err error) {
 	s.Err, s.Stopped = err, s.host.Now()
 	if s.appender != nil {
 		s.appender.Close()
-		s.ledger.draft = nil
+		s.dedupState.draft = nil
 	}
 	for _, f := range slices.Backward(s.flights) {
 		s.queue = append(f.completes, s.queue...)

@@ -13,10 +13,10 @@ func (l *Log) Hear(h *chain.Handover, committed bool) {
 	case l.Deleted:
 	case committed:
 		if !l.logs.Store.Learn(l.Name(), h) {
-			l.doubtChain()
+			l.recheckChain()
 		}
 	case l.Chain.Open().ID == h.From && h.Next.Attempt >= l.Chain.Attempts:
-		l.heir = &h.Next.Segment
+		l.invited = &h.Next.Segment
 		l.logs.announce(l)
 	}
 }
@@ -24,16 +24,16 @@ func (l *Log) Hear(h *chain.Handover, committed bool) {
 // Target is the segment that appends should be sent to: the open one, or a
 // successor that is taking over, and is not known to have failed or been replaced.
 func (l *Log) Target() *chain.Segment {
-	if l.heir != nil && l.heir.Attempt >= l.Chain.Attempts {
-		return l.heir
+	if l.invited != nil && l.invited.Attempt >= l.Chain.Attempts {
+		return l.invited
 	}
 	return l.Chain.Open()
 }
 
 // Failed notes that the sequencer of the segment with that ID has failed an append.
 func (l *Log) Failed(segment uint64) {
-	if l.heir != nil && l.heir.ID == segment {
-		l.heir = nil
+	if l.invited != nil && l.invited.ID == segment {
+		l.invited = nil
 	}
 	l.Trouble()
 }
@@ -52,5 +52,5 @@ func (l *Log) askSuccessor() {
 // for the successor's own node to read up to the boundary, and never changes.
 func (l *Log) Preview(h *chain.Handover) *Log {
 	after := l.Chain.After(h)
-	return &Log{Chain: after, logs: l.logs, mark: after.Open().Beginning()}
+	return &Log{Chain: after, logs: l.logs, commitPoint: after.Open().Beginning()}
 }

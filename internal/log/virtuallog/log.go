@@ -23,12 +23,12 @@ type Log struct {
 	Deleted bool
 
 	logs *Logs
-	// mark is how much of the open segment is known to be committed.
-	mark     batch.Edge
-	advanced loop.Signal
-	poll     *loop.Task
-	// heir is a successor that is taking over, and whose begin is not known to have committed.
-	heir *chain.Segment
+	// commitPoint is how much of the open segment is known to be committed.
+	commitPoint batch.Boundary
+	advanced    loop.Signal
+	poll        *loop.Task
+	// invited is a successor that is taking over, and whose begin is not known to have committed.
+	invited *chain.Segment
 	// asking is the question whether the successor has taken over.
 	asking *loop.Task
 
@@ -53,9 +53,9 @@ func (l *Log) Update(t *loop.Task, edit func(*chain.Chain) (*chain.Change, error
 // Refresh waits until the log is as the store had it at some time during the call.
 // However many wait, the node asks at most once in every timeouts.StaleChain.
 func (l *Log) Refresh(t *loop.Task) error {
-	return t.Within(storePatience, func(t *loop.Task) error {
+	return t.Within(storeTimeout, func(t *loop.Task) error {
 		for needed := l.asked + 1; l.answered < needed && !l.Deleted; l.refreshed.Wait(t) {
-			l.doubtChain()
+			l.recheckChain()
 		}
 		return nil
 	})
@@ -70,13 +70,13 @@ func (l *Log) Gone() error {
 	return metastore.NoSuchLog(l.Name())
 }
 
-// Mark is the last edge of the open segment that this node knows to be committed.
-func (l *Log) Mark() batch.Edge { return l.mark }
+// CommitPoint is the last boundary of the open segment that this node knows to be committed.
+func (l *Log) CommitPoint() batch.Boundary { return l.commitPoint }
 
-// Publish takes note of a mark that the sequencer of the segment with that ID gave out.
-func (l *Log) Publish(segment uint64, mark batch.Edge) {
-	if segment == l.Chain.Open().ID && mark.Offset > l.mark.Offset {
-		l.mark = mark
+// Publish takes note of a commit point that the sequencer of the segment with that ID gave out.
+func (l *Log) Publish(segment uint64, commitPoint batch.Boundary) {
+	if segment == l.Chain.Open().ID && commitPoint.Offset > l.commitPoint.Offset {
+		l.commitPoint = commitPoint
 		l.Progress()
 		l.advanced.Broadcast()
 	}
@@ -102,7 +102,7 @@ func (l *Log) Trouble() {
 	}
 	l.troubleTo = l.logs.Now()
 	if l.Troubled() > timeouts.StaleChain {
-		l.doubtChain()
+		l.recheckChain()
 		l.askSuccessor()
 	}
 }
@@ -115,12 +115,12 @@ func (l *Log) Troubled() time.Duration {
 	return l.troubleTo.Sub(l.troubleFrom)
 }
 
-// doubtChain rereads the chain in the background, in case the watch is behind.
-func (l *Log) doubtChain() {
+// recheckChain rereads the chain in the background, in case the watch is behind.
+func (l *Log) recheckChain() {
 	if !l.refresh.Running() {
 		l.refresh = l.logs.Go(func(t *loop.Task) {
 			l.asked++
-			if _, err := l.logs.Store.Refresh(t, l.Name()); err == nil { // If the trouble lasts, so does the doubt.
+			if _, err := l.logs.Store.Refresh(t, l.Name()); err == nil { // If the trouble lasts, so does the rechecking.
 				l.answered = l.asked
 				l.refreshed.Broadcast()
 			}
@@ -147,40 +147,40 @@ func (l *Log) awaitMore(t *loop.Task) error {
 // Poll asks the sequencer for a later commit point, unless this node is doing so already.
 func (l *Log) Poll() {
 	if !l.poll.Running() {
-		l.poll = l.logs.Go(l.pollMark)
+		l.poll = l.logs.Go(l.pollCommitPoint)
 	}
 }
 
-func (l *Log) pollMark(t *loop.Task) {
+func (l *Log) pollCommitPoint(t *loop.Task) {
 	defer l.advanced.Broadcast()
 	open := l.Chain.Open().ID
-	mark, err := l.logs.source.Mark(t, l, l.mark.Offset)
+	commitPoint, err := l.logs.source.CommitPoint(t, l, l.commitPoint.Offset)
 	if err != nil {
 		l.Trouble()
 		t.Sleep(min(time.Millisecond+l.Troubled()/2, 200*time.Millisecond))
 		return
 	}
 	l.Progress()
-	l.Publish(open, mark)
+	l.Publish(open, commitPoint)
 }
 
 // Seal seals a segment's loglet and returns an end for it. It is only a
 // proposal: another sealer may find another, and the chain decides between them.
 //
-// An end below a mark that this node has seen is refused, whatever the loglet says:
+// An end below a commit point that this node has seen is refused, whatever the loglet says:
 // a disk has lost something unnoticed, and a replica that was not heard may still have it.
-func (l *Log) Seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
+func (l *Log) Seal(t *loop.Task, s *chain.Segment) (batch.Boundary, error) {
 	end, err := l.seal(t, s)
-	if err == nil && s.ID == l.Chain.Open().ID && end.Offset < l.mark.Offset {
-		return batch.Edge{}, fmt.Errorf("the seal found %d batches, but %d were committed: a replica has lost some", end.Offset, l.mark.Offset)
+	if err == nil && s.ID == l.Chain.Open().ID && end.Offset < l.commitPoint.Offset {
+		return batch.Boundary{}, fmt.Errorf("the seal found %d batches, but %d were committed: a replica has lost some", end.Offset, l.commitPoint.Offset)
 	}
 	return end, err
 }
 
-func (l *Log) seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
+func (l *Log) seal(t *loop.Task, s *chain.Segment) (batch.Boundary, error) {
 	protocol, err := l.logs.Protocols.Loglet(s.Placement.Protocol)
 	if err != nil {
-		return batch.Edge{}, err
+		return batch.Boundary{}, err
 	}
 	tail, err := protocol.Seal(t, s.Placement)
 	if err != nil || tail == 0 {
@@ -188,7 +188,7 @@ func (l *Log) seal(t *loop.Task, s *chain.Segment) (batch.Edge, error) {
 	}
 	last, err := l.logs.ReadSegment(t, s, loglet.Range{From: tail - 1, To: tail, Limit: 1})
 	if err != nil {
-		return batch.Edge{}, fmt.Errorf("reading the last batch: %w", err)
+		return batch.Boundary{}, fmt.Errorf("reading the last batch: %w", err)
 	}
 	return last[0].End(), nil
 }

@@ -2,11 +2,11 @@ package virtuallog_test
 
 import "testing"
 
-func TestASealBelowAPublishedMarkIsRefused(t *testing.T) {
-	story(t, func(s *stage) {
+func TestASealBelowAPublishedCommitPointIsRefused(t *testing.T) {
+	scenario(t, func(s *stage) {
 		open := s.Chain.Open()
 		s.commit(1, 2)
-		s.Publish(open.ID, s.mark)
+		s.Publish(open.ID, s.commitPoint)
 		all := s.shelf.batches[open.ID]
 		for kept := range len(all) {
 			s.shelf.batches[open.ID] = all[:kept]
@@ -15,7 +15,7 @@ func TestASealBelowAPublishedMarkIsRefused(t *testing.T) {
 			}
 		}
 		s.shelf.batches[open.ID] = all
-		if end, err := s.Seal(s.Task, open); err != nil || end != s.mark {
+		if end, err := s.Seal(s.Task, open); err != nil || end != s.commitPoint {
 			t.Errorf("with all its batches it ends at %+v, with error %v", end, err)
 		}
 	})

@@ -21,7 +21,7 @@ func (s *stage) fill(batches int) {
 		b := batch.Encode(id, s.end, s.Now(), []batch.Record{{Count: 1, Entries: entries}})
 		s.shelf.batches[id], s.end = append(s.shelf.batches[id], b), b.End()
 	}
-	s.mark = s.end
+	s.commitPoint = s.end
 	s.roll()
 	s.roll()
 }
@@ -31,7 +31,7 @@ func (s *stage) neighbour() *virtuallog.Log {
 	old := s.Log
 	_, err := s.store.Create(s.Task, "neighbour", chain.Create(chain.Wish{}, s.newSegment()))
 	require.NoError(s.t, err)
-	s.Log, s.end, s.mark = s.logs.Get("neighbour"), batch.Edge{}, batch.Edge{}
+	s.Log, s.end, s.commitPoint = s.logs.Get("neighbour"), batch.Boundary{}, batch.Boundary{}
 	return old
 }
 
@@ -54,7 +54,7 @@ func (s *stage) scan(log *virtuallog.Log, to batch.Position, pause func(*loop.Ta
 		if c.err = log.Admit(0, r); c.err != nil {
 			return
 		}
-		for page, err := range log.Read(t, virtuallog.Bookmark{}, 0, r) {
+		for page, err := range log.Read(t, virtuallog.ReadPosition{}, 0, r) {
 			if c.err = err; err != nil {
 				return
 			}
@@ -72,7 +72,7 @@ func never(*loop.Task, *client)      {}
 func always(t *loop.Task, _ *client) { t.Sleep(time.Hour) }
 
 func TestNothingIsReadAheadBeyondTheEndOfARange(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.fill(100)
 		c := s.scan(s.Log, 20, never)
 		s.Sleep(time.Second)
@@ -83,7 +83,7 @@ func TestNothingIsReadAheadBeyondTheEndOfARange(t *testing.T) {
 }
 
 func TestAClientThatStallsLosesItsReadAheadAndMissesNothing(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.fill(150)
 		c := s.scan(s.Log, 150, func(t *loop.Task, c *client) {
 			if c.at == 60 {
@@ -101,7 +101,7 @@ func TestAClientThatStallsLosesItsReadAheadAndMissesNothing(t *testing.T) {
 }
 
 func TestStalledClientsHoldBoundedMemoryAndStopNoOtherReader(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.fill(30)
 		greedy := s.neighbour()
 		s.fill(30)
@@ -137,7 +137,7 @@ func TestStalledClientsHoldBoundedMemoryAndStopNoOtherReader(t *testing.T) {
 }
 
 func TestNewReadsAreRefusedWhileTheQueueStandsStill(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.fill(30)
 		var clients []*client
 		for range 500 {
@@ -161,7 +161,7 @@ func TestNewReadsAreRefusedWhileTheQueueStandsStill(t *testing.T) {
 func TestAPromptReaderDoesNotQueueBehindStalledOnesForEveryPage(t *testing.T) {
 	for _, gap := range []time.Duration{12 * time.Millisecond, 10 * time.Millisecond, 8 * time.Millisecond, 4 * time.Millisecond} {
 		t.Run(gap.String(), func(t *testing.T) {
-			story(t, func(s *stage) {
+			scenario(t, func(s *stage) {
 				s.fill(150)
 				var stalled []*client
 				storm := s.Go(func(t *loop.Task) {
@@ -201,7 +201,7 @@ func TestAPromptReaderDoesNotQueueBehindStalledOnesForEveryPage(t *testing.T) {
 }
 
 func TestLongTurnsDoNotKeepANewReaderOutOfACrowdOfPromptOnes(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.fill(150)
 		s.scan(s.Log, 150, always)
 		for range 300 {

@@ -31,21 +31,21 @@ const (
 	followerBytes = 256 << 20
 )
 
-// A Bookmark is a place between two batches of a log.
-type Bookmark struct {
+// A ReadPosition is a place between two batches of a log.
+type ReadPosition struct {
 	Segment uint64
 	Offset  loglet.Offset
 }
 
-// Compare orders two bookmarks of a log.
-func (b Bookmark) Compare(other Bookmark) int {
+// Compare orders two read positions of a log.
+func (b ReadPosition) Compare(other ReadPosition) int {
 	return cmp.Or(cmp.Compare(b.Segment, other.Segment), cmp.Compare(b.Offset, other.Offset))
 }
 
-// A Page is consecutive batches of one segment, and the bookmark after them.
+// A Page is consecutive batches of one segment, and the read position after them.
 type Page struct {
 	Batches []batch.Batch
-	Next    Bookmark
+	Next    ReadPosition
 }
 
 // Forever is a segment that no log reaches.
@@ -67,7 +67,7 @@ type Reading struct {
 
 // A span is a part of one segment that is being read.
 type span struct {
-	from    Bookmark
+	from    ReadPosition
 	to      loglet.Offset
 	limit   int    // in bytes
 	entries uint64 // about how many it has
@@ -86,16 +86,16 @@ type scan struct {
 
 	at    batch.Position // of the next entry that it is due
 	out   []*span        // in order, from the reader's place to next
-	next  Bookmark
+	next  ReadPosition
 	ahead int // how many spans it may have out beyond the first
 
 	spare *hold // of the span that it has just finished, until fill uses or releases it
 }
 
-// Read yields to a client the committed batches from a bookmark on, waiting for them as need be.
+// Read yields to a client the committed batches from a read position on, waiting for them as need be.
 // The client is due the entry at position at. Nothing is read ahead that is likely to
 // lie beyond the reading's end, but it is for the caller to stop there. Read ends after any error.
-func (l *Log) Read(t *loop.Task, from Bookmark, at batch.Position, r Reading) iter.Seq2[Page, error] {
+func (l *Log) Read(t *loop.Task, from ReadPosition, at batch.Position, r Reading) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		s := &scan{Log: l, Reading: r, until: Forever, at: at, next: from}
 		if r.Stripe {
@@ -115,7 +115,7 @@ func (e *ReplayError) Unwrap() error { return e.error }
 
 // ReadUrgently is [Log.Read] for a sequencer, which appends may be waiting for, so it goes
 // before all clients. It ends at the beginning of segment until.
-func (l *Log) ReadUrgently(t *loop.Task, from Bookmark, until uint64) iter.Seq2[Page, error] {
+func (l *Log) ReadUrgently(t *loop.Task, from ReadPosition, until uint64) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		(&scan{Log: l, Reading: Reading{To: math.MaxUint64}, critical: true, until: until, next: from}).run(t, yield)
 	}
@@ -165,7 +165,7 @@ func (s *scan) run(t *loop.Task, yield func(Page, error) bool) {
 func (s *scan) hand(t *loop.Task, page Page, yield func(Page, error) bool) (more bool) {
 	if len(s.out) > 1 && !s.critical {
 		defer t.After(stallLimit, func() {
-			s.next, s.ahead = Bookmark{page.Next.Segment, s.out[0].to}, 0
+			s.next, s.ahead = ReadPosition{page.Next.Segment, s.out[0].to}, 0
 			s.forget(1)
 		})()
 	}
@@ -219,7 +219,7 @@ func (s *scan) fill(t *loop.Task) error {
 				return nil
 			}
 		}
-		s.out, s.next = append(s.out, sp), Bookmark{sp.from.Segment, sp.to}
+		s.out, s.next = append(s.out, sp), ReadPosition{sp.from.Segment, sp.to}
 		s.start(t, sp)
 	}
 	return nil
@@ -232,7 +232,7 @@ func (s *scan) releaseSpare() {
 
 // plan returns the next span that is known to be committed, if there is one. It begins at about that position.
 func (s *scan) plan(at batch.Position) (*span, error) {
-	for ; s.next.Segment < s.until && s.next.Segment <= s.Chain.Open().Number; s.next = (Bookmark{Segment: s.next.Segment + 1}) {
+	for ; s.next.Segment < s.until && s.next.Segment <= s.Chain.Open().Number; s.next = (ReadPosition{Segment: s.next.Segment + 1}) {
 		segment, err := s.segment(s.next.Segment)
 		if err != nil {
 			return nil, err
@@ -282,12 +282,12 @@ func (l *Log) class(s *chain.Segment, p batch.Position, r Reading) loglet.Class 
 
 // BytesAfter estimates how much of the log is committed beyond a position.
 func (l *Log) BytesAfter(p batch.Position) uint64 {
-	return l.bytesAfter(l.Chain.Holding(max(min(p, l.mark.Position), l.Chain.Trim)), p)
+	return l.bytesAfter(l.Chain.Holding(max(min(p, l.commitPoint.Position), l.Chain.Trim)), p)
 }
 
 // EntryBytes estimates the size of the entries near a position. It is at least 1.
 func (l *Log) EntryBytes(p batch.Position) float64 {
-	s := l.Chain.Holding(max(min(p, l.mark.Position), l.Chain.Trim))
+	s := l.Chain.Holding(max(min(p, l.commitPoint.Position), l.Chain.Trim))
 	if s == nil {
 		return 1
 	}
@@ -302,11 +302,11 @@ func (l *Log) EntryBytes(p batch.Position) float64 {
 
 // bytesAfter goes by the size of the entries in the position's segment.
 func (l *Log) bytesAfter(s *chain.Segment, p batch.Position) uint64 {
-	if s == nil || p >= l.mark.Position {
+	if s == nil || p >= l.commitPoint.Position {
 		return 0
 	}
 	end := l.end(s)
-	return uint64(min(float64(l.mark.Position-p)*float64(end.Bytes)/float64(max(end.Position-s.Start, 1)), math.MaxInt64))
+	return uint64(min(float64(l.commitPoint.Position-p)*float64(end.Bytes)/float64(max(end.Position-s.Start, 1)), math.MaxInt64))
 }
 
 func poolFor(class loglet.Class, atTail bool) poolKind {
@@ -336,12 +336,12 @@ func (l *Log) segment(number uint64) (*chain.Segment, error) {
 		l.Name(), l.Chain.Trim).With(uint64(l.Chain.Trim))
 }
 
-// end is the last edge of a segment that may be shown.
-func (l *Log) end(s *chain.Segment) batch.Edge {
+// end is the last boundary of a segment that may be shown.
+func (l *Log) end(s *chain.Segment) batch.Boundary {
 	if s.End != nil {
 		return *s.End
 	}
-	return l.mark
+	return l.commitPoint
 }
 
 // fetch reads committed batches from wherever the chain says that they are now.
@@ -373,7 +373,7 @@ func (l *Log) fetch(t *loop.Task, want *span) ([]batch.Batch, error) {
 		case t.Since(began) > timeouts.Read:
 			return nil, api.Errorf(api.Error_UNKNOWN, "cannot read segment %d of log %q: %v", s.Number, l.Name(), err)
 		case !refused:
-			l.doubtChain()
+			l.recheckChain()
 		}
 	}
 }

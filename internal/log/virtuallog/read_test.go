@@ -57,19 +57,19 @@ func (s *shelf) Seal(_ *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 type stage struct {
 	*loop.Task
 	*virtuallog.Log
-	t         *testing.T
-	logs      *virtuallog.Logs
-	store     *metastore.Store
-	shelf     shelf
-	end, mark batch.Edge // what is written, and what is published
-	published loop.Signal
+	t                *testing.T
+	logs             *virtuallog.Logs
+	store            *metastore.Store
+	shelf            shelf
+	end, commitPoint batch.Boundary // what is written, and what is published
+	published        loop.Signal
 }
 
-func story(t *testing.T, body func(*stage)) {
+func scenario(t *testing.T, body func(*stage)) {
 	looptest.Run(t, func(task *loop.Task) {
 		s := &stage{Task: task, t: t, shelf: shelf{batches: map[uint64][][]byte{}}}
 		store := metastore.New(rpctest.New(task.Loop).Join("a"), &metastoretest.Client{Store: new(metastoretest.Store)}, slog.New(slog.DiscardHandler))
-		logs := virtuallog.New(task.Loop, store, virtuallog.Protocols{"shelf": &s.shelf}, marks{s})
+		logs := virtuallog.New(task.Loop, store, virtuallog.Protocols{"shelf": &s.shelf}, commitPoints{s})
 		if _, err := store.Create(task, "log", chain.Create(chain.Wish{}, s.newSegment())); err != nil {
 			t.Fatal(err)
 		}
@@ -94,7 +94,7 @@ func (s *stage) write(counts ...int) {
 
 func (s *stage) commit(counts ...int) {
 	s.write(counts...)
-	s.mark = s.end
+	s.commitPoint = s.end
 	s.published.Broadcast()
 }
 
@@ -104,10 +104,10 @@ func (s *stage) change(edit func(*chain.Chain) *chain.Change) {
 	}
 }
 
-// roll ends the open segment at the mark.
+// roll ends the open segment at the commit point.
 func (s *stage) roll() {
-	open, end := s.Chain.Open().ID, s.mark
-	s.end, s.mark = batch.Edge{Position: end.Position, Time: end.Time}, batch.Edge{Position: end.Position, Time: end.Time}
+	open, end := s.Chain.Open().ID, s.commitPoint
+	s.end, s.commitPoint = batch.Boundary{Position: end.Position, Time: end.Time}, batch.Boundary{Position: end.Position, Time: end.Time}
 	s.change(func(c *chain.Chain) *chain.Change { return extend(c, open, end, c.Layout, s.newSegment()) })
 }
 
@@ -116,8 +116,8 @@ var (
 	scanning  = virtuallog.Reading{To: math.MaxUint64}
 )
 
-// seek returns the first position after those that Seek delivered, and its bookmark.
-func (s *stage) seek(t *loop.Task, p batch.Position) (batch.Position, virtuallog.Bookmark, error) {
+// seek returns the first position after those that Seek delivered, and its read position.
+func (s *stage) seek(t *loop.Task, p batch.Position) (batch.Position, virtuallog.ReadPosition, error) {
 	at, err := s.Seek(t, p, scanning, func(piece batch.Piece) bool {
 		p += batch.Position(piece.Count)
 		return true
@@ -134,7 +134,7 @@ type reader struct {
 func (s *stage) follow(pace time.Duration) *reader {
 	r := new(reader)
 	s.Go(func(t *loop.Task) {
-		for page, err := range s.Read(t, virtuallog.Bookmark{}, 0, following) {
+		for page, err := range s.Read(t, virtuallog.ReadPosition{}, 0, following) {
 			r.err = err
 			for _, b := range page.Batches {
 				r.counts = append(r.counts, int(b.End().Position-b.Start().Position))
@@ -146,7 +146,7 @@ func (s *stage) follow(pace time.Duration) *reader {
 }
 
 func TestEachReaderHasItsClass(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		for range 4 {
 			s.commit(1)
 			s.roll()
@@ -157,13 +157,13 @@ func TestEachReaderHasItsClass(t *testing.T) {
 			}
 			return s.shelf.class
 		}
-		require.Equal(t, loglet.Critical, class(s.ReadUrgently(s.Task, virtuallog.Bookmark{}, 1)))
-		require.Equal(t, loglet.Follow, class(s.Read(s.Task, virtuallog.Bookmark{Segment: 1}, 1, following)))
-		require.Equal(t, loglet.History, class(s.Read(s.Task, virtuallog.Bookmark{}, 0, scanning)))
+		require.Equal(t, loglet.Critical, class(s.ReadUrgently(s.Task, virtuallog.ReadPosition{}, 1)))
+		require.Equal(t, loglet.Follow, class(s.Read(s.Task, virtuallog.ReadPosition{Segment: 1}, 1, following)))
+		require.Equal(t, loglet.History, class(s.Read(s.Task, virtuallog.ReadPosition{}, 0, scanning)))
 
-		s.mark.Offset, s.mark.Position = 1, 1<<30
+		s.commitPoint.Offset, s.commitPoint.Position = 1, 1<<30
 		s.roll()
-		require.Equal(t, loglet.History, class(s.Read(s.Task, virtuallog.Bookmark{}, 0, following)), "it is far behind")
+		require.Equal(t, loglet.History, class(s.Read(s.Task, virtuallog.ReadPosition{}, 0, following)), "it is far behind")
 	})
 }
 
@@ -174,20 +174,20 @@ func TestSeekFindsEveryPositionInFewReads(t *testing.T) {
 		"with empty batches":  slices.Repeat([]int{0, 0, 2, 0, 1, 0}, 80),
 		"with one huge batch": slices.Concat(even[:200], []int{2000}, make([]int, 300), even[:3]),
 	} {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			s.commit(counts...)
 			s.roll()
 			s.roll()
 			s.commit(0, 0)
 			s.roll()
 			s.commit(counts...)
-			for p := range s.mark.Position {
+			for p := range s.commitPoint.Position {
 				s.shelf.reads = 0
 				next, at, err := s.seek(s.Task, p)
 				if err != nil || s.shelf.reads > 2*bits.Len(uint(len(counts)))+1 {
 					t.Fatalf("%s: position %d took %d reads: %v", name, p, s.shelf.reads, err)
 				}
-				if next > p { // The batch before the bookmark has been delivered from p on.
+				if next > p { // The batch before the read position has been delivered from p on.
 					if b := batch.Batch(s.shelf.batches[s.Chain.Segment(at.Segment).ID][at.Offset-1]); p < b.Start().Position || next != b.End().Position {
 						t.Fatalf("%s: positions %d to %d came from before %+v, which holds %d to %d", name, p, next, at, b.Start().Position, b.End().Position)
 					}
@@ -207,10 +207,10 @@ func TestSeekFindsEveryPositionInFewReads(t *testing.T) {
 }
 
 func TestSeekWaitsBeyondTheTailAndFailsBelowTheTrimPoint(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.commit(5)
 		s.write(5)
-		seek := loop.Spawn(s.Task, func(t *loop.Task) (virtuallog.Bookmark, error) {
+		seek := loop.Spawn(s.Task, func(t *loop.Task) (virtuallog.ReadPosition, error) {
 			_, at, err := s.seek(t, 7)
 			return at, err
 		})
@@ -219,7 +219,7 @@ func TestSeekWaitsBeyondTheTailAndFailsBelowTheTrimPoint(t *testing.T) {
 		}
 		s.roll()
 		s.commit(1, 4)
-		if at, err := seek.Wait(s.Task); err != nil || at != (virtuallog.Bookmark{Segment: 1, Offset: 1}) {
+		if at, err := seek.Wait(s.Task); err != nil || at != (virtuallog.ReadPosition{Segment: 1, Offset: 1}) {
 			t.Errorf("Seek returned %+v, %v", at, err)
 		}
 		s.change(func(c *chain.Chain) *chain.Change { return c.TrimBefore(3) })
@@ -231,7 +231,7 @@ func TestSeekWaitsBeyondTheTailAndFailsBelowTheTrimPoint(t *testing.T) {
 
 func TestReadersSeeWhatIsCommittedInOrderAndNoGhost(t *testing.T) {
 	const ghost = 99
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		var want []int
 		early := s.follow(0)
 		for segment := range 20 {
@@ -256,7 +256,7 @@ func TestReadersSeeWhatIsCommittedInOrderAndNoGhost(t *testing.T) {
 }
 
 func TestFollowersShareEachRead(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		var readers []*reader
 		for range 12 {
 			readers = append(readers, s.follow(0))
@@ -274,7 +274,7 @@ func TestFollowersShareEachRead(t *testing.T) {
 // A node is back from a pause, and has not yet heard that a segment has moved. Its first follower waits
 // for the old copy, and the others wait for that follower. They must not then try the old copy in turn.
 func TestFollowersThatWaitedForAFailedReadLookUpTheSegmentAgain(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.commit(1)
 		s.roll()
 		segment, moved := s.Chain.Segment(0), s.NewID()
@@ -295,7 +295,7 @@ func TestFollowersThatWaitedForAFailedReadLookUpTheSegmentAgain(t *testing.T) {
 }
 
 func TestAReaderIsToldWhenTrimmingOvertakesIt(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.commit(1)
 		slow := s.follow(time.Minute)
 		s.Sleep(time.Second)
@@ -317,7 +317,7 @@ func TestALogletThatReturnsTheWrongBytesIsNotBelieved(t *testing.T) {
 			batches[1] = batch.Encode(id, batch.Batch(batches[0]).End(), time.Time{}, nil)
 		},
 	} {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			id := s.Chain.Open().ID
 			s.commit(1, 2)
 			s.roll()
@@ -331,20 +331,20 @@ func TestALogletThatReturnsTheWrongBytesIsNotBelieved(t *testing.T) {
 }
 
 // extend is the change that ends the segment with an ID, if it is open, and opens another.
-func extend(c *chain.Chain, open uint64, end batch.Edge, layout chain.Layout, next chain.Segment) *chain.Change {
+func extend(c *chain.Chain, open uint64, end batch.Boundary, layout chain.Layout, next chain.Segment) *chain.Change {
 	h := c.HandOver(end, chain.Successor{Segment: next, Layout: layout})
 	h.From = open
 	return c.Extend(h)
 }
 
-// marks is the sequencer of a stage.
-type marks struct{ *stage }
+// commitPoints is the sequencer of a stage.
+type commitPoints struct{ *stage }
 
-func (m marks) Mark(t *loop.Task, _ *virtuallog.Log, after loglet.Offset) (batch.Edge, error) {
-	for m.mark.Offset <= after {
+func (m commitPoints) CommitPoint(t *loop.Task, _ *virtuallog.Log, after loglet.Offset) (batch.Boundary, error) {
+	for m.commitPoint.Offset <= after {
 		m.published.Wait(t)
 	}
-	return m.mark, nil
+	return m.commitPoint, nil
 }
 
-func (marks) AskSuccessor(*loop.Task, *virtuallog.Log) {}
+func (commitPoints) AskSuccessor(*loop.Task, *virtuallog.Log) {}

@@ -19,9 +19,9 @@ const (
 // Admit refuses a new read, before it has cost anything, if this node has too many of its kind.
 func (l *Log) Admit(from batch.Position, r Reading) error {
 	pools, id := &l.logs.pools, l.Chain.ID
-	full := from < l.mark.Position && pools[lookupPool].full(id, r.Client)
-	if s := l.Chain.Holding(max(min(from, l.mark.Position), l.Chain.Trim)); s != nil && !l.short(s, from, r) {
-		full = full || pools[poolFor(l.class(s, from, r), from >= l.mark.Position)].full(id, r.Client)
+	full := from < l.commitPoint.Position && pools[lookupPool].full(id, r.Client)
+	if s := l.Chain.Holding(max(min(from, l.commitPoint.Position), l.Chain.Trim)); s != nil && !l.short(s, from, r) {
+		full = full || pools[poolFor(l.class(s, from, r), from >= l.commitPoint.Position)].full(id, r.Client)
 	}
 	if full {
 		return overloaded(l)
@@ -34,32 +34,32 @@ func (l *Log) short(s *chain.Segment, from batch.Position, r Reading) bool {
 	return from >= r.To || uint64(r.To-from) <= maxLookups/2*l.shape(s).entries
 }
 
-// Seek finds a position, waiting until the log reaches it, and returns a bookmark from which to
+// Seek finds a position, waiting until the log reaches it, and returns a read position from which to
 // [Log.Read] on. It may first deliver some entries from that position on, and stops if deliver
-// returns false. The batch at the bookmark holds the first entry that was not delivered.
-func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch.Piece) bool) (Bookmark, error) {
-	for p > l.mark.Position {
+// returns false. The batch at the read position holds the first entry that was not delivered.
+func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch.Piece) bool) (ReadPosition, error) {
+	for p > l.commitPoint.Position {
 		if err := l.awaitMore(t); err != nil {
-			return Bookmark{}, err
+			return ReadPosition{}, err
 		}
 	}
 	for lookups := 1; ; lookups++ {
 		if p < l.Chain.Trim {
-			return Bookmark{}, l.Chain.Trimmed(p)
+			return ReadPosition{}, l.Chain.Trimmed(p)
 		}
 		s := l.Chain.Holding(p)
 		if p < s.Start {
-			return Bookmark{}, l.Chain.Gap(p, s.Start)
+			return ReadPosition{}, l.Chain.Gap(p, s.Start)
 		}
 		if end := l.end(s); p == end.Position {
-			return Bookmark{s.Number, end.Offset}, nil
+			return ReadPosition{s.Number, end.Offset}, nil
 		}
 		if offset, ok := l.logs.cache.find(s.ID, p, l.end(s).Offset); ok && r.Follow {
-			return Bookmark{s.Number, offset}, nil // A follower that has just come from another node costs no replica a lookup.
+			return ReadPosition{s.Number, offset}, nil // A follower that has just come from another node costs no replica a lookup.
 		}
 		if r.Stripe {
 			offset, err := l.locate(t, s, p, l.class(s, p, r))
-			return Bookmark{s.Number, offset}, err
+			return ReadPosition{s.Number, offset}, err
 		}
 		more := false
 		next, err := l.lookUp(t, s, p, r, func(piece batch.Piece) {
@@ -67,7 +67,7 @@ func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch
 			more = deliver(piece) && p < r.To
 		})
 		if err != nil || !more || lookups == maxLookups || !l.short(s, p, r) {
-			return Bookmark{s.Number, next}, err
+			return ReadPosition{s.Number, next}, err
 		}
 	}
 }
@@ -113,15 +113,15 @@ func (ls *Logs) find(t *loop.Task, s *chain.Segment, q loglet.Query) (loglet.Exc
 	return loglet.Excerpt{}, errors.ErrUnsupported
 }
 
-func byPosition(e batch.Edge) uint64 { return uint64(e.Position) }
+func byPosition(e batch.Boundary) uint64 { return uint64(e.Position) }
 
 // search finds the batch in which a key that never falls along a segment passes a value. It returns that batch, if it had to
-// read it, and an edge from which no entry precedes the batch. It needs nothing of a loglet but reads by offset,
+// read it, and a boundary from which no entry precedes the batch. It needs nothing of a loglet but reads by offset,
 // and goes by turns guessing from the spread of the keys and halving.
-func (l *Log) search(t *loop.Task, segment uint64, key func(batch.Edge) uint64, wanted uint64, class loglet.Class) (batch.Batch, batch.Edge, error) {
+func (l *Log) search(t *loop.Task, segment uint64, key func(batch.Boundary) uint64, wanted uint64, class loglet.Class) (batch.Batch, batch.Boundary, error) {
 	s, err := l.segment(segment)
 	if err != nil {
-		return nil, batch.Edge{}, err
+		return nil, batch.Boundary{}, err
 	}
 	low, high := s.Beginning(), l.end(s)
 	for guess := true; key(low) < wanted && low.Position < high.Position && low.Offset+1 < high.Offset; guess = !guess {
@@ -130,9 +130,9 @@ func (l *Log) search(t *loop.Task, segment uint64, key func(batch.Edge) uint64, 
 			fraction = float64(wanted-key(low)) / float64(key(high)-key(low))
 		}
 		probe := min(low.Offset+loglet.Offset(fraction*float64(high.Offset-low.Offset)), high.Offset-1)
-		batches, err := l.fetch(t, &span{from: Bookmark{segment, probe}, to: probe + 1, limit: 1, class: class})
+		batches, err := l.fetch(t, &span{from: ReadPosition{segment, probe}, to: probe + 1, limit: 1, class: class})
 		if err != nil {
-			return nil, batch.Edge{}, err
+			return nil, batch.Boundary{}, err
 		}
 		switch b := batches[0]; {
 		case wanted < key(b.Start()):

@@ -12,8 +12,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// byTime is twice an edge's time, so that a search for an odd key ends between two times, however many batches have each.
-func byTime(e batch.Edge) uint64 { return 2 * uint64(e.Time) }
+// byTime is twice a boundary's time, so that a search for an odd key ends between two times, however many batches have each.
+func byTime(e batch.Boundary) uint64 { return 2 * uint64(e.Time) }
 
 // SeekTime returns the first readable position from which every entry has that time or a later one. If
 // the log has not reached the time, as far as this node knows, it returns how far the log has got instead.
@@ -26,7 +26,7 @@ func (l *Log) SeekTime(t *loop.Task, since batch.Time, client quota.Client) (p b
 		return 0, false, overloaded(l)
 	}
 	defer pool.take(t, l.Chain.ID, lookupBytes, Reading{Client: client}).release()
-	for l.mark.Time >= since {
+	for l.commitPoint.Time >= since {
 		c := l.Chain
 		s := c.Segments.At(sort.Search(c.Segments.Len()-1, func(i int) bool { return c.Segments.At(i).End.Time >= since }))
 		// Until a restore finds a copy, the open segment only stands in for the log. It has the last time that a
@@ -44,12 +44,12 @@ func (l *Log) SeekTime(t *loop.Task, since batch.Time, client quota.Client) (p b
 			return max(before.Position, l.Chain.Trim), true, err
 		}
 	}
-	return max(l.mark.Position, l.Chain.Trim), false, nil
+	return max(l.commitPoint.Position, l.Chain.Trim), false, nil
 }
 
 // AwaitTime waits until the log has reached a time or, once d has passed, has moved at all.
 func (l *Log) AwaitTime(t *loop.Task, since batch.Time, d time.Duration) (err error) {
-	for began := t.Now(); err == nil && l.mark.Time < since && t.Since(began) < d; {
+	for began := t.Now(); err == nil && l.commitPoint.Time < since && t.Since(began) < d; {
 		err = l.awaitMore(t)
 	}
 	return err

@@ -14,7 +14,7 @@ import (
 
 // The log has bursts in which time stands still, long lulls, batches without entries, and empty segments.
 func TestATimeIsFoundInAFewReadsHoweverLongTheLog(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		const segments, batches = 40, 1 << 10
 		var times []batch.Time // of each entry
 		for range segments {
@@ -22,9 +22,9 @@ func TestATimeIsFoundInAFewReadsHoweverLongTheLog(t *testing.T) {
 				s.Sleep([]time.Duration{0, 0, time.Microsecond, time.Millisecond, time.Duration(s.Rand.IntN(100)/99) * time.Second}[s.Rand.IntN(5)])
 				count := s.Rand.IntN(3)
 				s.commit(count)
-				times = append(times, slices.Repeat([]batch.Time{s.mark.Time}, count)...)
+				times = append(times, slices.Repeat([]batch.Time{s.commitPoint.Time}, count)...)
 			}
-			s.Publish(s.Chain.Open().ID, s.mark)
+			s.Publish(s.Chain.Open().ID, s.commitPoint)
 			s.roll()
 		}
 		for range 500 {
@@ -46,13 +46,13 @@ func TestATimeIsFoundInAFewReadsHoweverLongTheLog(t *testing.T) {
 // segments, with the number and the end of the last. A later round finds them all.
 func TestATimeIsNotLookedForInAChainThatHasBeenRebuiltSince(t *testing.T) {
 	for _, batches := range []int{1, 8} {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			var times []batch.Time
 			for range 3 {
 				for range batches {
 					s.Sleep(time.Second)
 					s.commit(1)
-					times = append(times, s.mark.Time)
+					times = append(times, s.commitPoint.Time)
 				}
 				s.roll()
 			}
@@ -83,10 +83,10 @@ func TestATimeIsNotLookedForInAChainThatHasBeenRebuiltSince(t *testing.T) {
 }
 
 func TestATimeIsNotLookedForInASegmentThatOnlyStandsInForARestoredLog(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.Sleep(time.Second)
 		s.commit(1)
-		since := s.mark.Time
+		since := s.commitPoint.Time
 		standIn := &chain.Segment{ID: s.NewID(), StartTime: since}
 		next, err := (*chain.Chain)(nil).Apply("log", 0, &chain.Change{Head: s.Chain.Head, Segments: []*chain.Segment{standIn}})
 		require.NoError(t, err)

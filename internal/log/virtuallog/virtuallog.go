@@ -2,7 +2,7 @@
 // segments, and finds where a segment ends.
 //
 // It shows only what is committed: a sealed segment up to its end in the chain,
-// and the open one up to a mark that its sequencer has published. Whatever else
+// and the open one up to a commit point that its sequencer has published. Whatever else
 // a loglet holds has no address.
 package virtuallog
 
@@ -44,8 +44,8 @@ func (p Protocols) Loglet(name string) (loglet.Loglet, error) {
 
 // A Source asks a log's sequencers what the chain does not say.
 type Source interface {
-	// Mark asks the open segment's sequencer for a mark beyond an offset. It may return one that is not, after a while.
-	Mark(t *loop.Task, log *Log, after loglet.Offset) (batch.Edge, error)
+	// CommitPoint asks the open segment's sequencer for a commit point beyond an offset. It may return one that is not, after a while.
+	CommitPoint(t *loop.Task, log *Log, after loglet.Offset) (batch.Boundary, error)
 	// AskSuccessor finds out whether the successor has taken over, and calls [Log.Hear] if it has.
 	AskSuccessor(t *loop.Task, log *Log)
 }
@@ -92,7 +92,7 @@ func (ls *Logs) Find(t *loop.Task, name string) (*Log, error) {
 
 // Latest returns a log whose chain is as the store had it during the call.
 func (ls *Logs) Latest(t *loop.Task, name string) (*Log, error) {
-	log, err := loop.Within(t, storePatience, func(t *loop.Task) (*Log, error) {
+	log, err := loop.Within(t, storeTimeout, func(t *loop.Task) (*Log, error) {
 		ls.Store.AwaitSurveyed(t)
 		err := metastore.Persist(t, func() error { _, err := ls.Store.Refresh(t, name); return err })
 		return ls.logs[name], err
@@ -106,8 +106,8 @@ func (ls *Logs) Latest(t *loop.Task, name string) (*Log, error) {
 	return log, err
 }
 
-// storePatience outlasts an election in the metadata store.
-const storePatience = 2 * time.Second
+// storeTimeout outlasts an election in the metadata store.
+const storeTimeout = 2 * time.Second
 
 func (ls *Logs) changed(name string) {
 	c, log := ls.Store.Chain(name), ls.logs[name]
@@ -127,11 +127,11 @@ func (ls *Logs) changed(name string) {
 	}
 	if log.Chain == nil || log.Chain.Open().ID != c.Open().ID {
 		log.poll.Cancel()
-		log.mark, log.Opened = c.Open().Beginning(), ls.Now()
+		log.commitPoint, log.Opened = c.Open().Beginning(), ls.Now()
 		log.Progress()
 	}
-	if log.heir != nil && log.heir.Number <= c.Open().Number {
-		log.heir = nil
+	if log.invited != nil && log.invited.Number <= c.Open().Number {
+		log.invited = nil
 	}
 	log.Chain = c
 	if open := c.Open(); open.Restored != nil {

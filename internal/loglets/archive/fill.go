@@ -39,7 +39,7 @@ func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offs
 		return err
 	}
 	if err = write(t, blobs, site, length, source); err != nil && !errors.Is(flaw, blob.ErrNotFound) {
-		return fmt.Errorf("%w: %w: %w", loglet.ErrSpoiled, flaw, err)
+		return fmt.Errorf("%w: %w: %w", loglet.ErrCorrupt, flaw, err)
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func TestAnEntryIsFoundForLittleMoreThanItsOwnBytesAndNeverDamaged(t *testing.T)
 		batches [][]byte
 		entries [][]byte
 		offsets []loglet.Offset // of each entry's batch
-		at      batch.Edge
+		at      batch.Boundary
 	)
 	for at.Bytes < partBytes+blockBytes {
 		var records []batch.Record

@@ -49,7 +49,7 @@ type Cluster interface {
 	Generation() (uint64, error)
 	// Known returns the generation that this node knows to exist, or zero. Unlike Generation, it founds none.
 	Known() uint64
-	// Client returns the way to a generation, or [loglet.ErrSpoiled] if that has retired.
+	// Client returns the way to a generation, or [loglet.ErrCorrupt] if that has retired.
 	Client(generation uint64) (*etcd.Client, error)
 	// Holders says which nodes run a generation's members.
 	Holders(generation uint64) loglet.Holders
@@ -97,7 +97,7 @@ func (k keys) batches() string { return k.data() + "batch/" }
 func (k keys) batch(offset loglet.Offset) string { return fmt.Sprintf("%s%016x", k.batches(), offset) }
 
 func errGone(p loglet.Placement) error {
-	return fmt.Errorf("%w: etcd does not hold %016x, so it must have been deleted", loglet.ErrSpoiled, p.ID)
+	return fmt.Errorf("%w: etcd does not hold %016x, so it must have been deleted", loglet.ErrCorrupt, p.ID)
 }
 
 // Place implements [loglet.Store]. The etcd cluster decides how many copies there are.
@@ -196,7 +196,7 @@ func (l *Loglet) Delete(t *loop.Task, p loglet.Placement) error {
 	k := keysOf(p)
 	// A full etcd refuses any transaction that could write, so the usual case has none.
 	deleted, err := l.write(t, p, etcd.Present(k.made()), etcd.DeletePrefix(k.data()), etcd.Delete(k.kept()))
-	if errors.Is(err, loglet.ErrSpoiled) {
+	if errors.Is(err, loglet.ErrCorrupt) {
 		return nil // It went with its cluster.
 	} else if err != nil || deleted.Succeeded {
 		return err
@@ -259,7 +259,7 @@ func persist[T any](t *loop.Task, l *Loglet, p loglet.Placement, request func(co
 		if err == nil {
 			return answer, nil
 		}
-		if etcd.Refused(err) || errors.Is(err, loglet.ErrSpoiled) || t.Since(began) >= timeout {
+		if etcd.Refused(err) || errors.Is(err, loglet.ErrCorrupt) || t.Since(began) >= timeout {
 			return nil, fmt.Errorf("the etcd protocol: %w", err)
 		}
 	}

@@ -32,7 +32,7 @@ func (l *Loglet) List(t *loop.Task, location string) ([]loglet.Placement, error)
 		return nil, err
 	}
 	found, err := l.read(t, metastore.EtcdPlacement(0, generation), &pb.RangeRequest{Key: []byte(keptPrefix), RangeEnd: etcd.PrefixEnd(keptPrefix)})
-	if errors.Is(err, loglet.ErrSpoiled) {
+	if errors.Is(err, loglet.ErrCorrupt) {
 		return nil, nil // That generation has retired, and only a node that was away still knows it.
 	}
 	var all []loglet.Placement

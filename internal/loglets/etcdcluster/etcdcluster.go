@@ -228,10 +228,10 @@ func (p *Part) Known() uint64 {
 	return p.followed.Generation
 }
 
-// Client returns the way to a generation of the cluster. For one that has retired, it returns [loglet.ErrSpoiled].
+// Client returns the way to a generation of the cluster. For one that has retired, it returns [loglet.ErrCorrupt].
 func (p *Part) Client(generation uint64) (*etcd.Client, error) {
 	if later(p.followed, metastore.EtcdCluster{Generation: generation}) {
-		return nil, fmt.Errorf("%w: generation %d of its cluster has retired", loglet.ErrSpoiled, generation)
+		return nil, fmt.Errorf("%w: generation %d of its cluster has retired", loglet.ErrCorrupt, generation)
 	}
 	if g := p.running.Load(); g != nil && p.followed.Generation == generation {
 		return g.client, nil

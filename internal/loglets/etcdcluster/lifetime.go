@@ -73,8 +73,8 @@ func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 		return err
 	}
 	chosen := p.chooseFounders()
-	if fit := len(slices.DeleteFunc(slices.Clone(chosen), p.unfit)); len(chosen) < founders || fit <= founders/2 {
-		return fmt.Errorf("the etcd protocol needs %d nodes for its members, a majority of them fit, and has %d, of which %d are", founders, len(chosen), fit)
+	if eligible := len(slices.DeleteFunc(slices.Clone(chosen), p.ineligible)); len(chosen) < founders || eligible <= founders/2 {
+		return fmt.Errorf("the etcd protocol needs %d nodes for its members, a majority of them fit, and has %d, of which %d are", founders, len(chosen), eligible)
 	}
 	next := metastore.EtcdCluster{Generation: last.Generation + 1, Token: fmt.Sprintf("%016x", t.NewID())}
 	for _, n := range chosen {
@@ -88,13 +88,13 @@ func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 }
 
 // chooseFounders spreads them over the zones. Where it has a choice it keeps them off
-// the metadata store's disks, whose fsyncs every failover waits for. It takes an unfit node
+// the metadata store's disks, whose fsyncs every failover waits for. It takes an ineligible node
 // only for want of another, so that a cluster of three with one node down can still swap.
 // That is no worse than a founder which fails just after it was chosen.
 func (p *Part) chooseFounders() (chosen []metastore.Node) {
 	serving := slices.DeleteFunc(p.store.Nodes(), func(n metastore.Node) bool { return n.State != metastore.Serving })
 	cost := func(n metastore.Node) (cost int) {
-		if p.unfit(n) {
+		if p.ineligible(n) {
 			return math.MaxInt
 		}
 		for _, other := range chosen {
@@ -114,9 +114,9 @@ func (p *Part) chooseFounders() (chosen []metastore.Node) {
 	return chosen
 }
 
-func (p *Part) unfit(n metastore.Node) bool {
+func (p *Part) ineligible(n metastore.Node) bool {
 	peer := p.config.Members.Peers.Get(n.Name)
-	return !peer.Up || peer.Disk != n.Disk || peer.Draining || peer.Sick != ""
+	return !peer.Up || peer.Disk != n.Disk || peer.Draining || peer.Degraded != ""
 }
 
 // retireIfIdle begins the retirement of a cluster that has no user now, nor after a

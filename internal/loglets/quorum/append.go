@@ -13,10 +13,10 @@ import (
 // After a seal they are of no use, and the next segment's would queue behind them.
 const maxOutBytes = 16 << 20
 
-// The appender is choked while its own node's copy is this far ahead of the majority, or timeouts.ReplicaLag
+// The appender is saturated while its own node's copy is this far ahead of the majority, or timeouts.ReplicaLag
 // ahead: the gateways' windows stop opening on a slow link, and may keep the backlog below this.
 // A load that is too much for every disk holds that copy back with the others.
-const chokedBytes = 4 << 20
+const saturatedBytes = 4 << 20
 
 type appender struct {
 	*Loglet
@@ -50,7 +50,7 @@ type outgoing struct {
 	relayed bool
 	// direct are the members that it has been sent to from here, and chains the ways that it has been sent through relays.
 	direct []*stream
-	chains [][]*stream
+	paths  [][]*stream
 }
 
 // A stream is the batches on their way to one member, which writes them only in order.
@@ -68,7 +68,7 @@ type stream struct {
 	// fastest is the least time that a batch and its acknowledgement have spent on the network,
 	// and queued is a moving mean of how much longer they take.
 	fastest, queued time.Duration
-	standing
+	relayState
 }
 
 // Open implements [loglet.Loglet].
@@ -125,25 +125,25 @@ func (a *appender) from(offset loglet.Offset) []*outgoing {
 
 // send sends a batch to the first member of a chain, and each member passes it on to the next.
 // All of them answer this node directly.
-func (a *appender) send(b *outgoing, chain ...*stream) {
-	request := &writeRequest{Member: chain[0].member, From: b.offset, Commit: b.commit, Queued: a.queuedAt(chain, 0)}
+func (a *appender) send(b *outgoing, path ...*stream) {
+	request := &writeRequest{Member: path[0].member, From: b.offset, Commit: b.commit, Queued: a.queuedAt(path, 0)}
 	request.Blobs = b.blobs
-	for i, s := range chain {
+	for i, s := range path {
 		if s.synced == b.offset {
 			s.heard = a.endpoint.Now()
 		}
 		s.sent = max(s.sent, b.offset+1)
 		if i > 0 {
 			ticket := appendMethod.Expect(a.endpoint, s.member.Node, timeouts.Write, a.onAnswer(s, b))
-			request.Onward = append(request.Onward, hop{s.member, ticket, a.queuedAt(chain, i)})
+			request.Onward = append(request.Onward, hop{s.member, ticket, a.queuedAt(path, i)})
 		}
 	}
-	appendMethod.Go(a.endpoint, chain[0].member.Node, request, timeouts.Write, a.onAnswer(chain[0], b))
-	if !slices.Contains(b.direct, chain[0]) {
-		b.direct, chain[0].out = append(b.direct, chain[0]), chain[0].out+len(b.blobs[0])
+	appendMethod.Go(a.endpoint, path[0].member.Node, request, timeouts.Write, a.onAnswer(path[0], b))
+	if !slices.Contains(b.direct, path[0]) {
+		b.direct, path[0].out = append(b.direct, path[0]), path[0].out+len(b.blobs[0])
 	}
-	if len(chain) > 1 {
-		b.chains = append(b.chains, chain)
+	if len(path) > 1 {
+		b.paths = append(b.paths, path)
 		a.watchRelays()
 	}
 }
@@ -257,15 +257,15 @@ func (a *appender) Failing() []string {
 	return nodes
 }
 
-// Choked serves [loglet.Choked].
-func (a *appender) Choked() bool {
+// Saturated serves [loglet.Saturated].
+func (a *appender) Saturated() bool {
 	own := slices.IndexFunc(a.streams, func(s *stream) bool { return s.member.Node == a.endpoint.Name })
 	if own < 0 {
 		return false
 	}
 	near := 0
 	for _, s := range a.streams {
-		if a.streams[own].syncedBytes-s.syncedBytes < chokedBytes {
+		if a.streams[own].syncedBytes-s.syncedBytes < saturatedBytes {
 			near++
 		}
 	}

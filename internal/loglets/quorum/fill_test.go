@@ -14,7 +14,7 @@ import (
 
 func TestAFillOverlapsOnlySlowWritesAndOutlastsThemAll(t *testing.T) {
 	for takes, want := range map[time.Duration]int{slowFill / 2: 1, 10 * slowFill: maxFills} {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			out, most := 0, 0
 			e := s.Join("slow")
 			heldMethod.Handle(e, func(_ string, _ *memberRequest, reply func(*heldReply, error)) { reply(&heldReply{}, nil) })

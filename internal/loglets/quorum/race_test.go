@@ -32,7 +32,7 @@ type stage struct {
 	committed int
 }
 
-func story(t *testing.T, body func(*stage)) {
+func scenario(t *testing.T, body func(*stage)) {
 	looptest.Run(t, func(task *loop.Task) {
 		s := &stage{Task: task, Network: rpctest.New(task.Loop), t: t, disks: map[string]*memfs.FS{}, stores: map[string]*disk.Store{}}
 		for _, name := range []string{"a", "b", "c"} {
@@ -86,7 +86,7 @@ func (s *stage) expectTail(want loglet.Offset) {
 
 // Acknowledgements are cumulative, so one for the second batch would vouch for the first.
 func TestAReplicaThatFailedAWriteAcknowledgesNoMore(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		resize := func(capacity int64) {
 			s.disks["b"].SetCapacity(capacity)
 			for (s.stores["b"].Health().Err == nil) != (capacity > 0) {
@@ -111,7 +111,7 @@ func TestAReplicaThatFailedAWriteAcknowledgesNoMore(t *testing.T) {
 }
 
 func TestASealThatComesDuringASyncStopsItsAcknowledgement(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.append()
 		tail, err := s.caller.Seal(s.Task, s.placement) // It arrives right behind the batch.
 		if s.Sleep(time.Minute); tail != 0 || err != nil || s.committed != 0 {
@@ -121,7 +121,7 @@ func TestASealThatComesDuringASyncStopsItsAcknowledgement(t *testing.T) {
 }
 
 func TestASealCopiesWhatOnlyOneReplicaHas(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.only("a")
 		s.append()
 		s.Sleep(time.Second)
@@ -136,7 +136,7 @@ func TestASealCopiesWhatOnlyOneReplicaHas(t *testing.T) {
 }
 
 func TestAReplicaThatReturnsWithAnOlderDiskDecidesNothing(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		older := s.disks["a"].Clone()
 		s.only("a", "b")
 		s.append()
@@ -155,7 +155,7 @@ func TestAReplicaThatReturnsWithAnOlderDiskDecidesNothing(t *testing.T) {
 }
 
 func TestAReplicaThatFallsBehindIsNamedAndPausesNothing(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.only("a", "c")
 		s.append()
 		if s.Sleep(time.Millisecond); s.committed != 1 || len(loglet.Failing(s.appender)) > 0 {
@@ -168,7 +168,7 @@ func TestAReplicaThatFallsBehindIsNamedAndPausesNothing(t *testing.T) {
 }
 
 func TestAReplicaIsNotBlamedForTheTimeThatTheMajorityTook(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		delays := map[string]time.Duration{"a": 2 * timeouts.ReplicaLag, "b": 2 * timeouts.ReplicaLag, "c": 2*timeouts.ReplicaLag + timeouts.ReplicaLag/2}
 		s.Intercept = func(_, to string, _ rpc.Frame, deliver func()) { s.After(delays[to], deliver) }
 		s.append()
@@ -179,7 +179,7 @@ func TestAReplicaIsNotBlamedForTheTimeThatTheMajorityTook(t *testing.T) {
 }
 
 func TestOnlyAWindowIsOutToAReplicaThatIsBehindAndTheRestFollows(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.caller.RelayAbove = math.MaxInt32
 		var held []func()
 		s.Intercept = func(_, to string, f rpc.Frame, deliver func()) {
@@ -208,7 +208,7 @@ func TestOnlyAWindowIsOutToAReplicaThatIsBehindAndTheRestFollows(t *testing.T) {
 
 func TestAFollowersReadWaitsBrieflyForTheLastReplicaToGetTheBatch(t *testing.T) {
 	for late, want := range map[time.Duration][]string{arrivalWait / 4: {"c"}, time.Minute: {"c", "b"}} {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			s.caller.usualRead[loglet.Follow][readMethod.Lane] = time.Second // No hedge comes first.
 			var asked []string
 			s.Intercept = func(_, to string, f rpc.Frame, deliver func()) {

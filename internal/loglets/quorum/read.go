@@ -185,7 +185,7 @@ func (q *Loglet) byPreference(members []loglet.Member, order order, from loglet.
 		lots.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	}
 	busiest := slices.MaxFunc(members, func(a, b loglet.Member) int { return q.peers.Get(a.Node).Load - q.peers.Get(b.Node).Load })
-	// A slow disk is not called sick while its cluster has no better one to move to, but a read still has a choice.
+	// A slow disk is not called degraded while its cluster has no better one to move to, but a read still has a choice.
 	fastest := maxHedge
 	for _, m := range members {
 		if peer := q.peers.Get(m.Node); peer.Up && peer.Fsync > 0 {
@@ -200,7 +200,7 @@ func (q *Loglet) byPreference(members []loglet.Member, order order, from loglet.
 	}
 	place := func(m loglet.Member) int {
 		switch peer := q.peers.Get(m.Node); {
-		case peer.Down || peer.Sick != "" || peer.Fsync > minHedge+hedgeFactor*fastest:
+		case peer.Down || peer.Degraded != "" || peer.Fsync > minHedge+hedgeFactor*fastest:
 			return 3
 		case q.delay(m.Node).expected(now) > 2*quickest+slowBy:
 			return 3

@@ -216,11 +216,11 @@ func (r *Replica) seal(_ string, req *memberRequest, reply func(*report, error))
 		}
 		switch {
 		case contents.Damaged || c.deleted || !r.answersFor(m):
-			account.Standing = Damaged
+			account.Assurance = Damaged
 		case m.Run == r.Run || m.Run == 0:
-			account.Standing = Sure
+			account.Assurance = Sure
 		case r.vouched(m, req.Members):
-			account.Standing = Vouched
+			account.Assurance = Vouched
 		}
 		reply(account, err)
 	})

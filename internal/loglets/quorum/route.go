@@ -42,8 +42,8 @@ type router struct {
 	watching                   bool
 }
 
-// A standing is a member's place in the chain.
-type standing struct {
+// A relayState is a member's place in the chain.
+type relayState struct {
 	// heard is when it last acknowledged anything, or was sent the oldest batch that it lacks.
 	heard time.Time
 	// demoted, if set, is when it was last sent to the end of the chain.
@@ -57,12 +57,12 @@ type standing struct {
 // Only the first of a chain needs room on this node's link. If a member that is far behind left the chain,
 // it would be sent its batches directly just when that link is fullest, and would never catch up.
 func (a *appender) route(b *outgoing) {
-	var chain []*stream
+	var path []*stream
 	for _, s := range a.streams {
 		switch {
 		case s.err != nil || s.sent != b.offset:
 		case b.relayed && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil):
-			if chain = append(chain, s); a.peers.Get(s.member.Node).Down {
+			if path = append(path, s); a.peers.Get(s.member.Node).Down {
 				s.demoted = a.endpoint.Now()
 			}
 		case s.hasRoom():
@@ -70,9 +70,9 @@ func (a *appender) route(b *outgoing) {
 		}
 	}
 	// With nobody demoted the order is the placement's. Readers are fed from its end, which relays nothing.
-	slices.SortStableFunc(chain, func(x, y *stream) int { return x.demoted.Compare(y.demoted) })
-	if first := slices.IndexFunc(chain, (*stream).hasRoom); first >= 0 {
-		a.send(b, slices.Concat(chain[first:], chain[:first])...)
+	slices.SortStableFunc(path, func(x, y *stream) int { return x.demoted.Compare(y.demoted) })
+	if first := slices.IndexFunc(path, (*stream).hasRoom); first >= 0 {
+		a.send(b, slices.Concat(path[first:], path[:first])...)
 	}
 }
 
@@ -110,8 +110,8 @@ func (a *appender) committed(b *outgoing) {
 	if a.usual > 2*a.quickest+queueing {
 		a.saturated = a.endpoint.Now()
 	}
-	if len(b.chains) > 0 && took > 2*a.quickest+queueing {
-		if first := b.chains[0][0]; first.demoted.Before(b.appended) {
+	if len(b.paths) > 0 && took > 2*a.quickest+queueing {
+		if first := b.paths[0][0]; first.demoted.Before(b.appended) {
 			first.demoted = a.endpoint.Now()
 		}
 	}
@@ -132,17 +132,17 @@ func (s *stream) travelled(took time.Duration) {
 }
 
 // queuedAt returns how long batches have lately queued on the link of a chain's ith member, as far as that can be told. See package headroom.
-func (a *appender) queuedAt(chain []*stream, i int) time.Duration {
+func (a *appender) queuedAt(path []*stream, i int) time.Duration {
 	if i > 0 {
-		return chain[i].queued - chain[i-1].queued
+		return path[i].queued - path[i-1].queued
 	}
-	if chain[0].member.Node != a.endpoint.Name {
-		return chain[0].queued
+	if path[0].member.Node != a.endpoint.Name {
+		return path[0].queued
 	}
 	// If this node's own link is full, every other member is late.
 	var others []time.Duration
 	for _, s := range a.streams {
-		if s != chain[0] && s.err == nil {
+		if s != path[0] && s.err == nil {
 			others = append(others, s.queued)
 		}
 	}
@@ -201,10 +201,10 @@ func (a *appender) resend(s *stream, after int) {
 		return
 	}
 	for _, b := range a.kept {
-		for i, chain := range b.chains {
-			if at := slices.Index(chain, s); at >= 0 && at+after > 0 {
-				b.chains[i] = chain[:at+after]
-				if rest := slices.DeleteFunc(slices.Clone(chain[at+after:]), func(s *stream) bool { return !b.lackedBy(s) }); len(rest) > 0 {
+		for i, path := range b.paths {
+			if at := slices.Index(path, s); at >= 0 && at+after > 0 {
+				b.paths[i] = path[:at+after]
+				if rest := slices.DeleteFunc(slices.Clone(path[at+after:]), func(s *stream) bool { return !b.lackedBy(s) }); len(rest) > 0 {
 					a.send(b, rest...)
 				}
 				break
@@ -217,14 +217,14 @@ func (b *outgoing) lackedBy(s *stream) bool { return s.err == nil && s.synced <=
 
 // before returns the relays through which the batch is to reach a member.
 func (b *outgoing) before(s *stream) []*stream {
-	for _, chain := range b.chains {
-		if i := slices.Index(chain, s); i >= 0 {
-			return chain[:i]
+	for _, path := range b.paths {
+		if i := slices.Index(path, s); i >= 0 {
+			return path[:i]
 		}
 	}
 	return nil
 }
 
 func (b *outgoing) awaitsRelay() bool {
-	return slices.ContainsFunc(b.chains, func(chain []*stream) bool { return slices.ContainsFunc(chain[1:], b.lackedBy) })
+	return slices.ContainsFunc(b.paths, func(path []*stream) bool { return slices.ContainsFunc(path[1:], b.lackedBy) })
 }

@@ -65,12 +65,12 @@ func (q *Loglet) repair(t *loop.Task, p loglet.Placement, reports tally, floor, 
 		if r != nil && r.Tail == tail {
 			holders = append(holders, p.Members[i])
 		}
-		if r != nil && r.Tail == tail && r.Standing != Damaged {
+		if r != nil && r.Tail == tail && r.Assurance != Damaged {
 			need--
 			continue
 		}
 		start := floor
-		if r != nil && r.Standing != Damaged {
+		if r != nil && r.Assurance != Damaged {
 			start = max(floor, r.Tail)
 		}
 		others, starts = append(others, p.Members[i]), append(starts, start)

@@ -7,13 +7,13 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// A Standing says what a replica's "I don't have it" is worth. Its "I have it"
+// An Assurance says what a replica's "I don't have it" is worth. Its "I have it"
 // is always good, because an offset has only one value.
-type Standing uint8
+type Assurance uint8
 
 const (
 	// Unsure is a replica that has restarted, perhaps with an older disk.
-	Unsure Standing = iota
+	Unsure Assurance = iota
 	// Sure is one that cannot have forgotten: it is still in the run that took the
 	// appends, or took none.
 	Sure
@@ -26,7 +26,7 @@ const (
 
 // A report is a sealed replica's account of itself.
 type report struct {
-	Standing Standing
+	Assurance Assurance
 	// Everything below Commit is committed, though this replica may have holes
 	// there. It has synced everything from Commit to Tail.
 	Commit, Tail loglet.Offset
@@ -50,10 +50,10 @@ func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 			continue
 		}
 		answered++
-		if r.Standing == Sure {
+		if r.Assurance == Sure {
 			sure++
 		}
-		if r.Standing != Damaged {
+		if r.Assurance != Damaged {
 			sound++
 		}
 		floor, tail = max(floor, r.Commit), max(tail, r.Tail)
@@ -65,8 +65,8 @@ func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 // trustVouched gives up on the members that have not answered.
 func (reports tally) trustVouched() {
 	for _, r := range reports {
-		if r != nil && r.Standing == Vouched {
-			r.Standing = Sure
+		if r != nil && r.Assurance == Vouched {
+			r.Assurance = Sure
 		}
 	}
 }
@@ -78,10 +78,10 @@ func (reports tally) explain(members []loglet.Member) error {
 		switch node := members[i].Node; {
 		case r == nil:
 			reasons = append(reasons, node+" does not answer")
-		case r.Standing == Unsure:
+		case r.Assurance == Unsure:
 			reasons = append(reasons, fmt.Sprintf(
 				"%s has restarted and nobody can vouch for its disk (if you can: switchyard node vouch %[1]s)", node))
-		case r.Standing == Damaged:
+		case r.Assurance == Damaged:
 			reasons = append(reasons, node+" has lost data")
 		}
 	}

@@ -15,7 +15,7 @@ type world struct{ synced, has uint }
 func (w world) explains(reports tally) bool {
 	for i, r := range reports {
 		synced, has := w.synced>>i&1 == 1, w.has>>i&1 == 1
-		if r != nil && (has != (r.Tail == 1) || r.Standing == Sure && synced != has) {
+		if r != nil && (has != (r.Tail == 1) || r.Assurance == Sure && synced != has) {
 			return false
 		}
 	}
@@ -37,7 +37,7 @@ func hidesACommit(reports tally) bool {
 }
 
 func TestATallyDecidesExactlyWhenNoCommitCanBeHidden(t *testing.T) {
-	answers := []*report{nil, {Standing: Sure}, {Standing: Unsure}, {Standing: Damaged}}
+	answers := []*report{nil, {Assurance: Sure}, {Assurance: Unsure}, {Assurance: Damaged}}
 	for _, n := range []int{1, 3, 5} {
 		for choice := range 1 << (2 * n) {
 			reports, damaged := make(tally, n), 0

@@ -66,7 +66,7 @@ func (a *appender) Failing() []string {
 	return slices.Compact(nodes)
 }
 
-func (a *appender) Choked() bool { return slices.ContainsFunc(a.children, loglet.Choked) }
+func (a *appender) Saturated() bool { return slices.ContainsFunc(a.children, loglet.Saturated) }
 
 func (a *appender) Close() {
 	a.closed = true

@@ -115,7 +115,7 @@ type Segment struct {
 	StartTime batch.Time `json:"start_time,omitempty"`
 	// End is set once the segment is sealed. The loglet may hold batches beyond
 	// it, but nobody ever asks for them. A segment that ends at offset 0 is empty.
-	End *batch.Edge `json:"end,omitempty"`
+	End *batch.Boundary `json:"end,omitempty"`
 	// Sealed is when, by the clock of the node that did it. That clock may be wrong, so this is only a hint.
 	Sealed time.Time `json:"sealed,omitzero"`
 	// Date is a time by which the segment had been sealed, according to a majority of the nodes' clocks.
@@ -132,21 +132,21 @@ type Segment struct {
 	Version int `json:"version,omitempty"`
 
 	// Forfeit is where an operator lets the open segment end, if no seal can say.
-	Forfeit *batch.Edge `json:"forfeit,omitempty"`
+	Forfeit *batch.Boundary `json:"forfeit,omitempty"`
 	// Abandoned counts the successors that may have gone on after a forfeit, and were then forfeited themselves.
 	Abandoned uint64 `json:"abandoned,omitempty"`
 	// Contested is set once a forfeited successor has been replaced. No seal can then say where the segment ends.
 	Contested bool `json:"contested,omitempty"`
 	// Restored is how far the segment is known to go, if a rebuild has not found its successor. For the
 	// open segment of a log that is no longer held, that is its end. See restore.go.
-	Restored *batch.Edge `json:"restored,omitempty"`
+	Restored *batch.Boundary `json:"restored,omitempty"`
 	// Unproven is what a restore has found besides, and what would be given up with this segment's loss.
 	Unproven []Unproven `json:"unproven,omitempty"`
 
 	// Sequencer is the only process that may append, and only in this Run.
 	Sequencer string `json:"sequencer"`
 	Run       uint64 `json:"run"`
-	// Standby keeps the writers' table warm, and is first to take over.
+	// Standby keeps the deduplication table warm, and is first to take over.
 	Standby string `json:"standby,omitempty"`
 
 	Origin Origin `json:"origin"`
@@ -174,5 +174,7 @@ func (c *Chain) Holding(p batch.Position) *Segment {
 // is then garbage, and remains only as history.
 func (s *Segment) Empty() bool { return s.End != nil && s.End.Offset == 0 }
 
-// Beginning is the edge before the segment's first batch.
-func (s *Segment) Beginning() batch.Edge { return batch.Edge{Position: s.Start, Time: s.StartTime} }
+// Beginning is the boundary before the segment's first batch.
+func (s *Segment) Beginning() batch.Boundary {
+	return batch.Boundary{Position: s.Start, Time: s.StartTime}
+}

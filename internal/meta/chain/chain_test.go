@@ -30,7 +30,7 @@ func apply(t *testing.T, c *Chain, change *Change) *Chain {
 func ending(t *testing.T, ends ...batch.Position) *Chain {
 	c := apply(t, nil, Create(Wish{}, segment(100)))
 	for _, p := range ends {
-		end := batch.Edge{Offset: loglet.Offset(p - c.Open().Start), Position: p}
+		end := batch.Boundary{Offset: loglet.Offset(p - c.Open().Start), Position: p}
 		c = apply(t, c, extend(c, c.Open().ID, end, c.Layout, segment(c.Open().ID+1)))
 	}
 	return c
@@ -45,8 +45,8 @@ func ids(placements []loglet.Placement) (ids []uint64) {
 
 func TestOnlyOneOfTwoHandoversExtendsTheChain(t *testing.T) {
 	c := ending(t, 10)
-	won := apply(t, c, extend(c, 101, batch.Edge{Offset: 2, Position: 15}, c.Layout, segment(7)))
-	if change := extend(won, 101, batch.Edge{Offset: 3, Position: 16}, c.Layout, segment(8)); change != nil {
+	won := apply(t, c, extend(c, 101, batch.Boundary{Offset: 2, Position: 15}, c.Layout, segment(7)))
+	if change := extend(won, 101, batch.Boundary{Offset: 3, Position: 16}, c.Layout, segment(8)); change != nil {
 		t.Errorf("the loser would still make %+v", change)
 	}
 	if open := won.Open(); open.Number != 2 || open.Start != 15 || c.Open().End != nil {
@@ -66,12 +66,12 @@ func TestHoldingSkipsEmptySegments(t *testing.T) {
 func TestAWishLastsUntilItsOwnSegmentAndIsNotMadeTwice(t *testing.T) {
 	c, wish := ending(t), Wish{ID: 5, Layout: Layout{Protocol: "new"}}
 	c = apply(t, c, c.Ask(wish))
-	if c = apply(t, c, extend(c, 100, batch.Edge{}, c.Layout, segment(101))); c.Wish == nil || c.Ask(wish) != nil {
+	if c = apply(t, c, extend(c, 100, batch.Boundary{}, c.Layout, segment(101))); c.Wish == nil || c.Ask(wish) != nil {
 		t.Fatalf("after a failover, the wish is %+v", c.Wish)
 	}
 	next := segment(102)
 	next.Origin.Wish = wish.ID
-	c = apply(t, c, extend(c, 101, batch.Edge{}, wish.Layout, next))
+	c = apply(t, c, extend(c, 101, batch.Boundary{}, wish.Layout, next))
 	if c.Wish != nil || c.Layout != wish.Layout || c.Fulfilment(wish.ID) != c.Open() || c.Ask(wish) != nil {
 		t.Errorf("after the swap, the head is %+v", c.Head)
 	}
@@ -106,8 +106,8 @@ func TestApplyRefusesWhatIsNotAChain(t *testing.T) {
 	c := ending(t, 10)
 	for name, segments := range map[string][]*Segment{
 		"a gap in the numbers":   {{Number: 3, Start: 10}},
-		"a gap in the positions": {{Number: 1, Start: 10, End: &batch.Edge{Position: 15}}, {Number: 2, Start: 16}},
-		"no open segment":        {{Number: 1, Start: 10, End: &batch.Edge{Position: 15}}},
+		"a gap in the positions": {{Number: 1, Start: 10, End: &batch.Boundary{Position: 15}}, {Number: 2, Start: 16}},
+		"no open segment":        {{Number: 1, Start: 10, End: &batch.Boundary{Position: 15}}},
 		"two open segments":      {{Number: 2, Start: 10}},
 	} {
 		if _, err := c.Apply("log", 2, &Change{Head: c.Head, Segments: segments}); err == nil {
@@ -120,7 +120,7 @@ func TestApplyRefusesWhatIsNotAChain(t *testing.T) {
 }
 
 // extend is the change that ends the segment with an ID, if it is open, and opens another.
-func extend(c *Chain, open uint64, end batch.Edge, layout Layout, next Segment) *Change {
+func extend(c *Chain, open uint64, end batch.Boundary, layout Layout, next Segment) *Change {
 	h := c.HandOver(end, Successor{Segment: next, Layout: layout})
 	h.From = open
 	return c.Extend(h)

@@ -31,9 +31,9 @@ type Description struct {
 
 // A Link names a sealed segment, and says where the chain ended it.
 type Link struct {
-	Number uint64     `json:"number"`
-	ID     uint64     `json:"id"`
-	End    batch.Edge `json:"end"`
+	Number uint64         `json:"number"`
+	ID     uint64         `json:"id"`
+	End    batch.Boundary `json:"end"`
 }
 
 // Describe returns the description of one of the chain's segments.

@@ -14,7 +14,7 @@ import (
 const forfeitGap = 1_000_000_000_000
 
 // Cut ends a sealed segment early.
-func (c *Chain) Cut(s *Segment, end batch.Edge) *Change {
+func (c *Chain) Cut(s *Segment, end batch.Boundary) *Change {
 	change := c.Revise([]*Segment{s.Revised(func(s *Segment) { s.End, s.Moving, s.Whole, s.Restored, s.Unproven = &end, nil, false, nil, nil })})
 	if change != nil {
 		change.Head.LostTo = max(c.LostTo, s.End.Position)
@@ -27,11 +27,11 @@ func (c *Chain) Cut(s *Segment, end batch.Edge) *Change {
 //
 // An operator may have to forfeit a segment again, because more machines were lost before the log
 // had gone on. The end is then the new one, which the caller has made sure is no higher.
-func (c *Chain) Forfeit(end batch.Edge, successorEnded bool) *Change {
+func (c *Chain) Forfeit(end batch.Boundary, successorEnded bool) *Change {
 	open, change := *c.Open(), c.dropSuccessor()
 	if !successorEnded {
 		successor := *c.Successor
-		successor.Forfeit = new(batch.Edge)
+		successor.Forfeit = new(batch.Boundary)
 		change.Head.Successor, change.Garbage = &successor, nil
 	}
 	open.Forfeit, open.Abandoned = &end, c.abandoned(successorEnded)
@@ -62,7 +62,7 @@ func (c *Chain) Resumes() batch.Position {
 }
 
 // Resumption is what [Chain.Resumes] is after a [Chain.Forfeit] with the same arguments.
-func (c *Chain) Resumption(end batch.Edge, successorEnded bool) batch.Position {
+func (c *Chain) Resumption(end batch.Boundary, successorEnded bool) batch.Position {
 	reached := max(end.Position, c.Trim, c.LostTo)
 	if c.Hold != nil {
 		reached = max(reached, c.Hold.Beyond)

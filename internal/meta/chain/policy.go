@@ -17,7 +17,7 @@ type Policy struct {
 	// Segments move to the Archive, if there is one, once sealed for ArchiveAfter.
 	Archive      Destination   `json:"archive,omitzero"`
 	ArchiveAfter time.Duration `json:"archive_after,omitempty"`
-	// DedupWindow and DedupBytes replace the default limits of the writers' table.
+	// DedupWindow and DedupBytes replace the default limits of the deduplication table.
 	DedupWindow time.Duration `json:"dedup_window,omitempty"`
 	DedupBytes  uint64        `json:"dedup_bytes,omitempty"`
 }
@@ -89,14 +89,14 @@ func (c *Chain) SetDate(below uint64, date time.Time) *Change {
 }
 
 // Retain wishes away what the policy does not keep, given a time that has certainly come,
-// and the mark of the open segment.
-func (c *Chain) Retain(now time.Time, mark batch.Edge) *Change {
+// and the commit point of the open segment.
+func (c *Chain) Retain(now time.Time, commitPoint batch.Boundary) *Change {
 	if c.TrimPaused {
 		return nil
 	}
 	head := c.Head
-	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, mark))
-	head.Overrule = max(c.Overrule, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, mark)))
+	head.TrimWish = max(c.TrimWish, c.horizon(c.Policy.Retain, now, commitPoint))
+	head.Overrule = max(c.Overrule, min(head.TrimWish, c.horizon(c.Policy.Cursors, now, commitPoint)))
 	if head.TrimWish == c.TrimWish && head.Overrule == c.Overrule {
 		return nil
 	}
@@ -104,13 +104,13 @@ func (c *Chain) Retain(now time.Time, mark batch.Edge) *Change {
 }
 
 // horizon is the end of the last segment that is beyond a limit, or zero.
-func (c *Chain) horizon(l Limit, now time.Time, mark batch.Edge) batch.Position {
+func (c *Chain) horizon(l Limit, now time.Time, commitPoint batch.Boundary) batch.Position {
 	if l == (Limit{}) {
 		return 0
 	}
 	beyond := sort.Search(c.Segments.Len()-1, func(i int) bool {
 		s := c.Segments.At(i)
-		return (l.Bytes == 0 || c.Segments.footprintAfter(s.Number)+c.Open().Footprint(mark) < l.Bytes) && (l.Age == 0 || s.Age(now) < l.Age)
+		return (l.Bytes == 0 || c.Segments.footprintAfter(s.Number)+c.Open().Footprint(commitPoint) < l.Bytes) && (l.Age == 0 || s.Age(now) < l.Age)
 	})
 	if beyond == 0 {
 		return 0

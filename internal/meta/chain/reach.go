@@ -8,15 +8,15 @@ import (
 )
 
 // Endangered returns how far the limits that a new policy lowers may trim, without waiting
-// for more appends or more age than the log has now. Mark is that of the open segment.
+// for more appends or more age than the log has now. The commit point is that of the open segment.
 //
 // It is for warning an operator, so unlike [Chain.Retain] it errs on the side of loss:
 // it counts each segment that has any entry beyond a limit, the open one too.
-func (c *Chain) Endangered(p Policy, now time.Time, mark batch.Edge) batch.Position {
-	wished := max(c.TrimWish, c.touched(p.Retain, now, mark))
+func (c *Chain) Endangered(p Policy, now time.Time, commitPoint batch.Boundary) batch.Position {
+	wished := max(c.TrimWish, c.touched(p.Retain, now, commitPoint))
 	return max(
-		c.touched(p.Retain.lowered(c.Policy.Retain), now, mark),
-		min(wished, c.touched(p.Cursors.lowered(c.Policy.Cursors), now, mark)))
+		c.touched(p.Retain.lowered(c.Policy.Retain), now, commitPoint),
+		min(wished, c.touched(p.Cursors.lowered(c.Policy.Cursors), now, commitPoint)))
 }
 
 // lowered returns those parts of a limit that are stricter than they were.
@@ -31,10 +31,10 @@ func (l Limit) lowered(was Limit) Limit {
 }
 
 // touched is the end of the last segment that starts beyond a limit, or zero.
-func (c *Chain) touched(l Limit, now time.Time, mark batch.Edge) batch.Position {
+func (c *Chain) touched(l Limit, now time.Time, commitPoint batch.Boundary) batch.Position {
 	beyond := sort.Search(c.Segments.Len(), func(i int) bool {
 		s := c.Segments.At(i)
-		bytes := c.Segments.footprintAfter(s.Number) + c.Open().Footprint(mark)
+		bytes := c.Segments.footprintAfter(s.Number) + c.Open().Footprint(commitPoint)
 		if s.End != nil {
 			bytes += s.Footprint(*s.End)
 		}
@@ -44,7 +44,7 @@ func (c *Chain) touched(l Limit, now time.Time, mark batch.Edge) batch.Position 
 	case 0:
 		return 0
 	case c.Segments.Len():
-		return mark.Position
+		return commitPoint.Position
 	}
 	return c.Segments.At(beyond - 1).End.Position
 }

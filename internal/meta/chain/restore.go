@@ -61,10 +61,10 @@ func Beyond(p batch.Position, d time.Duration) batch.Position {
 
 // Restored returns the chain as a restore leaves it, given a commit point of its open
 // segment. With last, the operator has given their word that the segment had no successor.
-func (c *Chain) Restored(mark batch.Edge, last bool) *Chain {
+func (c *Chain) Restored(commitPoint batch.Boundary, last bool) *Chain {
 	restored, open := *c, *c.Open()
 	if open.Restored == nil {
-		open.Restored = &mark
+		open.Restored = &commitPoint
 	}
 	open.Forfeit, open.Abandoned, open.Contested = nil, 0, false
 	restored.Segments = c.Segments.with(&open)

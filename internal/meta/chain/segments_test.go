@@ -18,7 +18,7 @@ func TestSegmentsBehaveAsASliceThatIsCopiedAtEachEdit(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		draw := func(number uint64) *Segment {
-			return &Segment{Number: number, End: &batch.Edge{Bytes: rapid.Uint64Range(0, 99).Draw(t, "bytes")}}
+			return &Segment{Number: number, End: &batch.Boundary{Bytes: rapid.Uint64Range(0, 99).Draw(t, "bytes")}}
 		}
 		first := draw(rapid.Uint64Range(0, 1<<40).Draw(t, "first"))
 		versions := []version{{}, {Segments{}.with(first), []*Segment{first}}}

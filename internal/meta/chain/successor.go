@@ -28,7 +28,7 @@ type Successor struct {
 type Handover struct {
 	// From is the ID of the segment that ends.
 	From uint64
-	End  batch.Edge
+	End  batch.Boundary
 	Next Successor
 }
 
@@ -68,9 +68,9 @@ func (c *Chain) dropSuccessor() *Change {
 	return change
 }
 
-// HandOver returns the handover that ends the open segment at an edge. The next segment
-// starts there, unless the edge is an operator's forfeit, and then it starts after a gap.
-func (c *Chain) HandOver(end batch.Edge, next Successor) *Handover {
+// HandOver returns the handover that ends the open segment at a boundary. The next segment
+// starts there, unless the boundary is an operator's forfeit, and then it starts after a gap.
+func (c *Chain) HandOver(end batch.Boundary, next Successor) *Handover {
 	open := c.Open()
 	next.Number, next.Start, next.StartTime, next.Forfeit = open.Number+1, end.Position, end.Time, nil
 	if open.Forfeit != nil && *open.Forfeit == end {

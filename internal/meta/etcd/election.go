@@ -29,18 +29,18 @@ import (
 // progress. An election needs the disks too, so it cures no brief stall of them.
 const stallFactor = 8
 
-// attend raises a doubt about the leader unless done is called soon.
+// attend raises a suspicion of the leader unless done is called soon.
 func (m *Member) attend() (done func() bool) {
 	return time.AfterFunc(m.pace.floor/5, func() {
 		select {
-		case m.doubts <- struct{}{}:
+		case m.suspicions <- struct{}{}:
 		default:
 		}
 	}).Stop
 }
 
-// settleDoubts runs until the member closes.
-func (m *Member) settleDoubts() {
+// settleSuspicions runs until the member closes.
+func (m *Member) settleSuspicions() {
 	transport := &http.Transport{DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
@@ -49,7 +49,7 @@ func (m *Member) settleDoubts() {
 	defer transport.CloseIdleConnections()
 	for {
 		select {
-		case <-m.doubts:
+		case <-m.suspicions:
 		case <-m.stopping.Done():
 			return
 		}

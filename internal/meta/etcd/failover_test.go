@@ -206,7 +206,7 @@ func BenchmarkLeaderLoss(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				victim := s.Members[1+i%2]
 				s.lead(b, victim)
-				time.Sleep(2500 * time.Millisecond) // members are more patient just after a loss
+				time.Sleep(2500 * time.Millisecond) // members are slower to give up just after a loss
 				s.insider.increment()
 				s.outsider.increment()
 				undo := f.inject(victim)

@@ -41,5 +41,5 @@ func TestAMemberThatMissedADeleteDoesNotServeTheSegment(t *testing.T) {
 	require.ErrorIs(t, live.Do(t.Context(), func(t *loop.Task) error {
 		_, err := behind.Read(t, p, loglet.Range{To: 1, Limit: 1})
 		return err
-	}), loglet.ErrSpoiled)
+	}), loglet.ErrCorrupt)
 }

@@ -57,8 +57,8 @@ type Member struct {
 	users    sync.WaitGroup
 
 	// pace says how long the leader may take to answer a ping.
-	pace   pace
-	doubts chan struct{}
+	pace       pace
+	suspicions chan struct{}
 
 	errs chan error
 	// wedged ends when etcd meets an error that it cannot survive.
@@ -85,10 +85,10 @@ func StartMember(config MemberConfig) (*Member, error) {
 	config.AdvertiseClient = cmp.Or(config.AdvertiseClient, config.ListenClient)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Member{
-		config: config,
-		pace:   pace{floor: tunings[config.Profile].suspicion, ceiling: silence},
-		doubts: make(chan struct{}, 1),
-		errs:   make(chan error, 1),
+		config:     config,
+		pace:       pace{floor: tunings[config.Profile].suspicion, ceiling: silence},
+		suspicions: make(chan struct{}, 1),
+		errs:       make(chan error, 1),
 	}
 	m.stopping, m.stop = context.WithCancel(context.Background())
 	m.wedged, m.wedge = context.WithCancelCause(context.Background())
@@ -112,7 +112,7 @@ func StartMember(config MemberConfig) (*Member, error) {
 	}
 	defer m.users.Done()
 	m.users.Go(m.keepSmall)
-	m.users.Go(m.settleDoubts)
+	m.users.Go(m.settleSuspicions)
 	m.users.Go(func() {
 		select {
 		case <-m.wedged.Done():

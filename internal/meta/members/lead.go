@@ -24,7 +24,7 @@ func (h *Host) lead(t *loop.Task) {
 		clear(h.missing)
 		return
 	}
-	if next, _ := h.plan(h.survey(h.State.Memberships)); next == rest && len(h.mislabelled(h.State.Memberships)) == 0 {
+	if next, _ := h.plan(h.listMemberships(h.State.Memberships)); next == rest && len(h.mislabelled(h.State.Memberships)) == 0 {
 		return
 	}
 	memberships, err := h.read(t)
@@ -40,7 +40,7 @@ func (h *Host) lead(t *loop.Task) {
 	if member == nil || !member.Leads() {
 		return
 	}
-	switch next, p := h.plan(h.survey(memberships)); {
+	switch next, p := h.plan(h.listMemberships(memberships)); {
 	case next == add:
 		err = h.add(t, p.node)
 	case next == promote:
@@ -59,8 +59,8 @@ func (h *Host) plan(places []place) (action, place) {
 	return plan(places, sizeFor(places, h.State.Size))
 }
 
-// survey lists the memberships and then, in random order, the nodes without one.
-func (h *Host) survey(memberships []etcd.Membership) []place {
+// listMemberships lists the memberships and then, in random order, the nodes without one.
+func (h *Host) listMemberships(memberships []etcd.Membership) []place {
 	nodes := h.Store.Nodes()
 	h.loop.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	var places []place
@@ -87,7 +87,7 @@ func (h *Host) survey(memberships []etcd.Membership) []place {
 	}
 	for _, n := range nodes {
 		p, peer := h.place(n), h.Peers.Get(n.Name)
-		p.up = p.up && !peer.Draining && peer.Sick == ""
+		p.up = p.up && !peer.Draining && peer.Degraded == ""
 		places = append(places, p)
 	}
 	h.missing = missing

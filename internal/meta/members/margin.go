@@ -43,7 +43,7 @@ func (h *Host) CheckMargin(t *loop.Task) error {
 	if len(sure)-1 <= voters/2 {
 		return fmt.Errorf("%s cannot lose another member: it has %d voters, and those that work are %s", h.Kind.Cluster, voters, strings.Join(sure, ", "))
 	}
-	if next, _ := h.plan(h.survey(memberships)); next != rest || voters < len(memberships) {
+	if next, _ := h.plan(h.listMemberships(memberships)); next != rest || voters < len(memberships) {
 		return fmt.Errorf("%s is still changing its members", h.Kind.Cluster)
 	}
 	return nil

@@ -175,7 +175,7 @@ func (h *Host) Shortfall() []string {
 	if h == nil || h.member == nil || h.diskFailed() {
 		return nil
 	}
-	shortfall := h.shortfall(h.survey(h.member.Memberships()), h.member.Leads())
+	shortfall := h.shortfall(h.listMemberships(h.member.Memberships()), h.member.Leads())
 	if shortfall == "" {
 		return nil
 	}

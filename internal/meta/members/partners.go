@@ -11,7 +11,7 @@ import (
 )
 
 // A member that restarts is vouched for by those with whom it may have made a majority, and it
-// reads who they are from the very disk that is in doubt. Say that a and b vote, c is promoted,
+// reads who they are from the very disk that is in question. Say that a and b vote, c is promoted,
 // and a and c go on without b. If a's disk then goes back to before the promotion, it asks only
 // b, which knows no better, and a and b undo what a and c decided.
 //

@@ -37,7 +37,7 @@ func (h *Host) relieve(t *loop.Task) {
 
 func (h *Host) betterLeaderThan(leader string) bool {
 	self := h.Peers.Get(h.Witness.Name)
-	if n, _ := h.Store.Node(self.Name); h.lost || self.Draining || self.Sick != "" || h.place(n).unwanted != "" {
+	if n, _ := h.Store.Node(self.Name); h.lost || self.Draining || self.Degraded != "" || h.place(n).unwanted != "" {
 		return false
 	}
 	return h.Peers.DiskFailedFor(leader) > 0

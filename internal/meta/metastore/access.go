@@ -20,10 +20,10 @@ const (
 var syncMethod = rpc.Method[rpc.Nothing, rpc.Nothing]{Name: "metastore.sync"}
 
 // OnAccessTokens calls f whenever [Store.Tokens] has changed.
-func (s *Store) OnAccessTokens(f func()) { s.tokenFeed.onChange = append(s.tokenFeed.onChange, f) }
+func (s *Store) OnAccessTokens(f func()) { s.tokenMirror.onChange = append(s.tokenMirror.onChange, f) }
 
 // SyncAccessTokens brings [Store.Tokens] up to date, in one attempt.
-func (s *Store) SyncAccessTokens(t *loop.Task) error { return s.tokenFeed.sync(t) }
+func (s *Store) SyncAccessTokens(t *loop.Task) error { return s.tokenMirror.sync(t) }
 
 // PutAccessToken stores a new token, or revokes one as of its revision, and returns a revision at
 // which the store had that. Like [Store.Update], it goes on until the store answers.
@@ -35,11 +35,11 @@ func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (revision Revisi
 		if revision, err = s.kv.Commit(t, txn); err != nil {
 			return unreachable(err)
 		} else if revision == 0 {
-			revision, err = s.tokenFeed.latest(t)
+			revision, err = s.tokenMirror.latest(t)
 		}
 		return err
 	})
-	return revision, s.tokenFeed.await(t, revision)
+	return revision, s.tokenMirror.await(t, revision)
 }
 
 // DisabledAccessTokens returns those that wait to be confirmed or revoked.

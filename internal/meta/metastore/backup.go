@@ -38,21 +38,21 @@ func NoBackup() *Backup { return &Backup{Format: format} }
 type BackedUpLog struct {
 	Chain   *chain.Chain              `json:"chain"`
 	Cursors map[string]batch.Position `json:"cursors,omitempty"`
-	// Mark is an edge up to which the open segment was committed.
-	Mark batch.Edge `json:"mark"`
+	// CommitPoint is a boundary up to which the open segment was committed.
+	CommitPoint batch.Boundary `json:"mark"`
 	// Last is set if the open segment was found to have no successor after the store
 	// had stopped answering. Unless the store came back, it never had one.
 	Last bool `json:"last,omitempty"`
 }
 
-// Backup returns the mirror as it is, with no marks, and without what [Store.AddFeeds] adds.
+// Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndTokens] adds.
 func (s *Store) Backup() *Backup {
 	b := &Backup{Format: format, Taken: s.endpoint.Now()}
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
 	}
 	for _, c := range s.Chains() {
-		b.Logs = append(b.Logs, BackedUpLog{Chain: c, Mark: c.Open().Beginning()})
+		b.Logs = append(b.Logs, BackedUpLog{Chain: c, CommitPoint: c.Open().Beginning()})
 	}
 	return b
 }
@@ -112,9 +112,9 @@ func (b *Backup) pairs(id uint64) []Pair {
 		n.Swept = 0
 		pairs = append(pairs, Pair{Key: nodePrefix + n.Name, Value: encode(n)})
 	}
-	pairs = append(pairs, b.feedPairs()...)
+	pairs = append(pairs, b.cursorAndTokenPairs()...)
 	for _, log := range b.Logs {
-		c := log.Chain.Restored(log.Mark, log.Last)
+		c := log.Chain.Restored(log.CommitPoint, log.Last)
 		pairs = append(pairs, Pair{Key: headKey(c.Name), Value: encode(c.Head)})
 		for segment := range c.Segments.All() {
 			pairs = append(pairs, Pair{Key: segmentKey(c.Name, c.Head, segment.Number), Value: encode(segment)})

@@ -60,9 +60,9 @@ func (s *Store) Create(t *loop.Task, name string, change *chain.Change) (*chain.
 		if c != nil || s.versions[name] != version {
 			return nil, nil
 		}
-		heir := *change
-		heir.Head.Deletions = s.deletions[name]
-		return s.encodeChange(name, new(chain.Chain), &heir)
+		successor := *change
+		successor.Head.Deletions = s.deletions[name]
+		return s.encodeChange(name, new(chain.Chain), &successor)
 	})
 }
 

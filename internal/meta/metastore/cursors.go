@@ -23,7 +23,7 @@ func floorKey(log uint64) string { return fmt.Sprintf("%s%016x/", cursorPrefix, 
 func cursorKey(log uint64, name string) string { return floorKey(log) + name }
 
 // SyncCursors brings [Store.Cursors] up to date, in one attempt.
-func (s *Store) SyncCursors(t *loop.Task) error { return s.cursorFeed.sync(t) }
+func (s *Store) SyncCursors(t *loop.Task) error { return s.cursorMirror.sync(t) }
 
 // SetCursor creates or moves a cursor of a log. After an error the change may have been made, or may be yet.
 func (s *Store) SetCursor(t *loop.Task, c *chain.Chain, name string, p batch.Position) error {
@@ -84,9 +84,9 @@ func (log *logCursors) swapFloor(txn *Txn, id uint64, floor batch.Position) {
 // updateCursors commits the transaction that plan makes, if it makes one, and plans again whenever the mirror turns out
 // to have been behind. Plan is given the revision at which the call began, and is called with the mirror locked.
 func (s *Store) updateCursors(t *loop.Task, id uint64, plan func(log *logCursors, began Revision) (*Txn, error)) error {
-	began, err := s.cursorFeed.latest(t)
+	began, err := s.cursorMirror.latest(t)
 	for known, hasTurn := began, false; err == nil; {
-		if err := s.cursorFeed.await(t, known); err != nil {
+		if err := s.cursorMirror.await(t, known); err != nil {
 			return err
 		}
 		var txn *Txn
@@ -110,10 +110,10 @@ func (s *Store) updateCursors(t *loop.Task, id uint64, plan func(log *logCursors
 		if failure != nil {
 			return unreachable(failure)
 		} else if revision != 0 {
-			_ = s.cursorFeed.await(t, revision) // The next in the queue would lose a round without it.
+			_ = s.cursorMirror.await(t, revision) // The next in the queue would lose a round without it.
 			return nil
 		}
-		known, err = s.cursorFeed.latest(t)
+		known, err = s.cursorMirror.latest(t)
 	}
 	return err
 }

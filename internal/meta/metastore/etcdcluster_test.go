@@ -11,7 +11,7 @@ import (
 // A swap prepares a segment on the etcd protocol, and its node stalls. Meanwhile the cluster,
 // which holds no segment yet, begins to retire. Its members may delete their data at any moment.
 func TestNoSegmentLandsOnAnEtcdClusterThatIsRetiring(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		serving := metastore.EtcdCluster{Generation: 1, Token: "first"}
 		s.must(nil, s.a.ReplaceEtcdCluster(s.Task, s.a.EtcdCluster(), serving))
 		s.must(nil, s.b.Sync(s.Task))
@@ -24,7 +24,7 @@ func TestNoSegmentLandsOnAnEtcdClusterThatIsRetiring(t *testing.T) {
 		next.Placement = metastore.EtcdPlacement(next.Placement.ID, 1)
 		swap := func() error {
 			_, err := s.b.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) {
-				return extend(c, 1, batch.Edge{}, chain.Layout{}, next), nil
+				return extend(c, 1, batch.Boundary{}, chain.Layout{}, next), nil
 			})
 			return err
 		}

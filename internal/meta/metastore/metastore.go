@@ -20,7 +20,7 @@
 //	cursors/ID/NAME            one of its cursors
 //	access/tokens/DIGEST       an access token
 //	access/purged              the last revocation whose token has been deleted
-//	cursors/version, access/version   written with each of the above: see feed.go
+//	cursors/version, access/version   written with each of the above: see prefixmirror.go
 //
 // Every change to a chain writes its head, so the head's revision is the chain's
 // version. No deletion under live/ carries news, so a mirror catches up by
@@ -86,8 +86,8 @@ type Store struct {
 
 	segments int // of all the chains
 
-	cursorFeed, tokenFeed *feed
-	lastFloorTurns        map[uint64]*floorTurn // by log
+	cursorMirror, tokenMirror *prefixMirror
+	lastFloorTurns            map[uint64]*floorTurn // by log
 
 	etcdCluster   EtcdCluster
 	onEtcdCluster []func()
@@ -106,11 +106,11 @@ func New(e *rpc.Endpoint, kv KV, logger *slog.Logger) *Store {
 	}
 	hintMethod.Handle(e, s.takeHint)
 	syncMethod.Serve(e, s.serveSync)
-	s.tokenFeed = &feed{store: s, prefix: accessPrefix, apply: s.Tokens.apply}
-	s.cursorFeed = &feed{store: s, prefix: cursorPrefix, apply: s.Cursors.apply}
+	s.tokenMirror = &prefixMirror{store: s, prefix: accessPrefix, apply: s.Tokens.apply}
+	s.cursorMirror = &prefixMirror{store: s, prefix: cursorPrefix, apply: s.Cursors.apply}
 	e.Go(s.mirror)
-	e.Go(s.cursorFeed.run)
-	e.Go(s.tokenFeed.run)
+	e.Go(s.cursorMirror.run)
+	e.Go(s.tokenMirror.run)
 	return s
 }
 
@@ -198,12 +198,12 @@ func (s *Store) mirror(t *loop.Task) {
 		if err == nil {
 			backoff.Reset()
 			s.announceGarbage(Unsorted, Shared, NodeBin(s.endpoint.Name)) // Only a watch brings news of it.
-			s.cursorFeed.interrupted()
-			s.tokenFeed.interrupted()
+			s.cursorMirror.interrupted()
+			s.tokenMirror.interrupted()
 			intact := true
 			err = s.kv.Watch(t, s.seen, func(pairs []Pair) {
-				s.cursorFeed.watched(pairs)
-				s.tokenFeed.watched(pairs)
+				s.cursorMirror.watched(pairs)
+				s.tokenMirror.watched(pairs)
 				if intact = intact && s.absorb(pairs) == nil; intact && len(pairs) > 0 {
 					s.seen = max(s.seen, pairs[0].Revision)
 				}

@@ -35,7 +35,7 @@ type node struct {
 	kv *metastoretest.Client
 }
 
-func story(t *testing.T, body func(*stage)) {
+func scenario(t *testing.T, body func(*stage)) {
 	looptest.Run(t, func(task *loop.Task) {
 		s := &stage{Task: task, Network: rpctest.New(task.Loop), t: t}
 		s.a, s.b = s.join("a"), s.join("b")
@@ -93,7 +93,7 @@ func (s *stage) update(n node, edit func(*chain.Chain) *chain.Change) *chain.Cha
 // extend replaces the segment that the node takes to be open, after ten entries.
 func (s *stage) extend(n node, id uint64) *chain.Chain {
 	open := n.Chain("log").Open()
-	end := batch.Edge{Offset: 1, Position: open.Start + 10}
+	end := batch.Boundary{Offset: 1, Position: open.Start + 10}
 	return s.update(n, func(c *chain.Chain) *chain.Change { return extend(c, open.ID, end, c.Layout, segment(id)) })
 }
 
@@ -109,7 +109,7 @@ func (s *stage) expectSegments(c *chain.Chain, want ...uint64) {
 }
 
 func TestAChangeFromAStaleMirrorLoses(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.deafen(s.b, "b")
 		s.extend(s.a, 2)
 		s.expectSegments(s.extend(s.b, 3), 1, 2)
@@ -119,7 +119,7 @@ func TestAChangeFromAStaleMirrorLoses(t *testing.T) {
 func TestAChangeThatTimesOutIsMadeOnceWheneverItArrives(t *testing.T) {
 	// It times out after a second; the chain is then reread, and the change sent again.
 	for delay := 997 * time.Millisecond; delay < 1010*time.Millisecond; delay += time.Millisecond / 2 {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			s.deafen(s.a, "a")
 			s.a.kv.Divert = func(txn metastore.Txn) { s.After(delay, func() { s.store.Apply(txn) }) }
 			before := len(s.store.History)
@@ -132,7 +132,7 @@ func TestAChangeThatTimesOutIsMadeOnceWheneverItArrives(t *testing.T) {
 }
 
 func TestACreationThatWonUnheardDoesNotBringADeletedLogBack(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.a.kv.Divert = func(txn metastore.Txn) {
 			s.store.Apply(txn)
 			s.Go(func(t *loop.Task) {
@@ -148,7 +148,7 @@ func TestACreationThatWonUnheardDoesNotBringADeletedLogBack(t *testing.T) {
 }
 
 func TestALogIsNotConfusedWithAnEarlierOneOfItsName(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.deafen(s.b, "b")
 		for id := range uint64(70) {
 			s.extend(s.a, 2+id)
@@ -182,7 +182,7 @@ func TestALogIsNotConfusedWithAnEarlierOneOfItsName(t *testing.T) {
 }
 
 func TestAStaleProposerCannotPlaceASegmentOnARetiredNode(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.join("c")
 		s.Sleep(time.Second)
 		s.deafen(s.b, "b")
@@ -191,7 +191,7 @@ func TestAStaleProposerCannotPlaceASegmentOnARetiredNode(t *testing.T) {
 		next := segment(2)
 		next.Placement.Members = []loglet.Member{{Node: "c"}}
 		_, err := s.b.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) {
-			return extend(c, 1, batch.Edge{}, c.Layout, next), nil
+			return extend(c, 1, batch.Boundary{}, c.Layout, next), nil
 		})
 		if err == nil || !strings.Contains(err.Error(), "c has retired") {
 			t.Errorf("the change returned %v", err)
@@ -202,7 +202,7 @@ func TestAStaleProposerCannotPlaceASegmentOnARetiredNode(t *testing.T) {
 }
 
 func TestANodeIsNotMarkedRetiredOnALookThatASegmentHasOvertaken(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.join("c")
 		s.must(nil, s.a.UpdateNode(s.Task, "c", func(n *metastore.Node) error { n.State = metastore.Retiring; return nil }))
 		s.Sleep(time.Second)
@@ -214,7 +214,7 @@ func TestANodeIsNotMarkedRetiredOnALookThatASegmentHasOvertaken(t *testing.T) {
 			if slices.Contains(s.a.Chain("log").Open().Nodes(), "c") && n.State != metastore.Retired {
 				return needed
 			}
-			s.update(s.b, func(c *chain.Chain) *chain.Change { return extend(c, 1, batch.Edge{}, c.Layout, next) })
+			s.update(s.b, func(c *chain.Chain) *chain.Change { return extend(c, 1, batch.Boundary{}, c.Layout, next) })
 			n.State = metastore.Retired
 			return nil
 		})
@@ -226,7 +226,7 @@ func TestANodeIsNotMarkedRetiredOnALookThatASegmentHasOvertaken(t *testing.T) {
 
 func TestHintsAloneKeepAMirrorUpAndInAnyOrderNeverCorruptIt(t *testing.T) {
 	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {0, 2, 1}, {1, 0, 1, 0, 2}} {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			var hints []func()
 			s.b.kv.Deaf = true
 			s.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) { hints = append(hints, deliver) }
@@ -252,7 +252,7 @@ func TestHintsAloneKeepAMirrorUpAndInAnyOrderNeverCorruptIt(t *testing.T) {
 }
 
 func TestAChangeCostsTheSameHoweverLongTheChain(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		s.deafen(s.b, "b")
 		for id := range uint64(300) {
 			s.extend(s.a, 2+id)
@@ -267,7 +267,7 @@ func TestAChangeCostsTheSameHoweverLongTheChain(t *testing.T) {
 
 func TestAMirrorCatchesUpWithSegmentsThatWereDroppedMeanwhile(t *testing.T) {
 	for _, trim := range []batch.Position{10, 20, 30, 50} {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			s.extend(s.a, 2)
 			s.Sleep(time.Second)
 			s.deafen(s.b, "b")
@@ -287,7 +287,7 @@ func TestAMirrorCatchesUpWithSegmentsThatWereDroppedMeanwhile(t *testing.T) {
 }
 
 func TestAValueInANewerFormatIsRefusedAndNeverOverwritten(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		head := s.store.History[len(s.store.History)-1][0]
 		head.Value = append([]byte("2"), head.Value[1:]...)
 		last := s.store.Apply(metastore.Txn{Then: []metastore.Pair{head}})
@@ -305,7 +305,7 @@ func FuzzValues(f *testing.F) {
 	f.Add([]byte(`1{"id":1,"first":1}`), []byte(`1{"number":1,"start":10}`), []byte(`1"live/logs/log/"`))
 	f.Add([]byte{}, []byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, head, segment, other []byte) {
-		story(t, func(s *stage) {
+		scenario(t, func(s *stage) {
 			s.extend(s.a, 2)
 			s.extend(s.a, 3)
 			written := s.store.History[len(s.store.History)-1]
@@ -331,7 +331,7 @@ func FuzzValues(f *testing.F) {
 }
 
 func TestARefreshOfALongChainLooksOnlyAtItsHead(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		for id := range uint64(1000) {
 			s.extend(s.a, id+2)
 		}
@@ -356,7 +356,7 @@ func TestARefreshOfALongChainLooksOnlyAtItsHead(t *testing.T) {
 }
 
 // extend is the change that ends the segment with an ID, if it is open, and opens another.
-func extend(c *chain.Chain, open uint64, end batch.Edge, layout chain.Layout, next chain.Segment) *chain.Change {
+func extend(c *chain.Chain, open uint64, end batch.Boundary, layout chain.Layout, next chain.Segment) *chain.Change {
 	h := c.HandOver(end, chain.Successor{Segment: next, Layout: layout})
 	h.From = open
 	return c.Extend(h)

@@ -119,7 +119,7 @@ func (s *Store) Replace(t *loop.Task, old, next *chain.Chain, leftovers []loglet
 	head.Rebuild = t.NewID()
 	var pairs []Pair
 	for segment := range next.Segments.All() {
-		// A keeper may still be about to revise a placement that an earlier rebuild chose, and that
+		// A repairer may still be about to revise a placement that an earlier rebuild chose, and that
 		// this one has given up. So each gets a version that no earlier chain can have had.
 		if segment.End != nil && len(segment.Placements()) > 0 {
 			segment = segment.Revised(func(s *chain.Segment) { s.Version += int(unchanged.Revision) })

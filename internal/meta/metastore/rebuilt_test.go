@@ -20,7 +20,7 @@ func (s *stage) rebuilt(first, open uint64) *chain.Chain {
 	for number := first; number <= open; number++ {
 		segment := &chain.Segment{Number: number, ID: s.NewID(), Start: batch.Position(number)}
 		if number < open {
-			segment.End = &batch.Edge{Offset: 1, Position: segment.Start + 1}
+			segment.End = &batch.Boundary{Offset: 1, Position: segment.Start + 1}
 		}
 		change.Segments = append(change.Segments, segment)
 	}
@@ -30,7 +30,7 @@ func (s *stage) rebuilt(first, open uint64) *chain.Chain {
 }
 
 func TestAChainThatTakesManyTransactionsIsReplacedAtOnce(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		deaf, next := s.join("deaf"), s.rebuilt(5, 1000)
 		deaf.kv.Deaf = true
 		s.b.OnChain(func(string) {
@@ -60,7 +60,7 @@ func TestAChainThatTakesManyTransactionsIsReplacedAtOnce(t *testing.T) {
 }
 
 func TestOnlyOneOfTwoRebuildsReplacesAChain(t *testing.T) {
-	story(t, func(s *stage) {
+	scenario(t, func(s *stage) {
 		old, short := s.a.Chain("log"), s.rebuilt(0, 300)
 		slower := loop.Spawn(s.Task, func(task *loop.Task) (any, error) { return nil, s.a.Replace(task, old, s.rebuilt(0, 900), nil) })
 		s.must(nil, s.b.Replace(s.Task, old, short, nil))

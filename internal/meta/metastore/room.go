@@ -12,17 +12,17 @@ import (
 // defaultMaxSegments take about a tenth of the store's quota. At 512 MiB each they hold 150 TB.
 const defaultMaxSegments = 300_000
 
-// Crowded reports whether the chains have so many segments that no log may be created.
-func (s *Store) Crowded() bool { return s.segments >= s.MaxSegments }
+// NearlyFull reports whether the chains have so many segments that no log may be created.
+func (s *Store) NearlyFull() bool { return s.segments >= s.MaxSegments }
 
-// Crowds reports whether the store is crowded and a log has more than a small share in that.
+// OverShare reports whether the store is nearly full and a log has more than a small share in that.
 // Such a log is not swapped on request, and its segments roll only at their default size.
-func (s *Store) Crowds(c *chain.Chain) bool {
-	return s.Crowded() && 2*c.Segments.Len() >= s.segments/max(1, len(s.chains))
+func (s *Store) OverShare(c *chain.Chain) bool {
+	return s.NearlyFull() && 2*c.Segments.Len() >= s.segments/max(1, len(s.chains))
 }
 
-// Overcrowding is the error for what a crowded store refuses.
-func (s *Store) Overcrowding() error {
+// OverShareError is the error for what a nearly full store refuses.
+func (s *Store) OverShareError() error {
 	return api.Errorf(api.Error_INVALID, "the logs have %d segments, and the metadata store is meant for %d: trim or delete those with the most, which 'switchyard log list' shows",
 		s.segments, s.MaxSegments)
 }

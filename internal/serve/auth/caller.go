@@ -80,13 +80,13 @@ func (c *Caller) OnLapse(f func()) (stop func() bool) {
 
 // Explain gives the reason if a request failed because its token lapsed while it ran.
 // That is unknown rather than unauthenticated, since appends that were passed on
-// may yet land. The client tries again, and is then refused at the door.
+// may yet land. The client tries again, and is then refused on arrival.
 func Explain(ctx context.Context, err error) error {
 	if err == nil {
 		return nil
 	}
 	if caller := From(ctx); caller != nil && caller.valid.Err() != nil {
-		return api.Errorf(api.Error_UNKNOWN, "cut off, with whatever is unanswered in doubt: %v", context.Cause(caller.valid))
+		return api.Errorf(api.Error_UNKNOWN, "cut off, which leaves whatever is unanswered unresolved: %v", context.Cause(caller.valid))
 	}
 	return err
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 )
 
-// A Need is what a request takes. The zero value is the greatest, so that a door
-// which was given no rule is shut.
+// A Need is what a request takes. The zero value is the greatest, so that an endpoint
+// which was given no rule refuses everyone.
 type Need int
 
 // The needs from Look on are about one log.

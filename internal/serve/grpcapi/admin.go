@@ -78,7 +78,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 				Protocol: c.Layout.Protocol, Replicas: uint32(c.Layout.Replicas), Stripes: uint32(c.Layout.Stripes), SegmentBytes: c.Layout.SegmentBytes,
 			},
 		}
-		openBytes := log.Mark().Bytes
+		openBytes := log.CommitPoint().Bytes
 		s.Engine.Store.Aside(t, func() { s.listCursors(c.ID, req.CursorPrefix, response) })
 		for segment := range c.Segments.All() {
 			t.Breathe(len(response.Segments))
@@ -102,13 +102,13 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusR
 	leader := make(chan string, 1)
 	go func() { leader <- s.MetadataLeader(ctx) }()
 	status, err := call(ctx, s, func(t *loop.Task) (*api.StatusResponse, error) {
-		survey := s.Survey(t)
+		report := s.ClusterStatus(t)
 		status := &api.StatusResponse{
-			Healthy: survey.Healthy(), Problems: survey.Problems, Consequences: survey.Consequences, Warnings: survey.Warnings, Logs: s.summaries(),
-			UnderReplicatedSegments: uint64(survey.Repair.Segments), UnderReplicatedBytes: survey.Repair.Bytes,
+			Healthy: report.Healthy(), Problems: report.Problems, Consequences: report.Consequences, Warnings: report.Warnings, Logs: s.summaries(),
+			UnderReplicatedSegments: uint64(report.Repair.Segments), UnderReplicatedBytes: report.Repair.Bytes,
 		}
 		for _, log := range status.Logs {
-			log.Status = logStatus(survey.Logs[log.Name])
+			log.Status = logStatus(report.Logs[log.Name])
 		}
 		for _, n := range s.Engine.Store.Nodes() {
 			status.Nodes = append(status.Nodes, s.nodeStatus(n))
@@ -132,9 +132,9 @@ func (s *Server) statusForUnverified() (*api.StatusResponse, error) {
 	}}, nil
 }
 
-func logStatus(l *engine.LogSurvey) *api.LogStatus {
+func logStatus(l *engine.LogStatus) *api.LogStatus {
 	if l == nil {
-		return nil // It was made during the survey.
+		return nil // It was made while the status was gathered.
 	}
 	status := &api.LogStatus{Tail: (*uint64)(l.Tail), EntriesPerSecond: l.Rate, Backlog: l.Backlog, Serving: !l.Stopped}
 	if len(l.Waits) > 0 {
@@ -187,7 +187,7 @@ func (s *Server) summaries() []*api.LogSummary {
 func (s *Server) describe(segment *chain.Segment) *api.Segment {
 	described := &api.Segment{
 		Number: segment.Number, Start: uint64(segment.Start), Protocol: segment.Placement.Protocol,
-		Sequencer: segment.Sequencer, Nodes: s.Engine.Keeper.Nodes(segment), UnderReplicated: s.Engine.Keeper.UnderReplicated(segment),
+		Sequencer: segment.Sequencer, Nodes: s.Engine.Repairer.Nodes(segment), UnderReplicated: s.Engine.Repairer.UnderReplicated(segment),
 		Location: segment.Placement.Location, Mirror: chain.ArchivedOf(segment.Placement).Mirror, Moving: segment.Moving != nil,
 		Opened: timestamppb.New(segment.Origin.Time), Reason: segment.Origin.Reason, By: segment.Origin.By,
 	}
@@ -215,8 +215,8 @@ func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
 		status.State = "down"
 	case p.Draining:
 		status.State = "draining"
-	case p.Sick != "":
-		status.State = "sick"
+	case p.Degraded != "":
+		status.State = "degraded"
 	default:
 		status.State = "up"
 	}

@@ -20,7 +20,7 @@ func (s *Server) warnOfArchive(t *loop.Task, name string, to chain.Destination) 
 	}
 	log, err := s.Engine.Logs.Latest(t, name)
 	if err == nil {
-		err = s.Engine.Keeper.Check(log, to) // Nobody should be asked to confirm a URL that is no good.
+		err = s.Engine.Repairer.Check(log, to) // Nobody should be asked to confirm a URL that is no good.
 	}
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func (s *Server) warnOfArchivePolicy(t *loop.Task, name string, to chain.Destina
 // TakeArchives implements [api.AdminServer].
 func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest) (*api.TakeArchivesResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.TakeArchivesResponse, error) {
-		claims, err := s.Engine.Keeper.ClaimArchives(t, "")
+		claims, err := s.Engine.Repairer.ClaimArchives(t, "")
 		owned := map[string][]repair.Claim{}
 		for _, c := range claims {
 			if c.Owner != "" && (req.From == "" || c.Owner == req.From) {
@@ -63,7 +63,7 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 		case len(owners) == 1 && !req.Confirmed:
 			return nil, unconfirmed("%s; if that cluster still runs, as it does during a rehearsal, this one will delete entries that it needs", describeOwners(owned))
 		case len(owners) == 1:
-			_, err = s.Engine.Keeper.ClaimArchives(t, owners[0])
+			_, err = s.Engine.Repairer.ClaimArchives(t, owners[0])
 		}
 		return &api.TakeArchivesResponse{}, err
 	})

@@ -32,7 +32,7 @@ const (
 // first served, and each stream waits with one request at a time, so a greedy writer gets
 // no more turns than any other. One connection can begin many reads, so those take turns by client.
 type budget struct {
-	patience time.Duration // of those that wait
+	timeout  time.Duration // of those that wait
 	refusal  error
 	refusals atomic.Uint64
 
@@ -71,9 +71,9 @@ var logKeySeed = maphash.MakeSeed()
 func keyOf(log string) logKey { return maphash.String(logKeySeed, log) }
 
 // newBudget returns a budget for some kind of request, of which so much may be held and so much may wait.
-func newBudget(kind string, held, waiting int, patience time.Duration) *budget {
+func newBudget(kind string, held, waiting int, timeout time.Duration) *budget {
 	return &budget{
-		held: quota.Quota{Size: held}, waiting: quota.Quota{Size: waiting}, patience: patience,
+		held: quota.Quota{Size: held}, waiting: quota.Quota{Size: waiting}, timeout: timeout,
 		refusal: api.Errorf(api.Error_REFUSED, "this node has more %s of the log than it can hold; try again", kind),
 	}
 }
@@ -109,7 +109,7 @@ func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *
 	place := q.waiters.Join(client, w)
 	b.mu.Unlock()
 
-	for timeout := time.NewTimer(b.patience); ; {
+	for timeout := time.NewTimer(b.timeout); ; {
 		select {
 		case <-w.granted:
 			return nil
@@ -117,7 +117,7 @@ func (b *budget) await(ctx context.Context, log logKey, client quota.Client, w *
 		case <-ctx.Done():
 		}
 		b.mu.Lock()
-		left := b.patience - time.Since(q.moved)
+		left := b.timeout - time.Since(q.moved)
 		if !w.stream || left <= 0 || time.Since(began) >= maxStreamWait || ctx.Err() != nil {
 			break
 		}

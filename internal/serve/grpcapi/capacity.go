@@ -32,7 +32,7 @@ func (s *Server) warnOfCapacity(t *loop.Task, name, protocol string, withHistory
 		tail, _ := s.tailOf(t, log)
 		stored = tail.Bytes
 	}
-	for c, segment := range s.Engine.Keeper.Segments(t) {
+	for c, segment := range s.Engine.Repairer.Segments(t) {
 		on := segment.Placement.Protocol == protocol
 		if segment.End != nil && (on || withHistory && c.Name == name && segment.Placement.Protocol != api.ArchiveProtocol) {
 			stored += segment.End.Bytes
@@ -67,10 +67,10 @@ func (s *Server) throughput(t *loop.Task, log *virtuallog.Log) uint64 {
 	if _, exact := s.tailOf(t, log); !exact {
 		return 0
 	}
-	began, first, before := t.Now(), log.Chain.Open().Number, log.Mark().Bytes
+	began, first, before := t.Now(), log.Chain.Open().Number, log.CommitPoint().Bytes
 	t.Sleep(loadWindow)
 	s.tailOf(t, log)
-	bytes := log.Mark().Bytes
+	bytes := log.CommitPoint().Bytes
 	for number := first; number < log.Chain.Open().Number; number++ {
 		if rolled := log.Chain.Segment(number); rolled != nil {
 			bytes += rolled.End.Bytes

@@ -47,12 +47,12 @@ func allWarnings(errs ...error) error {
 }
 
 // tailOf returns a log's tail or, if the log does not answer, as much of it as this node knows.
-func (s *Server) tailOf(t *loop.Task, log *virtuallog.Log) (_ batch.Edge, exact bool) {
-	mark := log.Mark()
+func (s *Server) tailOf(t *loop.Task, log *virtuallog.Log) (_ batch.Boundary, exact bool) {
+	mark := log.CommitPoint()
 	err := t.Within(tailTimeout, func(t *loop.Task) error {
 		tail, err := s.Engine.Gateway.Tail(t, log)
 		if err == nil {
-			mark = tail.Mark
+			mark = tail.CommitPoint
 		}
 		return err
 	})

@@ -17,7 +17,7 @@ import (
 var errLostAnswer = status.Error(codes.Unavailable, "the answer was lost")
 
 // remake puts a new log in the place of "log", with two entries and a cursor.
-func (d *door) remake() {
+func (d *bareConn) remake() {
 	c := d.cluster.Client()
 	require.NoError(d.t, c.DeleteLog(d.ctx, "log"))
 	require.NoError(d.t, c.CreateLog(d.ctx, "log", nil))

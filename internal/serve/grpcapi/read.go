@@ -168,9 +168,9 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 			} else if err != nil {
 				return nil, err
 			}
-			trim := min(log.Chain.Trim, tail.Mark.Position)
+			trim := min(log.Chain.Trim, tail.CommitPoint.Position)
 			return &api.TailResponse{
-				Tail: uint64(tail.Mark.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
+				Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
 				Birth: tail.Birth, LogId: log.Chain.ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
 			}, nil
 		}

@@ -52,7 +52,7 @@ type Server struct {
 	startingReads, startingFollowers *budget
 	writers                          writerPool
 	routing                          atomic.Pointer[routing]
-	surveys                          surveys
+	statusRounds                     statusRounds
 	// misses paces the lookups of logs that this node has not heard of.
 	misses   *rate.Limiter
 	watchers watchers

@@ -24,8 +24,8 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
-// A door is a bare connection to n1, which sequences the log "log".
-type door struct {
+// A bareConn is a bare connection to n1, which sequences the log "log".
+type bareConn struct {
 	api.LogClient
 	conn    *grpc.ClientConn
 	t       *testing.T
@@ -33,7 +33,7 @@ type door struct {
 	cluster *switchyardtest.Cluster
 }
 
-func start(t *testing.T) *door {
+func start(t *testing.T) *bareConn {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
@@ -43,13 +43,13 @@ func start(t *testing.T) *door {
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	require.NoError(t, cluster.Client().CreateLog(ctx, "log", &api.Layout{Nodes: []string{"n1"}}))
-	d := &door{api.NewLogClient(conn), conn, t, ctx, cluster}
+	d := &bareConn{api.NewLogClient(conn), conn, t, ctx, cluster}
 	d.tail()
 	return d
 }
 
 // byEither runs a test by gRPC, and again with each of its streams on a line.
-func byEither(t *testing.T, test func(*testing.T, *door)) {
+func byEither(t *testing.T, test func(*testing.T, *bareConn)) {
 	t.Parallel()
 	t.Run("grpc", func(t *testing.T) { test(t, start(t)) })
 	t.Run("line", func(t *testing.T) {
@@ -67,13 +67,13 @@ func (c streamsByLine) NewStream(ctx context.Context, desc *grpc.StreamDesc, met
 	return lines.NewStream(ctx, desc, method)
 }
 
-func (d *door) tail() uint64 {
+func (d *bareConn) tail() uint64 {
 	response, err := d.Tail(d.ctx, &api.TailRequest{Log: "log"})
 	require.NoError(d.t, err)
 	return response.Tail
 }
 
-func (d *door) readAll() (entries []string) {
+func (d *bareConn) readAll() (entries []string) {
 	stream, err := d.Read(d.ctx, &api.ReadRequest{Log: "log"})
 	require.NoError(d.t, err)
 	for {
@@ -90,7 +90,7 @@ func (d *door) readAll() (entries []string) {
 }
 
 // send opens a stream, which has no tokens if writer is empty, and sends a request.
-func (d *door) send(writer string, batches ...*api.Batch) api.Log_AppendStreamClient {
+func (d *bareConn) send(writer string, batches ...*api.Batch) api.Log_AppendStreamClient {
 	stream, err := d.AppendStream(d.ctx)
 	require.NoError(d.t, err)
 	request := &api.AppendStreamRequest{Log: "log", Batches: batches}
@@ -121,7 +121,7 @@ func outcomes(stream api.Log_AppendStreamClient) (answers []string, end api.Erro
 	}
 }
 
-func (d *door) expect(stream api.Log_AppendStreamClient, end api.Error_Code, answers ...string) {
+func (d *bareConn) expect(stream api.Log_AppendStreamClient, end api.Error_Code, answers ...string) {
 	d.t.Helper()
 	gotAnswers, gotEnd := outcomes(stream)
 	require.Equal(d.t, answers, gotAnswers)
@@ -137,7 +137,7 @@ func batch(sequence uint64, entries ...string) *api.Batch {
 }
 
 func TestAnIndependentStreamAnswersEachBatchInOrderAndGoesOnAfterAFailedOne(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		conditional := batch(1, "no")
 		conditional.ExpectTail = new(uint64(0))
 		fence := &api.Batch{Sequence: 3, Fence: 2}
@@ -152,7 +152,7 @@ func TestAnIndependentStreamAnswersEachBatchInOrderAndGoesOnAfterAFailedOne(t *t
 }
 
 func TestAStreamWithoutTokensStopsAtAFailureUntilItStartsANewPipeline(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		conditional := batch(0, "no")
 		conditional.ExpectTail = new(uint64(7))
 		stream := d.send("", batch(0, "a"), conditional, batch(0, "no"))
@@ -164,7 +164,7 @@ func TestAStreamWithoutTokensStopsAtAFailureUntilItStartsANewPipeline(t *testing
 }
 
 func TestStreamsWithoutTokensLandEverythingOnceAndInOrderThroughSwaps(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		const each = 300
 		log := d.cluster.Client().Log("log")
 		// Whatever sequence numbers they carry are ignored.
@@ -210,7 +210,7 @@ func TestIdenticalCallsWithoutTokensAllLand(t *testing.T) {
 }
 
 func TestAStreamTakesWhatIsAtItsLimitsAndEndsAtWhatIsOver(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		fullest := &api.Batch{Entries: slices.Repeat([][]byte{make([]byte, api.MaxBatchBytes/api.MaxBatchEntries)}, api.MaxBatchEntries)}
 		d.expect(d.send("", fullest, fullest, fullest, fullest), 0, "0", "8192", "16384", "24576")
 		answers, end := outcomes(d.send("", slices.Repeat([]*api.Batch{{}}, api.MaxUnanswered)...))
@@ -228,7 +228,7 @@ func TestAStreamTakesWhatIsAtItsLimitsAndEndsAtWhatIsOver(t *testing.T) {
 }
 
 func TestAReaderHearsWhereItIsAtOnceAndWhileNothingHappens(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		d.expect(d.send("", batch(0, "a", "b")), 0, "0")
 		stream, err := d.Read(d.ctx, &api.ReadRequest{Log: "log", From: new(uint64(1)), Follow: true})
 		require.NoError(t, err)
@@ -248,7 +248,7 @@ func TestAReaderHearsWhereItIsAtOnceAndWhileNothingHappens(t *testing.T) {
 }
 
 func TestTheFirstResponseSaysWhereAReadEnds(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		end := func(request *api.ReadRequest) *uint64 {
 			request.Log = "log"
 			stream, err := d.Read(d.ctx, request)
@@ -268,7 +268,7 @@ func TestTheFirstResponseSaysWhereAReadEnds(t *testing.T) {
 }
 
 func TestAHeldAppendHasKeepalivesAndThenIsUnknown(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		d.cluster.Kill("n2", "n3")
 		stream := d.send("w", batch(0, "held"))
 		for range 3 {
@@ -286,7 +286,7 @@ func TestAHeldAppendHasKeepalivesAndThenIsUnknown(t *testing.T) {
 }
 
 func TestStreamsAreRefusedWhileTheNodeIsFullAndNotAfterwards(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		const flood = 256 // streams of 4 MiB, which is more than a node may hold
 		d.cluster.Kill("n2", "n3")
 		var request []*api.Batch
@@ -356,7 +356,7 @@ func TestOnlySoManyReadsOfALogStartAtOnce(t *testing.T) {
 }
 
 func TestAReaderAndAWriterThatStopListeningHoldUpNobody(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		_, err := d.Read(d.ctx, &api.ReadRequest{Log: "log", Follow: true})
 		require.NoError(t, err)
 		d.send("deaf", slices.Repeat([]*api.Batch{{}}, api.MaxUnanswered)...)

@@ -18,9 +18,9 @@ import (
 func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*api.RetireNodeResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.RetireNodeResponse, error) {
 		if req.Cancel {
-			return &api.RetireNodeResponse{}, s.Engine.Keeper.CancelRetirement(t, req.Node)
+			return &api.RetireNodeResponse{}, s.Engine.Repairer.CancelRetirement(t, req.Node)
 		}
-		return &api.RetireNodeResponse{}, s.Engine.Keeper.Retire(t, req.Node)
+		return &api.RetireNodeResponse{}, s.Engine.Repairer.Retire(t, req.Node)
 	})
 }
 
@@ -54,7 +54,7 @@ func (s *Server) GetProgress(ctx context.Context, req *api.GetProgressRequest) (
 		if err != nil {
 			return repair.Progress{}, err
 		}
-		return s.Engine.Keeper.Sending(t, log)
+		return s.Engine.Repairer.Sending(t, log)
 	})
 	return describeProgress(p), err
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // watch returns a call that watches a node, with its first request sent.
-func (d *door) watch(node string) api.Log_WatchNodeClient {
+func (d *bareConn) watch(node string) api.Log_WatchNodeClient {
 	stream, err := d.WatchNode(d.ctx)
 	require.NoError(d.t, err)
 	require.NoError(d.t, stream.Send(&api.WatchNodeRequest{Node: node}))
@@ -18,7 +18,7 @@ func (d *door) watch(node string) api.Log_WatchNodeClient {
 }
 
 // awaitLeave waits, without asking, until a watch says to leave.
-func (d *door) awaitLeave(stream api.Log_WatchNodeClient) {
+func (d *bareConn) awaitLeave(stream api.Log_WatchNodeClient) {
 	for leave := false; !leave; {
 		response, err := stream.Recv()
 		require.NoError(d.t, err)
@@ -28,12 +28,12 @@ func (d *door) awaitLeave(stream api.Log_WatchNodeClient) {
 
 func TestAWatchSaysWhenItsNodeIsLostOrStopping(t *testing.T) {
 	t.Parallel()
-	for name, lose := range map[string]func(*door){
-		"killed":   func(d *door) { d.cluster.Kill("n3") },
-		"stopping": func(d *door) { d.cluster.Shutdown("n3") },
+	for name, lose := range map[string]func(*bareConn){
+		"killed":   func(d *bareConn) { d.cluster.Kill("n3") },
+		"stopping": func(d *bareConn) { d.cluster.Shutdown("n3") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			byEither(t, func(t *testing.T, d *door) {
+			byEither(t, func(t *testing.T, d *bareConn) {
 				ofLost, ofNone := d.watch("n3"), d.watch("")
 				for _, stream := range []api.Log_WatchNodeClient{ofLost, ofNone} {
 					first, err := stream.Recv()
@@ -53,7 +53,7 @@ func TestAWatchSaysWhenItsNodeIsLostOrStopping(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffTellsNobodyToLeave(t *testing.T) {
-	byEither(t, func(t *testing.T, d *door) {
+	byEither(t, func(t *testing.T, d *bareConn) {
 		d.cluster.Kill("n2", "n3")
 		stream := d.watch("n3")
 		for serving := true; serving; {

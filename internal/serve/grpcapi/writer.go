@@ -30,7 +30,7 @@ type writer struct {
 	own  bool
 	next uint64
 	// One of the node's own is not used again once it has been idle for half of
-	// the log's window, so the log never forgets it with an append in doubt.
+	// the log's window, so the log never forgets it with an append unresolved.
 	used   time.Time
 	window time.Duration
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 )
 
-// A route is one door. Unless it is public, it needs what it says, and by default [access.Cluster].
+// A route is one endpoint. Unless it is public, it needs what it says, and by default [access.Cluster].
 type route struct {
 	pattern string
 	need    auth.Need

@@ -67,7 +67,7 @@ func (s *Site) call(handle func(*call) (any, error)) http.HandlerFunc {
 			fail(w, err)
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), callPatience)
+		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
 		result, err := handle(&call{n, r, ctx, body})
 		if err != nil {
@@ -88,7 +88,7 @@ func readBody(r io.Reader) ([]byte, error) {
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, api.Errorf(api.Error_REFUSED, "the request took more than %v to arrive", readPatience)
+		return nil, api.Errorf(api.Error_REFUSED, "the request took more than %v to arrive", readTimeout)
 	case err == nil && !utf8.Valid(body): // The decoder would quietly change such bytes.
 		return nil, api.Errorf(api.Error_INVALID, "the body is not UTF-8: send binary entries as base64")
 	}

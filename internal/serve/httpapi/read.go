@@ -38,7 +38,7 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 	controller, encoder := http.NewResponseController(w), apijson.NewEncoder(w)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	err = n.ReadChunks(r.Context(), req, func(chunk *gateway.Chunk) error {
-		if err := cmp.Or(r.Context().Err(), controller.SetWriteDeadline(time.Now().Add(writePatience))); err != nil {
+		if err := cmp.Or(r.Context().Err(), controller.SetWriteDeadline(time.Now().Add(writeTimeout))); err != nil {
 			return err
 		}
 		if chunk.Count == 0 && !wrote.IsZero() {

@@ -28,14 +28,14 @@ import (
 
 const (
 	// A client has this long to send its request, and then to take each part of the answer.
-	readPatience  = 10 * time.Second
-	writePatience = time.Minute
-	// callPatience is how long a call waits through handovers before it fails as unknown.
-	callPatience = 30 * time.Second
+	readTimeout  = 10 * time.Second
+	writeTimeout = time.Minute
+	// callTimeout is how long a call waits through handovers before it fails as unknown.
+	callTimeout = 30 * time.Second
 )
 
-// CardPath is where a node says which cluster it belongs to.
-const CardPath = "/cluster"
+// NodeInfoPath is where a node says which cluster it belongs to.
+const NodeInfoPath = "/cluster"
 
 //go:embed dashboard
 var dashboard embed.FS
@@ -49,9 +49,9 @@ type Config struct {
 	Keyring  *auth.Keyring
 	// Gate is passed by every request.
 	Gate *admission.Gate
-	// Card, if set, answers the nodes that are looking for the cluster, at [CardPath]. It guards itself.
-	Card   http.HandlerFunc
-	Logger *slog.Logger
+	// NodeInfo, if set, answers the nodes that are looking for the cluster, at [NodeInfoPath]. It guards itself.
+	NodeInfo http.HandlerFunc
+	Logger   *slog.Logger
 }
 
 // A Site serves one node's HTTP port, from before the node has found its cluster.
@@ -111,7 +111,7 @@ func (s *Site) Server() *http.Server {
 	}
 	return &http.Server{
 		Handler:     s.admit(mux, classes),
-		ReadTimeout: readPatience, WriteTimeout: writePatience, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 }
@@ -119,13 +119,13 @@ func (s *Site) Server() *http.Server {
 // Routes returns the pattern and the class of every route.
 func Routes() map[string]admission.Class {
 	classes := map[string]admission.Class{}
-	for _, r := range New(Config{Card: http.NotFound}).routes() {
+	for _, r := range New(Config{NodeInfo: http.NotFound}).routes() {
 		classes[r.pattern] = r.class
 	}
 	return classes
 }
 
-// routes lists every door, and what it takes to pass.
+// routes lists every endpoint, and what it takes to pass.
 func (s *Site) routes() []route {
 	files, _ := fs.Sub(dashboard, "dashboard")
 	routes := []route{
@@ -161,8 +161,8 @@ func (s *Site) routes() []route {
 		{"GET /v1/nodes/{node}/retire", auth.Cluster, admission.Report, s.call(retirement)},
 		{"/v1/", public, admission.Local, noSuchCall},
 	}
-	if s.config.Card != nil {
-		routes = append(routes, route{"GET " + CardPath, public, admission.Local, s.config.Card})
+	if s.config.NodeInfo != nil {
+		routes = append(routes, route{"GET " + NodeInfoPath, public, admission.Local, s.config.NodeInfo})
 	}
 	return routes
 }

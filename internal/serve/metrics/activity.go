@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	activityPatience = 300 * time.Millisecond
-	maxReaders       = 16
+	activityTimeout = 300 * time.Millisecond
+	maxReaders      = 16
 )
 
 var activityMethod = rpc.Method[activityRequest, NodeActivity]{Name: "monitor.activity"}
@@ -64,7 +64,7 @@ func (m *Monitor) Activity(ctx context.Context, log string) (*Activity, error) {
 		up := slices.DeleteFunc(slices.Clone(e.Peers.All()), func(p *health.Peer) bool { return p.Down })
 		a := &Activity{Time: t.Now(), Nodes: make([]*NodeActivity, len(up))}
 		err := loop.Each(t, up, func(t *loop.Task, i int, p *health.Peer) error {
-			a.Nodes[i], _ = activityMethod.Call(t, e.Endpoint, p.Name, &activityRequest{log}, activityPatience)
+			a.Nodes[i], _ = activityMethod.Call(t, e.Endpoint, p.Name, &activityRequest{log}, activityTimeout)
 			return nil
 		})
 		a.Nodes = slices.DeleteFunc(a.Nodes, func(n *NodeActivity) bool { return n == nil })
@@ -92,7 +92,7 @@ func (m *Monitor) serveActivity(_ string, req *activityRequest, reply func(*Node
 	}
 	for _, c := range e.Store.Chains() {
 		if own := e.Sequencers.Sequencer(e.Logs.Get(c.Name)); own != nil {
-			a.Tails[c.Name] = own.Mark().Position
+			a.Tails[c.Name] = own.CommitPoint().Position
 		}
 	}
 	for r := range e.Gateway.Readers() {

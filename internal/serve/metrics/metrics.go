@@ -58,7 +58,7 @@ var (
 	metadataRequests = counter("metadata_requests_total", "Requests of this node to the metadata store.")
 	diskUsed         = gauge("disk_used_bytes", "Size of this node's copies of segments.")
 	diskFree         = gauge("disk_free_bytes", "Space left for more.")
-	diskSick         = gauge("disk_sick", "1 if the disk is full, hung or dead, or far slower than those of other nodes.")
+	diskDegraded     = gauge("disk_degraded", "1 if the disk is full, hung or dead, or far slower than those of other nodes.")
 	underReplicated  = gauge("under_replicated_segments", "Segments of all logs that lack a copy, as this node sees them.")
 	repairBytes      = gauge("under_replicated_bytes", "Size of those that are sealed: what is left to repair.")
 	moving           = gauge("moving_segments", "Segments of all logs that are being copied to a new place.")
@@ -121,10 +121,10 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	}
 	add(&s, metadataRequests, m.metadata.Requests())
 	var fromLoop sample
-	survey, err := m.survey()
+	report, err := m.status()
 	if err == nil {
 		fromLoop, err = look(m, "metrics", func(t *loop.Task) sample {
-			return slices.Concat(sampleSurvey(survey), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), m.sampleLogs(t, survey))
+			return slices.Concat(sampleStatus(report), m.sampleGateway(), m.sampleNodes(), m.sampleSegments(t), m.sampleLogs(t, report))
 		})
 	}
 	if err != nil {
@@ -135,18 +135,18 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func sampleSurvey(survey *engine.Survey) (s sample) {
+func sampleStatus(report *engine.ClusterStatus) (s sample) {
 	stopped := 0
-	for _, l := range survey.Logs {
+	for _, l := range report.Logs {
 		if l.Stopped {
 			stopped++
 		}
 	}
-	add(&s, stuck, len(survey.Problems))
-	add(&s, warnings, len(survey.Warnings))
+	add(&s, stuck, len(report.Problems))
+	add(&s, warnings, len(report.Warnings))
 	add(&s, stoppedLogs, stopped)
-	add(&s, underReplicated, survey.Repair.Segments)
-	add(&s, repairBytes, survey.Repair.Bytes)
+	add(&s, underReplicated, report.Repair.Segments)
+	add(&s, repairBytes, report.Repair.Bytes)
 	return s
 }
 
@@ -203,7 +203,7 @@ func (m *Monitor) sampleNodes() (s sample) {
 	self := e.Peers.Get(e.Name)
 	add(&s, diskUsed, self.Used)
 	add(&s, diskFree, self.Free)
-	add(&s, diskSick, min(len(self.Sick), 1))
+	add(&s, diskDegraded, min(len(self.Degraded), 1))
 	meter := e.DiskMeter()
 	add(&s, scrubbedBytes, meter.ScrubbedBytes)
 	add(&s, scrubbedCopies, meter.ScrubbedCopies)
@@ -220,7 +220,7 @@ func (m *Monitor) sampleNodes() (s sample) {
 }
 
 func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
-	k := m.server.Engine.Keeper
+	k := m.server.Engine.Repairer
 	onTheMove := 0
 	for _, segment := range k.Segments(t) {
 		if segment.Moving != nil {
@@ -232,18 +232,18 @@ func (m *Monitor) sampleSegments(t *loop.Task) (s sample) {
 	return s
 }
 
-func (m *Monitor) sampleLogs(t *loop.Task, survey *engine.Survey) (s sample) {
+func (m *Monitor) sampleLogs(t *loop.Task, report *engine.ClusterStatus) (s sample) {
 	e := m.server.Engine
 	for _, c := range e.Store.Chains() {
 		own := e.Sequencers.Sequencer(e.Logs.Get(c.Name))
 		if own == nil {
 			continue
 		}
-		tail := own.Mark().Position
+		tail := own.CommitPoint().Position
 		add(&s, logTail, tail, c.Name, c.Open().Placement.Protocol)
-		add(&s, logBytes, c.Segments.Bytes()+own.Mark().Bytes, c.Name)
+		add(&s, logBytes, c.Segments.Bytes()+own.CommitPoint().Bytes, c.Name)
 		add(&s, logSegments, c.Segments.Len(), c.Name)
-		if l := survey.Logs[c.Name]; l != nil {
+		if l := report.Logs[c.Name]; l != nil {
 			add(&s, logRate, l.Rate, c.Name)
 			add(&s, logLatency, l.Latency(0.99).Seconds(), c.Name)
 			add(&s, logBacklog, l.Backlog, c.Name)

@@ -65,14 +65,14 @@ func look[T any](m *Monitor, key string, f func(*loop.Task) T) (T, error) {
 	return lookFor(m, key, hungAfter, f)
 }
 
-func lookFor[T any](m *Monitor, key string, patience time.Duration, f func(*loop.Task) T) (value T, err error) {
+func lookFor[T any](m *Monitor, key string, timeout time.Duration, f func(*loop.Task) T) (value T, err error) {
 	result := m.probes.DoChan(key, func() (any, error) {
 		return loop.Run(context.Background(), m.server.Loop, func(t *loop.Task) (T, error) { return f(t), nil })
 	})
 	select {
 	case r := <-result:
 		return r.Val.(T), r.Err
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		return value, ErrHung
 	}
 }
@@ -94,16 +94,16 @@ func (m *Monitor) Ready() error {
 
 // Healthy fails if `status` would name a problem, whoever is at fault.
 func (m *Monitor) Healthy() error {
-	survey, err := m.survey()
-	if err != nil || survey.Healthy() {
+	report, err := m.status()
+	if err != nil || report.Healthy() {
 		return err
 	}
-	return errors.New(strings.Join(slices.Concat(survey.Problems, survey.Consequences), "\n"))
+	return errors.New(strings.Join(slices.Concat(report.Problems, report.Consequences), "\n"))
 }
 
-func (m *Monitor) survey() (*engine.Survey, error) {
+func (m *Monitor) status() (*engine.ClusterStatus, error) {
 	if err := m.Live(); err != nil {
 		return nil, err
 	}
-	return lookFor(m, "survey", 2*hungAfter, m.server.Survey)
+	return lookFor(m, "status", 2*hungAfter, m.server.ClusterStatus)
 }

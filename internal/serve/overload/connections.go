@@ -28,8 +28,8 @@ import (
 // It finds out which are closed by asking them. A wrapper would hide the socket from
 // gRPC, and a stats handler would allocate for every message.
 type Connections struct {
-	closed atomic.Uint64
-	intake intake
+	closed      atomic.Uint64
+	allocations allocations
 
 	mu       sync.Mutex
 	open     map[ends]*Conn
@@ -45,7 +45,7 @@ type Connections struct {
 func New() *Connections {
 	c := &Connections{open: map[ends]*Conn{}, spares: map[*Conn]struct{}{}}
 	c.most, c.mostWithSpares = fileLimits()
-	c.intake.nudge = make(chan struct{}, 1)
+	c.allocations.nudge = make(chan struct{}, 1)
 	return c
 }
 
@@ -109,7 +109,7 @@ func (l listener) Accept() (net.Conn, error) {
 
 // add reports whether the node has room for a connection.
 func (c *Connections) add(conn *Conn) bool {
-	c.intake.take(ordinaryBytes)
+	c.allocations.take(ordinaryBytes)
 	c.mu.Lock()
 	if len(c.open) > c.sweepAt || len(c.open) >= c.mostWithSpares && time.Since(c.swept) > lookEvery {
 		c.sweep()

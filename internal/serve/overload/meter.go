@@ -23,7 +23,7 @@ func (c *Connections) Admit(ctx context.Context, _ *tap.Info) (context.Context, 
 		ctx = c.Attach(ctx, p.LocalAddr, p.Addr)
 	}
 	if conn := From(ctx); conn != nil {
-		c.intake.take(callBytes)
+		c.allocations.take(callBytes)
 		conn.calls.Add(1)
 		conn.note(headerBytes, 0)
 		context.AfterFunc(ctx, func() { conn.calls.Add(-1) })

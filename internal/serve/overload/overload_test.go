@@ -19,7 +19,7 @@ import (
 const mib = 1 << 20
 
 func TestWhichConnectionsAreClosed(t *testing.T) {
-	crowd := func(n int, hoards ...int64) (suspects []suspect) {
+	manyWriters := func(n int, hoards ...int64) (suspects []suspect) {
 		for i, hoard := range append(hoards, make([]int64, n)...) {
 			suspects = append(suspects, suspect{&Conn{number: uint64(i)}, hoard * mib, i == 7})
 		}
@@ -31,23 +31,23 @@ func TestWhichConnectionsAreClosed(t *testing.T) {
 		}
 		return numbers
 	}
-	require.Empty(t, closed(new(guard), crowd(20_000, 100, 100), 750, 0), "a crowd that fits")
-	require.Equal(t, []uint64{1}, closed(new(guard), crowd(20_000, 50, 300, 50), 100, 0), "a hoard that no collection has seen yet")
-	require.Empty(t, closed(new(guard), crowd(100, 1), 900, 0), "the clients are not to blame")
+	require.Empty(t, closed(new(guard), manyWriters(20_000, 100, 100), 750, 0), "many connections that fit")
+	require.Equal(t, []uint64{1}, closed(new(guard), manyWriters(20_000, 50, 300, 50), 100, 0), "a hoard that no collection has seen yet")
+	require.Empty(t, closed(new(guard), manyWriters(100, 1), 900, 0), "the clients are not to blame")
 
 	var g guard
-	newest := closed(&g, crowd(30_000), 850, 5)
+	newest := closed(&g, manyWriters(30_000), 850, 5)
 	require.InDelta(t, 130*mib/ordinaryBytes, len(newest), 1)
 	require.EqualValues(t, 7, newest[0], "it is idle")
 	require.EqualValues(t, 30_000-len(newest[1:]), slices.Min(newest[1:]))
-	require.Empty(t, closed(&g, crowd(20_000), 850, 6), "that collection may have begun before they were closed")
-	require.NotEmpty(t, closed(&g, crowd(20_000), 850, 7))
+	require.Empty(t, closed(&g, manyWriters(20_000), 850, 6), "that collection may have begun before they were closed")
+	require.NotEmpty(t, closed(&g, manyWriters(20_000), 850, 7))
 }
 
 func TestClientsWaitForAGuardThatHasFallenBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, taken := New(), 0
-		c.intake.begin(newRound())
+		c.allocations.begin(newRound())
 		go func() {
 			for ; taken < 200; taken++ {
 				c.Buffers().Put(c.Buffers().Get(mib))
@@ -55,11 +55,11 @@ func TestClientsWaitForAGuardThatHasFallenBehind(t *testing.T) {
 		}()
 		synctest.Wait()
 		require.Equal(t, maxUnseen/mib, taken)
-		require.Len(t, c.intake.nudge, 1)
-		c.intake.begin(newRound())
+		require.Len(t, c.allocations.nudge, 1)
+		c.allocations.begin(newRound())
 		synctest.Wait()
 		require.Equal(t, 2*maxUnseen/mib, taken)
-		c.intake.begin(nil)
+		c.allocations.begin(nil)
 		synctest.Wait()
 		require.Equal(t, 200, taken)
 	})

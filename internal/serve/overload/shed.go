@@ -29,7 +29,7 @@ const (
 	// Clients that cost this little together are not why memory is short, and are left alone.
 	blamelessBytes = 32 << 20
 
-	// The guard looks this often by itself, for memory that grows without passing the intake.
+	// The guard looks this often by itself, for memory that grows without being counted as an allocation.
 	lookEvery = 250 * time.Millisecond
 )
 
@@ -40,13 +40,13 @@ func (c *Connections) Guard(ctx context.Context, logger *slog.Logger) {
 		return
 	}
 	var g guard
-	defer c.intake.begin(nil)
+	defer c.allocations.begin(nil)
 	for tick := time.Tick(lookEvery); ; {
-		c.intake.begin(newRound())
+		c.allocations.begin(newRound())
 		nudged := false
 		select {
 		case <-tick:
-		case <-c.intake.nudge:
+		case <-c.allocations.nudge:
 			nudged = true
 		case <-ctx.Done():
 			return

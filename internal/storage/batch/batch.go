@@ -30,7 +30,7 @@ type Position uint64
 // A Kind says what a batch's body is.
 type Kind uint8
 
-// A segment opens with a checkpoint of the writers' table, which has any number of
+// A segment opens with a checkpoint of the deduplication table, which has any number of
 // parts and then an end. Batches of records may come before, between and after them.
 const (
 	CheckpointPart Kind = iota + 1
@@ -55,28 +55,28 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// An Edge is a place between two batches of a segment.
-type Edge struct {
+// A Boundary is a place between two batches of a segment.
+type Boundary struct {
 	// Offset and Position are those of what comes next.
 	Offset   loglet.Offset `json:"offset"`
 	Position Position      `json:"position"`
 	// Bytes is the size of the segment so far, and Sum its checksum.
 	Bytes uint64 `json:"bytes"`
 	Sum   uint32 `json:"sum"`
-	// Time is that of the batch before the edge, which may be in an earlier segment.
+	// Time is that of the batch before the boundary, which may be in an earlier segment.
 	Time Time `json:"time,omitempty"`
 	// Partial is set after the segment's first batch, until its checkpoint has ended.
 	Partial bool `json:"partial,omitempty"`
 }
 
-// Checkpointed reports whether the segment has a whole checkpoint before the edge.
-func (e Edge) Checkpointed() bool { return e.Offset > 0 && !e.Partial }
+// Checkpointed reports whether the segment has a whole checkpoint before the boundary.
+func (e Boundary) Checkpointed() bool { return e.Offset > 0 && !e.Partial }
 
 // A Batch is the encoded bytes, known to be intact.
 type Batch []byte
 
 // Checkpoint encodes a part of a checkpoint, or its last. Only a segment's first batch has a description.
-func Checkpoint(segment uint64, at Edge, now time.Time, description, part []byte, last bool) Batch {
+func Checkpoint(segment uint64, at Boundary, now time.Time, description, part []byte, last bool) Batch {
 	kind := CheckpointPart
 	if last {
 		kind = CheckpointEnd
@@ -94,13 +94,13 @@ func begin(description []byte, bodySize int) Batch {
 	return append(b, description...)
 }
 
-// Encode makes the batch of records that follows an edge.
-func Encode(segment uint64, at Edge, now time.Time, records []Record) Batch {
+// Encode makes the batch of records that follows a boundary.
+func Encode(segment uint64, at Boundary, now time.Time, records []Record) Batch {
 	return EncodeFirst(segment, at, now, nil, records)
 }
 
 // EncodeFirst is [Encode] with a segment's description.
-func EncodeFirst(segment uint64, at Edge, now time.Time, description []byte, records []Record) Batch {
+func EncodeFirst(segment uint64, at Boundary, now time.Time, description []byte, records []Record) Batch {
 	size, entries := 0, 0
 	for i := range records {
 		size += records[i].MaxSize()
@@ -113,7 +113,7 @@ func EncodeFirst(segment uint64, at Edge, now time.Time, description []byte, rec
 	return b.finish(Records, segment, at, now, entries)
 }
 
-func (b Batch) finish(kind Kind, segment uint64, at Edge, now time.Time, entries int) Batch {
+func (b Batch) finish(kind Kind, segment uint64, at Boundary, now time.Time, entries int) Batch {
 	if b[4], b[5] = version, byte(kind); at.Partial {
 		b[5] |= partialBit
 	}
@@ -170,17 +170,17 @@ func (b Batch) bodyStart() int { return headerSize + int(le.Uint16(b[6:])) }
 // Time is when the sequencer made the batch.
 func (b Batch) Time() Time { return Time(le.Uint64(b[40:])) }
 
-// Start is the edge before the batch.
-func (b Batch) Start() Edge {
-	return Edge{
+// Start is the boundary before the batch.
+func (b Batch) Start() Boundary {
+	return Boundary{
 		Offset: loglet.Offset(le.Uint64(b[16:])), Position: Position(le.Uint64(b[24:])), Bytes: le.Uint64(b[32:]),
 		Sum: le.Uint32(b[52:]), Time: Time(le.Uint64(b[56:])), Partial: b[5]&partialBit != 0,
 	}
 }
 
-// End is the edge after the batch.
-func (b Batch) End() Edge {
+// End is the boundary after the batch.
+func (b Batch) End() Boundary {
 	at := b.Start()
 	partial := b.Kind() == CheckpointPart || b.Kind() == Records && !at.Checkpointed()
-	return Edge{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), b.Time(), partial}
+	return Boundary{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), b.Time(), partial}
 }

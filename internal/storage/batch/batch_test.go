@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	edge    = Edge{Offset: 3, Position: 40, Bytes: 500, Sum: 6}
-	records = []Record{
+	boundary = Boundary{Offset: 3, Position: 40, Bytes: 500, Sum: 6}
+	records  = []Record{
 		{
 			Writer: NameWriter("", "w"), Sequence: 300, Birth: 2, Born: true, Settled: 299, Fence: 4, Digest: 5,
 			Count: 2, Entries: PackEntries([][]byte{[]byte("entry"), nil}),
@@ -27,7 +27,7 @@ var (
 	}
 )
 
-func sample() Batch { return Encode(7, edge, time.Unix(1, 0), records) }
+func sample() Batch { return Encode(7, boundary, time.Unix(1, 0), records) }
 
 // Batches stay on disk for as long as a log is kept, so these bytes must always mean this.
 func TestTheFormatStays(t *testing.T) {
@@ -46,7 +46,7 @@ func TestTheFormatStays(t *testing.T) {
 	for r := range b.Records() {
 		got = append(got, *r)
 	}
-	if end := b.End(); !reflect.DeepEqual(got, records) || b.Start() != edge || end.Offset != 4 || end.Position != 42 {
+	if end := b.End(); !reflect.DeepEqual(got, records) || b.Start() != boundary || end.Offset != 4 || end.Position != 42 {
 		t.Errorf("it holds %+v, from %+v to %+v", got, b.Start(), end)
 	}
 }
@@ -71,14 +71,14 @@ func TestCheckRefusesAnyDamageAndAnyOtherPlace(t *testing.T) {
 
 func TestADescriptionIsNoPartOfTheBody(t *testing.T) {
 	description, table := bytes.Repeat([]byte("d"), MaxDescription), bytes.Repeat([]byte("t"), MaxBody-MaxDescription)
-	first, err := Check(Checkpoint(7, Edge{Position: 9}, time.Now(), description, table, true), 7, 0)
+	first, err := Check(Checkpoint(7, Boundary{Position: 9}, time.Now(), description, table, true), 7, 0)
 	if err != nil || len(first) != loglet.MaxBatch || !bytes.Equal(first.Description(), description) || !bytes.Equal(first.Body(), table) {
 		t.Errorf("of %d bytes, the description has %d and the body %d: %v", len(first), len(first.Description()), len(first.Body()), err)
 	}
 }
 
-func TestAnEdgeSaysWhetherAWholeCheckpointLiesBeforeIt(t *testing.T) {
-	at := Edge{Position: 9}
+func TestABoundarySaysWhetherAWholeCheckpointLiesBeforeIt(t *testing.T) {
+	at := Boundary{Position: 9}
 	for i, kind := range []Kind{CheckpointPart, Records, CheckpointPart, CheckpointEnd, Records} {
 		b := Checkpoint(7, at, time.Now(), nil, []byte("part"), kind == CheckpointEnd)
 		if kind == Records {

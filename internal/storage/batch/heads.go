@@ -2,7 +2,7 @@ package batch
 
 import "iter"
 
-// Heads are a batch's records without their entries. That is all that the writers'
+// Heads are a batch's records without their entries. That is all that the deduplication
 // table needs of a batch, and at 1 KB an entry it is a twentieth of the bytes or less.
 type Heads []byte
 

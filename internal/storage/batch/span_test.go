@@ -11,7 +11,7 @@ import (
 )
 
 func TestABatchIsNeverEarlierThanTheOneBeforeIt(t *testing.T) {
-	at := Edge{Time: TimeOf(time.Unix(100, 0))}
+	at := Boundary{Time: TimeOf(time.Unix(100, 0))}
 	for _, step := range []struct{ clock, want time.Time }{
 		{time.Unix(99, 0), time.Unix(100, 0)},
 		{time.Unix(101, 1999), time.Unix(101, 1000)},
@@ -46,7 +46,7 @@ func TestSpansDescribeEachEntry(t *testing.T) {
 		if len(want) == 0 {
 			return
 		}
-		b := Encode(1, Edge{Position: first}, time.Unix(7, 0), records)
+		b := Encode(1, Boundary{Position: first}, time.Unix(7, 0), records)
 		from := rapid.IntRange(0, len(want)-1).Draw(t, "from")
 		to := rapid.IntRange(from+1, len(want)).Draw(t, "to")
 		x := Extract{Query: loglet.Query{From: uint64(first + from), To: uint64(first + to)}, Time: b.Time()}

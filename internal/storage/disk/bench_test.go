@@ -122,7 +122,7 @@ func BenchmarkWrite(b *testing.B) {
 	for _, pace := range []struct {
 		name     string
 		interval time.Duration
-	}{{"peak", 200 * time.Microsecond}, {"flat-out", 0}} {
+	}{{"peak", 200 * time.Microsecond}, {"max-throughput", 0}} {
 		for _, way := range []struct {
 			name    string
 			open    func(string) (disk.FS, error)

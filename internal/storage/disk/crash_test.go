@@ -14,8 +14,8 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// A ledger is what a store has been given, and what it has promised.
-type ledger map[uint64]*promises
+// An oracle is what a store has been given, and what it has promised.
+type oracle map[uint64]*promises
 
 type promises struct {
 	sent, synced      []bool // by offset
@@ -23,16 +23,16 @@ type promises struct {
 	deleting, deleted bool
 }
 
-func (l ledger) clone() ledger {
-	clone := ledger{}
+func (l oracle) clone() oracle {
+	clone := oracle{}
 	for id, p := range l {
 		clone[id] = &promises{slices.Clone(p.sent), slices.Clone(p.synced), p.commit, p.deleting, p.deleted}
 	}
 	return clone
 }
 
-// check holds a new run to the ledger. What the run reports is a promise too.
-func (l ledger) check(r *rig) {
+// check holds a new run to the oracle. What the run reports is a promise too.
+func (l oracle) check(r *rig) {
 	r.t.Helper()
 	for _, id := range slices.Sorted(maps.Keys(l)) {
 		p := l[id]
@@ -63,7 +63,7 @@ func (l ledger) check(r *rig) {
 }
 
 // churn makes, writes, reads and deletes copies, without waiting for one call before the next.
-func (l ledger) churn(r *rig, steps int) {
+func (l oracle) churn(r *rig, steps int) {
 	for range steps {
 		live := slices.DeleteFunc(slices.Sorted(maps.Keys(l)), func(id uint64) bool { return l[id].deleting })
 		if len(live) < 3 {
@@ -119,11 +119,11 @@ func (p *promises) write(r *rig, id uint64) {
 // A moment is a disk as some operation was about to change it, and the promises made by then.
 type moment struct {
 	fs     *memfs.FS
-	ledger ledger
+	oracle oracle
 }
 
 // record collects every moment of fs. One operation in failEvery fails, if that is not zero.
-func record(fs *memfs.FS, l ledger, random *rand.Rand, failEvery int) *[]moment {
+func record(fs *memfs.FS, l oracle, random *rand.Rand, failEvery int) *[]moment {
 	var moments []moment
 	fs.Intercept(func(op memfs.Op, _ string) error {
 		if op == memfs.Read || op == memfs.Open || op == memfs.List {
@@ -144,7 +144,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			fs, l := memfs.New(), ledger{}
+			fs, l := memfs.New(), oracle{}
 			first := startWith(t, fs, memfs.SmallOptions(), seed)
 			random := first.rand
 			moments := record(fs, l, random, int(seed%2)*40)
@@ -155,12 +155,12 @@ func TestCrashAtEveryOperation(t *testing.T) {
 					fs = fs.Crash(random)
 				}
 				second := first.next(fs)
-				later := record(fs, m.ledger, random, 0)
-				m.ledger.check(second)
-				m.ledger.churn(second, 6)
-				*later = append(*later, moment{fs, m.ledger})
+				later := record(fs, m.oracle, random, 0)
+				m.oracle.check(second)
+				m.oracle.churn(second, 6)
+				*later = append(*later, moment{fs, m.oracle})
 				again := (*later)[random.IntN(len(*later))]
-				again.ledger.check(first.next(again.fs.Crash(random)))
+				again.oracle.check(first.next(again.fs.Crash(random)))
 			}
 			t.Logf("crashed at %d operations", len(*moments))
 		})
@@ -175,7 +175,7 @@ func TestSameSeedSameOperations(t *testing.T) {
 			ops = append(ops, fmt.Sprint(r.now, op, name))
 			return nil
 		})
-		ledger{}.churn(r, 500)
+		oracle{}.churn(r, 500)
 		return ops
 	}
 	if !slices.Equal(trace(), trace()) {

@@ -27,7 +27,7 @@ type contents struct {
 
 // segment makes a batch for each list of sizes of entries. Records have from none to two entries, or a hundred.
 func segment(sizes [][]int) (c contents) {
-	var at batchformat.Edge
+	var at batchformat.Boundary
 	for _, sizes := range sizes {
 		var records []batchformat.Record
 		for len(sizes) > 0 {

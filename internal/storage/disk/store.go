@@ -113,7 +113,7 @@ type Store struct {
 	spares  spares
 
 	// Each kind of blocking work has its own bound, so none waits for another.
-	writes, loads, sidecars, scrubs, deletes gate
+	writes, loads, sidecars, scrubs, deletes limiter
 
 	written  uint64    // see [Store.Writes]
 	wrote    time.Time // when the last write was asked for
@@ -151,11 +151,11 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		pieces:   pieces{byKey: make(map[pieceKey]*piece)},
 		space:    space{free: free, measured: l.Now()},
 		onMiss:   func(uint64) {},
-		writes:   gate{free: 64},
-		loads:    gate{free: 4},
-		sidecars: gate{free: 1},
-		scrubs:   gate{free: 1},
-		deletes:  gate{free: 4},
+		writes:   limiter{free: 64},
+		loads:    limiter{free: 4},
+		sidecars: limiter{free: 1},
+		scrubs:   limiter{free: 1},
+		deletes:  limiter{free: 4},
 	}
 	for class := range s.queues {
 		s.queues[class].quota.Size = classQuota

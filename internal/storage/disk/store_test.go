@@ -19,7 +19,7 @@ func TestRealFiles(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, l := start(t, fs), ledger{}
+	r, l := start(t, fs), oracle{}
 	l.churn(r, 200)
 	r.store.Close()
 

@@ -15,8 +15,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
-// handshakePatience bounds how long a stranger can hold a connection without finishing a handshake.
-const handshakePatience = 5 * time.Second
+// handshakeTimeout bounds how long a stranger can hold a connection without finishing a handshake.
+const handshakeTimeout = 5 * time.Second
 
 var errClear = errors.New("it does not use TLS")
 
@@ -90,7 +90,7 @@ func (l listener) Accept() (net.Conn, error) {
 // accept makes the server's half of a handshake, and logs why if it fails.
 // Clients come in tens of thousands, so theirs take turns and may be resumed.
 func (id *Identity) accept(raw net.Conn, ofClient bool, adjust func(*tls.Config)) (_ *tls.Conn, err error) {
-	timer := time.AfterFunc(handshakePatience, func() { raw.Close() })
+	timer := time.AfterFunc(handshakeTimeout, func() { raw.Close() })
 	first, whole, err := tcp.Peek(raw)
 	if err != nil {
 		timer.Stop()

@@ -16,7 +16,7 @@ import (
 // rest to the gRPC server's credentials. serve runs until either listener is closed.
 func (id *Identity) Split(l net.Listener) (forHTTP, forGRPC net.Listener, serve func() error) {
 	port := cmux.New(l)
-	port.SetReadTimeout(handshakePatience)
+	port.SetReadTimeout(handshakeTimeout)
 	wantsHTTP := cmux.HTTP1Fast()
 	if id != nil {
 		wantsHTTP = offersHTTP1

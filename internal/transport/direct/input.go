@@ -12,7 +12,7 @@ const (
 	// A line reads small messages through a buffer of this size, which is not its own. A line that is paused keeps no more than this.
 	turnBuffer = 4 << 10
 	// After it has read turnBytes, the other lines have their turn.
-	turnBytes = 2 * api.StepBytes
+	turnBytes = 2 * api.CoalesceBytes
 )
 
 // input is how far a parked line has got with its caller's frames. Between messages it holds no memory.

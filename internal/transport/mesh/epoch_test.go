@@ -17,7 +17,7 @@ func connectAs(t *testing.T, a *node, e epoch) net.Conn {
 	conn, err := net.Dial("tcp", a.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(patience))
+	conn.SetDeadline(time.Now().Add(testTimeout))
 	require.NoError(t, writeHello(conn, hello{Cluster: "c", From: "b", To: "a", Epoch: e}))
 	var frame encoder
 	frame.add(rpc.Frame{Head: []byte("ping")})

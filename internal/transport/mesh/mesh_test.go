@@ -16,8 +16,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 )
 
-// patience is how long something that must happen is given.
-const patience = time.Minute
+// testTimeout is how long something that must happen is given.
+const testTimeout = time.Minute
 
 type node struct {
 	*Mesh
@@ -67,7 +67,7 @@ func next[T any](t *testing.T, c <-chan T) T {
 	select {
 	case v := <-c:
 		return v
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		t.Fatal("nothing came")
 		panic("unreachable")
 	}
@@ -76,7 +76,7 @@ func next[T any](t *testing.T, c <-chan T) T {
 // reach sends until a frame arrives, since the mesh may lose those that meet a failing connection.
 func reach(t *testing.T, from, to *node, name string) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
 		from.Send(name, rpc.Frame{Head: []byte("hello")})
 		select {
 		case f := <-to.frames:
@@ -185,7 +185,7 @@ func TestStrangersAreHungUpOnAndHarmNothing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		conn.SetDeadline(time.Now().Add(patience))
+		conn.SetDeadline(time.Now().Add(testTimeout))
 		_, _ = conn.Write(sent)
 		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("%s was not hung up on", name)
@@ -201,7 +201,7 @@ func TestAPeerThatNeverAnswersIsDialledAnew(t *testing.T) {
 	t.Parallel()
 	a, silent := start(t, "c", "a"), listen(t)
 	a.SetAddress("b", silent.Addr().String())
-	silent.(*net.TCPListener).SetDeadline(time.Now().Add(patience))
+	silent.(*net.TCPListener).SetDeadline(time.Now().Add(testTimeout))
 	for range 2 {
 		a.Send("b", rpc.Frame{Head: []byte("anyone?")})
 		conn, err := silent.Accept()
@@ -229,7 +229,7 @@ func TestLargeFramesOfTheSpreadLaneTakeSeveralConnections(t *testing.T) {
 	if len(arrived) != 3*spreadLinks {
 		t.Errorf("only %v arrived", arrived)
 	}
-	_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(patience))
+	_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(testTimeout))
 	for range spreadLinks {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -244,7 +244,7 @@ func TestTheConnectionsForAppendsAreMadeBeforeTheyAreNeeded(t *testing.T) {
 	a.config.Preconnect = true
 	a.SetAddress("b", listener.Addr().String())
 	a.Send("b", rpc.Frame{Head: []byte("ping")})
-	_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(patience))
+	_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(testTimeout))
 	for range 3 + spreadLinks {
 		conn, err := listener.Accept()
 		if err != nil {

@@ -19,8 +19,8 @@ type message struct {
 
 var echo = rpc.Method[message, message]{Name: "echo", Lane: rpc.Bulk}
 
-// story runs a test with nodes a and b. Both echo, or fail if they are told to.
-func story(t *testing.T, body func(task *loop.Task, network *rpctest.Network, a *rpc.Endpoint)) {
+// scenario runs a test with nodes a and b. Both echo, or fail if they are told to.
+func scenario(t *testing.T, body func(task *loop.Task, network *rpctest.Network, a *rpc.Endpoint)) {
 	looptest.Run(t, func(task *loop.Task) {
 		network := rpctest.New(task.Loop)
 		a := network.Join("a")
@@ -38,7 +38,7 @@ func story(t *testing.T, body func(task *loop.Task, network *rpctest.Network, a 
 }
 
 func TestACallIsTheSameOnThisNodeAndOnAnother(t *testing.T) {
-	story(t, func(task *loop.Task, _ *rpctest.Network, a *rpc.Endpoint) {
+	scenario(t, func(task *loop.Task, _ *rpctest.Network, a *rpc.Endpoint) {
 		for _, to := range []string{"a", "b"} {
 			blob := []byte("blob")
 			reply, err := echo.Call(task, a, to, &message{"hello", rpc.Payload{Blobs: [][]byte{blob}}}, time.Second)
@@ -58,7 +58,7 @@ func TestACallIsTheSameOnThisNodeAndOnAnother(t *testing.T) {
 }
 
 func TestOnlyBlobsLeaveTheControlLane(t *testing.T) {
-	story(t, func(task *loop.Task, network *rpctest.Network, a *rpc.Endpoint) {
+	scenario(t, func(task *loop.Task, network *rpctest.Network, a *rpc.Endpoint) {
 		var frames [rpc.Lanes]int
 		network.Intercept = func(_, _ string, f rpc.Frame, deliver func()) {
 			frames[f.Lane]++
@@ -84,7 +84,7 @@ func TestDoneIsCalledOnceWhateverTheNetworkDoes(t *testing.T) {
 		"broken, and then delivered": {[]time.Duration{0}, "b", rpc.ErrBroken},
 		"another node is broken":     {[]time.Duration{0}, "c", nil},
 	} {
-		story(t, func(task *loop.Task, network *rpctest.Network, a *rpc.Endpoint) {
+		scenario(t, func(task *loop.Task, network *rpctest.Network, a *rpc.Endpoint) {
 			network.Intercept = func(_, _ string, _ rpc.Frame, deliver func()) {
 				for _, delay := range c.delays {
 					task.After(delay, deliver)
@@ -101,7 +101,7 @@ func TestDoneIsCalledOnceWhateverTheNetworkDoes(t *testing.T) {
 }
 
 func TestAReplyCountsOnlyFromTheNodeAskedAndForTheRunThatAsked(t *testing.T) {
-	story(t, func(task *loop.Task, network *rpctest.Network, a *rpc.Endpoint) {
+	scenario(t, func(task *loop.Task, network *rpctest.Network, a *rpc.Endpoint) {
 		var reply rpc.Frame
 		network.Intercept = func(from, _ string, f rpc.Frame, deliver func()) {
 			if from == "a" {
@@ -127,7 +127,7 @@ func TestANewerVersionMayAddFieldsAndIsToldOfMissingMethods(t *testing.T) {
 		Extra []int
 		Text  string
 	}
-	story(t, func(task *loop.Task, _ *rpctest.Network, a *rpc.Endpoint) {
+	scenario(t, func(task *loop.Task, _ *rpctest.Network, a *rpc.Endpoint) {
 		reply, err := rpc.Method[newer, newer]{Name: "echo"}.Call(task, a, "b", &newer{[]int{1}, "hello"}, time.Second)
 		if err != nil || reply.Text != "a said hello" {
 			t.Errorf("got %+v, %v", reply, err)

@@ -7,7 +7,7 @@ import grpc
 
 from switchyard import errors
 from switchyard._connection import Connection, result, running
-from switchyard._failures import RETRYABLE, in_doubt
+from switchyard._failures import RETRYABLE, unknown_outcome
 from switchyard._retry import Retrier
 from switchyard._router import CUT_OFF, Router
 from switchyard._timeouts import SILENCE, STALL, stretch
@@ -47,7 +47,7 @@ async def call(
             retry.succeeded()
             return response
         if changes and nodes.closed:
-            raise in_doubt(errors.Closed("the client is closed"))
+            raise unknown_outcome(errors.Closed("the client is closed"))
 
 
 async def _is_serving(router: Router, connection: Connection) -> bool:

@@ -52,7 +52,7 @@ def stopped_by(cause: errors.Error) -> errors.Stopped:
     return error
 
 
-def in_doubt(cause: errors.Error) -> errors.Unknown:
+def unknown_outcome(cause: errors.Error) -> errors.Unknown:
     """The error of a request that was sent and cannot be followed up."""
     error = errors.Unknown(f"the outcome is unknown: {cause}")
     error.__cause__ = cause

@@ -32,9 +32,9 @@ class Identity:
 
         Suppose that the log has forgotten an idle writer, and its next append is sent twice because of a failover. The
         second attempt is EXPIRED, and nobody can tell whether the first one landed. So the writer renews its birth
-        first, while nothing is in doubt. A wrong clock here can cause that error again, but never a wrong answer.
+        first, while nothing is unresolved. A wrong clock here can cause that error again, but never a wrong answer.
         """
-        if self._window == 0 or self._birth is not None or self._queue.in_doubt:
+        if self._window == 0 or self._birth is not None or self._queue.unresolved:
             return False
         # The monotonic clock stands still while a machine is suspended, and the wall clock does not.
         return max(time.monotonic(), time.time() - self._wall_clock_offset) - self._last_use > self._window / 2
@@ -42,11 +42,11 @@ class Identity:
     async def ensure(self) -> None:
         """Gives the writer an identity if it has none, or if the log may have forgotten it.
 
-        gRPC may lose the reason why a stream was turned away, which leaves its batches in doubt. So while none is, a
-        tail check tries the door first.
+        gRPC may lose the reason why a stream was turned away, which leaves its batches unresolved. So while none is, a
+        tail check tries the node's access check first.
         """
         queue = self._queue
-        if self.writer is not None and queue.in_doubt:
+        if self.writer is not None and queue.unresolved:
             return
         began = time.monotonic()
         bounds = await call(self._router, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.log))

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from switchyard import errors
-from switchyard._failures import FAILED_CONDITION, in_doubt, stopped_by
+from switchyard._failures import FAILED_CONDITION, stopped_by, unknown_outcome
 from switchyard.v1 import log_pb2
 
 MAX_BATCH_BYTES = 1 << 20
@@ -90,7 +90,7 @@ class Queue:
         return (self.sent or self.due)[0]
 
     @property
-    def in_doubt(self) -> bool:
+    def unresolved(self) -> bool:
         """Whether any batch may have landed. None can have, unless the oldest has."""
         return bool(self) and self.oldest.attempts > 0
 
@@ -193,7 +193,7 @@ class Queue:
         """Stops the pipeline because a batch, which has left the queue, has failed. Returns whether the log has too.
 
         After a failed condition the log itself stops whatever was sent behind it, and leaves those sequence numbers
-        free. After any other failure, what was sent is in doubt.
+        free. After any other failure, what was sent is unresolved.
         """
         certain = isinstance(cause, (*FAILED_CONDITION, errors.Stopped))
         if isinstance(cause, errors.Stopped):  # The failure was in an earlier run of a named writer.
@@ -211,7 +211,7 @@ class Queue:
         while self:
             batch, outcome = self.pop(), error
             if batch.attempts > 0:
-                free, outcome = self.sequence, error if isinstance(error, errors.Unknown) else in_doubt(error)
+                free, outcome = self.sequence, error if isinstance(error, errors.Unknown) else unknown_outcome(error)
             batch.finish(outcome)
             if not self.independent and self.pipeline.failure is None:
                 self.pipeline.failure = outcome
@@ -224,7 +224,7 @@ class Queue:
         self._sent_bytes = self._requests = 0
 
     def restart(self) -> None:
-        """Gives every batch a new token. None may be in doubt under its old one."""
+        """Gives every batch a new token. None may be unresolved under its old one."""
         self.sequence = self._pipeline_start = 0
         for batch in self.due:
             batch.attempts = 0

@@ -15,7 +15,7 @@ from switchyard.v1 import log_pb2
 
 
 class Spent(Exception):
-    """The writer needs a new identity, and nothing is in doubt under the old one."""
+    """The writer needs a new identity, and nothing is unresolved under the old one."""
 
 
 class Restart(Exception):
@@ -75,7 +75,7 @@ class Stream:
         except errors.Unknown:
             raise
         except errors.Error as error:
-            # A log may be deleted just after it took a batch. Any other error that comes first comes from the door.
+            # A log may be deleted just after it took a batch. Any other error that comes first is a refusal.
             if error.value == 1 if isinstance(error, errors.NoSuchLog) else not self._heard:
                 queue.turned_away()
             raise
@@ -130,5 +130,5 @@ class Stream:
                     raise Restart  # At once, so that no batch of the next pipeline goes on this stream.
             elif isinstance(error, errors.Expired) or not (identity.named or isinstance(error, FAILED_CONDITION)):
                 self._spent = True
-        if self._spent and not queue.in_doubt:
+        if self._spent and not queue.unresolved:
             raise Spent

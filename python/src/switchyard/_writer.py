@@ -6,7 +6,7 @@ from types import TracebackType
 from typing import Self
 
 from switchyard import errors
-from switchyard._failures import RETRYABLE, in_doubt, stopped_by
+from switchyard._failures import RETRYABLE, stopped_by, unknown_outcome
 from switchyard._identity import Identity
 from switchyard._queue import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Conditions, Pipeline, Queue
 from switchyard._retry import Retrier, backoff
@@ -130,7 +130,7 @@ class Writer:
         if self._task is not None:
             self._task.cancel()
             await asyncio.wait([self._task])
-        self._fail_all(in_doubt(errors.Closed("the writer is closed")))
+        self._fail_all(unknown_outcome(errors.Closed("the writer is closed")))
         self._open_writers.discard(self)
 
     async def __aenter__(self) -> Self:
@@ -182,8 +182,8 @@ class Writer:
             if not queue.independent or self._identity.named:
                 raise
             # What may have landed in the deleted log, and been read there, must not land again in the next.
-            while queue.in_doubt:
-                queue.pop().finish(in_doubt(error))
+            while queue.unresolved:
+                queue.pop().finish(unknown_outcome(error))
             self._changes.announce()
             raise Spent from None
 

@@ -108,7 +108,7 @@ class Stopped(Error):
 
 
 class Expired(Error):
-    """The log forgot the writer while the append was in doubt."""
+    """The log forgot the writer while the append was unresolved."""
 
     code = log_pb2.Error.EXPIRED
 

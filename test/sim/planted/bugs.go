@@ -1,12 +1,12 @@
 package main
 
 const (
-	replica   = "internal/loglets/quorum/replica.go"
-	seal      = "internal/loglets/quorum/seal.go"
-	tally     = "internal/loglets/quorum/tally.go"
-	successor = "internal/control/handover/successor.go"
-	sequencer = "internal/log/sequencer/sequencer.go"
-	mark      = "internal/log/sequencer/mark.go"
+	replica     = "internal/loglets/quorum/replica.go"
+	seal        = "internal/loglets/quorum/seal.go"
+	tally       = "internal/loglets/quorum/tally.go"
+	successor   = "internal/control/handover/successor.go"
+	sequencer   = "internal/log/sequencer/sequencer.go"
+	commitPoint = "internal/log/sequencer/commit.go"
 )
 
 var bugs = []bug{
@@ -78,7 +78,7 @@ var bugs = []bug{
 
 	// Relays.
 	{"relay-answers-for-the-chain", "", []edit{
-		{"internal/loglets/quorum/append.go", "timeouts.Write, a.onAnswer(chain[0], b))", "timeouts.Write, func(r *openReply, err error) { for _, s := range chain { a.onAnswer(s, b)(r, err) } })"},
+		{"internal/loglets/quorum/append.go", "timeouts.Write, a.onAnswer(path[0], b))", "timeouts.Write, func(r *openReply, err error) { for _, s := range path { a.onAnswer(s, b)(r, err) } })"},
 	}},
 	{"early-batch-is-written", "", []edit{
 		{replica, "	case req.From > c.next:\n", "case false:\n"},
@@ -141,16 +141,16 @@ var bugs = []bug{
 		{tally, "sure >= need ||", "sure >= need-1 ||"},
 	}},
 	{"old-disk-counts", "BUG_UNSURE_COUNTS", []edit{
-		{tally, "if r.Standing == Sure {", "if r.Standing != Damaged {"},
+		{tally, "if r.Assurance == Sure {", "if r.Assurance != Damaged {"},
 	}},
 	{"empty-disk-counts", "BUG_DAMAGED_DECIDE", []edit{
-		{tally, "if r.Standing == Sure {", "if r.Standing != Unsure {"},
+		{tally, "if r.Assurance == Sure {", "if r.Assurance != Unsure {"},
 	}},
 	{"stripes-end-at-last-batch", "", []edit{
 		{"internal/loglets/striped/striped.go", "slices.Min(gaps)", "max(slices.Min(gaps), slices.Max(gaps)+1-min(slices.Max(gaps)+1, loglet.Offset(len(gaps))))"},
 	}},
 	{"close-does-not-stop", "BUG_RESUME_AFTER_CLOSE", []edit{
-		{"internal/log/sequencer/handover.go", "s.closeFor(req.Next, func() { reply(s.feedAfter(req.After), nil) })", "reply(s.feedAfter(req.After), nil)"},
+		{"internal/log/sequencer/handover.go", "s.closeFor(req.Next, func() { reply(s.deltaAfter(req.After), nil) })", "reply(s.deltaAfter(req.After), nil)"},
 	}},
 
 	// The successor. Each is a variant that the model refutes.
@@ -173,7 +173,7 @@ var bugs = []bug{
 		{"internal/log/virtuallog/handover.go", "case committed:", "case committed || true:"},
 	}},
 	{"tail-before-begin", "BUG=TAIL_BEFORE_BEGIN", []edit{
-		{mark, " || !s.is(Open, Draining, Failed) {", " || s.protocol == nil {"},
+		{commitPoint, " || !s.is(Open, Draining, Failed) {", " || s.protocol == nil {"},
 		{"internal/log/sequencer/calls.go", "tailMethod.Call(t, e, log.Chain.Open().Sequencer, to,", "tailMethod.Call(t, e, log.Target().Sequencer, &address{log.Name(), log.Target().ID},"},
 	}},
 	{"begin-during-seal", "BUG=BEGIN_DURING_SEAL", []edit{
@@ -181,7 +181,7 @@ var bugs = []bug{
 	}},
 	{"table-past-the-end", "BUG=TABLE_PAST_END", []edit{
 		{"internal/log/sequencer/handover.go", "			if undecided {", "if false {"},
-		{"internal/log/sequencer/ledger.go", " && l.at.Compare(end) <= 0", ""},
+		{"internal/log/sequencer/dedupstate.go", " && l.at.Compare(end) <= 0", ""},
 	}},
 	{"part-of-a-checkpoint-is-empty", "BUG=PART_IS_EMPTY", []edit{
 		{"internal/log/virtuallog/log.go", "	return last[0].End(), nil", "if last[0].End().Partial { return s.Beginning(), nil }\nreturn last[0].End(), nil"},
@@ -196,7 +196,7 @@ var bugs = []bug{
 		{"internal/meta/chain/loss.go", " && c.SuccessorID() != h.Next.ID", ""},
 	}},
 	{"table-crosses-a-gap", "", []edit{
-		{"internal/log/sequencer/host.go", "r.ledger.table.Tail < c.LostTo", "false"},
+		{"internal/log/sequencer/host.go", "r.dedupState.table.Tail < c.LostTo", "false"},
 	}},
 	{"sweep-deletes-a-successor", "", []edit{
 		{"internal/control/repair/scrub.go", "w.Chain.All()", "w.Chain.Segments.All()"},
@@ -214,15 +214,15 @@ var bugs = []bug{
 
 	// Tail checks and reads.
 	{"tail-from-memory", "BUG_TAIL_FROM_MEMORY", []edit{
-		{mark, "err := s.protocol.CheckOpen(t, s.Segment.Placement)", "var err error"},
+		{commitPoint, "err := s.protocol.CheckOpen(t, s.Segment.Placement)", "var err error"},
 	}},
 	{"tail-from-earlier-round", "BUG_EARLIER_ROUND", []edit{
-		{mark, "s.answer(round, ", "round, s.checks = append(round, s.checks...), nil; s.answer(round, "},
+		{commitPoint, "s.answer(round, ", "round, s.checks = append(round, s.checks...), nil; s.answer(round, "},
 	}},
 	{"tail-after-close", "BUG_TAIL_AFTER_CLOSE", []edit{
-		{mark, " || !s.is(Open, Draining, Failed) {", " || s.Started.IsZero() {"},
-		{mark, "errors.Join(err, s.closeErr)", "err"},
-		{mark, "	if s.is(Closed) {\n		s.answer(s.checks", "if s.is(Closed) && s.closeErr != ErrClosed {\ns.answer(s.checks"},
+		{commitPoint, " || !s.is(Open, Draining, Failed) {", " || s.Started.IsZero() {"},
+		{commitPoint, "errors.Join(err, s.closeErr)", "err"},
+		{commitPoint, "	if s.is(Closed) {\n		s.answer(s.checks", "if s.is(Closed) && s.closeErr != ErrClosed {\ns.answer(s.checks"},
 	}},
 	{"gateway-shares-earlier-tail", "", []edit{
 		{"internal/log/gateway/tails.go", "c.answer(sharing, tail, nil)", "c.answer(c.arrived(), tail, nil)"},
@@ -272,7 +272,7 @@ var bugs = []bug{
 		{"internal/log/gateway/read.go", "if c.Bytes >= pacedBytes {", "if c.Bytes >= pacedBytes && false {"},
 	}},
 	{"light-log-is-fetched-from-a-replica", "", []edit{
-		{"internal/log/sequencer/mark.go", "s.followed && len(b) <= inlineBytes", "false"},
+		{"internal/log/sequencer/commit.go", "s.followed && len(b) <= inlineBytes", "false"},
 	}},
 	{"lagging-readers-fetch-alone", "", []edit{
 		{"internal/log/virtuallog/read.go", "recent || want.follows", "recent"},
@@ -308,7 +308,7 @@ var bugs = []bug{
 	// Tokens.
 	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
 		{
-			"internal/log/sequencer/ledger.go", "	l.at = end",
+			"internal/log/sequencer/dedupstate.go", "	l.at = end",
 			"state := l.table.State; l.table = dedup.NewTable(h.limits); l.table.State = state; l.at = end",
 		},
 	}},
@@ -320,7 +320,7 @@ var bugs = []bug{
 	}},
 	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
 		{"internal/log/dedup/draft.go", "case r.Sequence > next:", "case false:"},
-		{sequencer, "case step != next:", "case step.Stream < next.Stream:"},
+		{sequencer, "case sequence != next:", "case sequence.Stream < next.Stream:"},
 	}},
 	{"forgotten-writer-is-new", "", []edit{
 		{"internal/log/dedup/table.go", "w.pastBirth = max(w.pastBirth, r.Birth+1)", "w.pastBirth = max(w.pastBirth, r.Birth)"},
@@ -346,7 +346,7 @@ var bugs = []bug{
 		{"client/identity.go", "if w.window == 0 ||", "if true ||"},
 	}},
 	{"doubt-goes-to-the-next-log", "", []edit{
-		{"client/writer.go", "w.failInDoubt(e)", ""},
+		{"client/writer.go", "w.failUnresolved(e)", ""},
 	}},
 	{"a-stranded-node-says-nothing", "", []edit{
 		{"internal/serve/grpcapi/routing.go", "if leave != nil {", "if false {"},
@@ -363,7 +363,7 @@ var bugs = []bug{
 		{"internal/log/sequencer/host.go", " && s.Run == h.run", ""},
 	}},
 	{"trim-drops-the-last-checkpoint", "", []edit{
-		{"internal/control/repair/trim.go", "own != nil && own.Mark().Checkpointed() {", "own != nil {"},
+		{"internal/control/repair/trim.go", "own != nil && own.CommitPoint().Checkpointed() {", "own != nil {"},
 	}},
 	{"late-sealer-panics", "", []edit{
 		{"internal/control/handover/handover.go", "case end.Position < c.Trim &&", "case false &&"},
@@ -411,7 +411,7 @@ var bugs = []bug{
 		{successor, "d.logs.Store.CheckWritable(t)", "d.logs.Store.Sync(t)"},
 	}},
 	{"a-swap-is-not-tried-first", "", []edit{
-		{"internal/control/controller/trial.go", "c.Wish.ID != s.trial.passed", "false"},
+		{"internal/control/controller/preflight.go", "c.Wish.ID != s.preflight.passed", "false"},
 	}},
 
 	// The etcd protocol's members.
@@ -425,7 +425,7 @@ var bugs = []bug{
 	// Moves.
 	{"switch-before-the-copy", "", []edit{
 		{"internal/control/repair/move.go", "if k.fillable(m) || !s.Placement.Has(m) {", "if k.fillable(m) {"},
-		{"internal/control/repair/move.go", "k.fill(t, w, s, reachable); err != nil {", "k.fill(t, w, s, reachable); err != nil && step == fill {"},
+		{"internal/control/repair/move.go", "k.fill(t, w, s, reachable); err != nil {", "k.fill(t, w, s, reachable); err != nil && action == fill {"},
 	}},
 	{"repair-waits-for-ever", "", []edit{
 		{"internal/control/repair/retry.go", "if b == nil || b.err == nil {", "if b.filledForNow() { return time.Hour } else if b == nil {"},
@@ -493,7 +493,7 @@ var bugs = []bug{
 	{"rebuilt-segment-ends-where-its-bytes-stop", "", []edit{
 		{
 			"internal/recovery/walk.go", "	found := w.locate(s, link.End.Offset)\n",
-			"found := w.locate(s, link.End.Offset)\nif end, err := w.edgeAt(&chain.Segment{ID: s.ID, Placement: s.Placement}, found.tail(1)); err == nil && end.Offset > 0 { s.End = &end }\n",
+			"found := w.locate(s, link.End.Offset)\nif end, err := w.boundaryAt(&chain.Segment{ID: s.ID, Placement: s.Placement}, found.tail(1)); err == nil && end.Offset > 0 { s.End = &end }\n",
 		},
 	}},
 	{"rebuilt-tail-stays-on-one-copy", "", []edit{
@@ -586,19 +586,19 @@ var bugs = []bug{
 		{"internal/control/repair/view.go", "return k.peers.DiskFailedFor(p.Name) >= k.options.RepairAfter", "return false"},
 	}},
 	{"open-segment-stays-crowded", "", []edit{
-		{"internal/control/controller/assess.go", "fault == nil && s.placer.Crowded(open.Placement)", "false"},
+		{"internal/control/controller/assess.go", "fault == nil && s.placer.Concentrated(open.Placement)", "false"},
 	}},
 	{"sealed-segment-stays-crowded", "", []edit{
-		{"internal/control/repair/spread.go", "k.view.zoned && k.crowded(group) >= 0", "false"},
+		{"internal/control/repair/spread.go", "k.view.zoned && k.concentrated(group) >= 0", "false"},
 	}},
 	{"a-large-zone-takes-the-witnesses", "", []edit{
 		{"internal/engine/witnesses.go", " || lopsided(serving)", ""},
 	}},
 	{"status-ignores-zones", "", []edit{
-		{"internal/control/repair/redundancy.go", "if crowded > 0 {", "if false {"},
+		{"internal/control/repair/redundancy.go", "if concentrated > 0 {", "if false {"},
 	}},
 	{"status-ignores-idle-logs", "", []edit{
-		{"internal/engine/testimony.go", "if err == nil && !e.checked[p.ID] {", "if false {"},
+		{"internal/engine/report.go", "if err == nil && !e.checked[p.ID] {", "if false {"},
 	}},
 	{"a-late-ping-costs-a-replica", "", []edit{
 		{"internal/control/controller/assess.go", "p.Down && s.Since(p.Since) > timeouts.ReplicaLag", "true"},

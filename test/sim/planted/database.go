@@ -22,13 +22,13 @@ func init() {
 			{"replica/confirm.go", "(c.For > 1 || r.config.SingleReplica) && (waited", "(waited"},
 		}},
 		{"restart-clears-the-outvoted", "", []edit{
-			{"replica/bookmark.go", "b.Checks.essential()", "nil"},
+			{"replica/applied.go", "b.Checks.essential()", "nil"},
 		}},
 		{"failed-apply-is-ignored", "", []edit{
 			{"replica/apply.go", "if err := r.callApply(b); err != nil {", "if err := r.callApply(b); err != nil && false {"},
 		}},
 		{"failed-replica-is-read", "", []edit{
-			{"replica/read.go", "if err := r.doubt(); err != nil {", "if err := r.doubt(); err == ErrDiverged {"},
+			{"replica/read.go", "if err := r.distrust(); err != nil {", "if err := r.distrust(); err == ErrDiverged {"},
 		}},
 		{"skip-is-not-found", "", []edit{
 			{"replica/correction.go", "if len(p.without(r.Plan)) == 0 {", "if true {"},

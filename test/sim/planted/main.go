@@ -45,7 +45,7 @@ const (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
-	fmt.Println("| Bug | Model | Seeds | Stories | `verify` | Databases |\n|---|---|---|---|---|---|")
+	fmt.Println("| Bug | Model | Seeds | Scenarios | `verify` | Databases |\n|---|---|---|---|---|---|")
 	var errs []error
 	if out, err := run("go", "-C", "test", "test", "./sim", "-timeout", "45m", "-run", "^Test", "-seeds", fmt.Sprint(*seeds)); err != nil {
 		log.Fatalf("the simulator fails with no bug planted:\n%s", out)
@@ -85,17 +85,17 @@ func (b bug) try() error {
 		return err
 	}
 	// A model's verdict is about the model, so it cannot excuse the others.
-	bySeeds, byStories, byVerify := sweep(simulator), skipped, skipped
+	bySeeds, byScenarios, byVerify := sweep(simulator), skipped, skipped
 	if !*quick || !caught(bySeeds) {
-		byStories = tellStories(simulator)
+		byScenarios = runScenarios(simulator)
 	}
-	if !*quick || !caught(bySeeds, byStories) {
+	if !*quick || !caught(bySeeds, byScenarios) {
 		if byVerify, err = verify(dir, overlay, onlyFaults[b.name]); err != nil {
 			return err
 		}
 	}
-	fmt.Printf("| `%s` | %s | %s | %s | %s | %s |\n", b.name, model, bySeeds, byStories, byVerify, skipped)
-	if !caught(bySeeds, byStories, byVerify) {
+	fmt.Printf("| `%s` | %s | %s | %s | %s | %s |\n", b.name, model, bySeeds, byScenarios, byVerify, skipped)
+	if !caught(bySeeds, byScenarios, byVerify) {
 		return errors.New("nothing caught it")
 	}
 	return nil
@@ -161,8 +161,8 @@ func (b bug) checkModel() (string, error) {
 }
 
 var (
-	failedSeed  = regexp.MustCompile(`seed (\d+): (?:at \d\S+ )?([a-z ]+:|\S)`)
-	failedStory = regexp.MustCompile(`(?m)^--- FAIL`)
+	failedSeed     = regexp.MustCompile(`seed (\d+): (?:at \d\S+ )?([a-z ]+:|\S)`)
+	failedScenario = regexp.MustCompile(`(?m)^--- FAIL`)
 )
 
 // sweep names the lowest seed that fails, and the promise that it broke or else "audit".
@@ -182,9 +182,9 @@ func sweep(simulator string) string {
 	return fmt.Sprintf("seed %s, %s", first[1], by)
 }
 
-func tellStories(simulator string) string {
+func runScenarios(simulator string) string {
 	out, _ := run(simulator, "-test.run", "^Test", "-test.skip", "Seed", fmt.Sprint("-test.failfast=", *quick))
-	if n := len(failedStory.FindAllString(out, -1)); n > 0 {
+	if n := len(failedScenario.FindAllString(out, -1)); n > 0 {
 		return fmt.Sprint(n)
 	}
 	return missed

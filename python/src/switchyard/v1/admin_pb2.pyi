@@ -632,7 +632,7 @@ class NodeStatus(_message.Message):
     endpoint: _builtins.str
     zone: _builtins.str
     state: _builtins.str
-    """One of up, down, sick, draining and retiring."""
+    """One of up, down, degraded, draining and retiring."""
     free_bytes: _builtins.int
     used_bytes: _builtins.int
     metadata_member: _builtins.bool

@@ -10,32 +10,32 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// markHold is the longest that a question about the mark is held if nothing commits.
-const markHold = 10 * time.Second
+// longPoll is the longest that a question about the commit point is held if nothing commits.
+const longPoll = 10 * time.Second
 
-// A follower is a node that waits for the mark to move.
-type follower struct {
-	reply func(*batch.Edge, error)
+// A commitWaiter is a node that waits for the commit point to move.
+type commitWaiter struct {
+	reply func(*batch.Boundary, error)
 	stop  func()
 }
 
-func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Edge, error)) {
-	if s.mark.Offset > after {
-		mark := s.mark
-		reply(&mark, nil)
+func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Boundary, error)) {
+	if s.commitPoint.Offset > after {
+		commitPoint := s.commitPoint
+		reply(&commitPoint, nil)
 		return
 	}
 	if s.is(Closed) {
 		reply(nil, s.closeErr)
 		return
 	}
-	f := &follower{reply: reply}
-	f.stop = s.host.After(markHold-time.Second+s.host.UntilBeat(time.Second), func() {
-		s.followers = slices.DeleteFunc(s.followers, func(other *follower) bool { return other == f })
-		mark := s.mark
-		reply(&mark, nil)
+	f := &commitWaiter{reply: reply}
+	f.stop = s.host.After(longPoll-time.Second+s.host.UntilBeat(time.Second), func() {
+		s.commitWaiters = slices.DeleteFunc(s.commitWaiters, func(other *commitWaiter) bool { return other == f })
+		commitPoint := s.commitPoint
+		reply(&commitPoint, nil)
 	})
-	s.followers = append(s.followers, f)
+	s.commitWaiters = append(s.commitWaiters, f)
 }
 
 // inlineBytes is the most that goes with a commit point. That spares a light log's followers a round trip to a
@@ -43,16 +43,16 @@ func (s *Sequencer) follow(after loglet.Offset, reply func(*batch.Edge, error)) 
 const inlineBytes = 8 << 10
 
 // followWithBatches is follow for a node with readers.
-func (s *Sequencer) followWithBatches(after loglet.Offset, reply func(*markReply, error)) {
+func (s *Sequencer) followWithBatches(after loglet.Offset, reply func(*commitPointReply, error)) {
 	s.followed = true
-	s.follow(after, func(mark *batch.Edge, err error) {
+	s.follow(after, func(commitPoint *batch.Boundary, err error) {
 		if err != nil {
 			reply(nil, err)
 			return
 		}
-		answer := &markReply{Mark: *mark}
-		for _, b := range s.log.Cached(s.Segment.ID, loglet.Range{From: after, To: mark.Offset, Limit: inlineBytes}) {
-			if mark.Bytes-b.Start().Bytes > inlineBytes {
+		answer := &commitPointReply{CommitPoint: *commitPoint}
+		for _, b := range s.log.Cached(s.Segment.ID, loglet.Range{From: after, To: commitPoint.Offset, Limit: inlineBytes}) {
+			if commitPoint.Bytes-b.Start().Bytes > inlineBytes {
 				break
 			}
 			answer.Blobs = append(answer.Blobs, b)
@@ -68,25 +68,25 @@ func (s *Sequencer) keepForFollowers(b batch.Batch) {
 }
 
 func (s *Sequencer) publish() {
-	mark := s.mark
-	s.log.Publish(s.Segment.ID, mark)
-	for _, f := range s.followers {
+	commitPoint := s.commitPoint
+	s.log.Publish(s.Segment.ID, commitPoint)
+	for _, f := range s.commitWaiters {
 		f.stop()
-		f.reply(&mark, s.closeErr)
+		f.reply(&commitPoint, s.closeErr)
 	}
-	s.followers = nil
+	s.commitWaiters = nil
 }
 
 // A Tail is the answer to a tail check.
 type Tail struct {
-	Mark batch.Edge
-	// The fence, and the birth for a new writer, as of the mark.
+	CommitPoint batch.Boundary
+	// The fence, and the birth for a new writer, as of the commit point.
 	Fence, Generation, Birth uint64
 	// Window is how long the log remembers an idle writer.
 	Window time.Duration
 }
 
-// checkTail answers with the mark, once a round that began after the question
+// checkTail answers with the commit point, once a round that began after the question
 // arrived has found the loglet open. Until then a successor might have
 // acknowledged appends that this sequencer has never heard of.
 func (s *Sequencer) checkTail(reply func(*Tail, error)) {
@@ -131,7 +131,7 @@ func (s *Sequencer) check() {
 func (s *Sequencer) answer(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
-		tail = &Tail{s.mark, s.committed.Fence, s.committed.Generation, s.committed.Age, s.limits().Window}
+		tail = &Tail{s.commitPoint, s.committed.Fence, s.committed.Generation, s.committed.Age, s.limits().Window}
 	}
 	for _, reply := range checks {
 		reply(tail, err)

@@ -3,9 +3,9 @@
 //
 // Repair, retirement, leaving a protocol and archiving are one operation, a move:
 // record a new placement in the chain, fill it, and switch to it. Every node works
-// out from the chains alone which step is next (plan.go) and whether it is the
+// out from the chains alone which action is next (plan.go) and whether it is the
 // one to take it (view.go), so there is no coordinator and nothing to resume.
-// Nodes that disagree only waste work, because each step is a compare-and-swap.
+// Nodes that disagree only waste work, because each action is a compare-and-swap.
 package repair
 
 import (
@@ -25,7 +25,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// Options pace a keeper. Zero means the default.
+// Options pace a repairer. Zero means the default.
 type Options struct {
 	// RepairAfter is how long a node may be away before its copies are replaced.
 	RepairAfter time.Duration
@@ -40,8 +40,8 @@ type Options struct {
 // Defaults are the options that suit production.
 var Defaults = Options{RepairAfter: 15 * time.Second, Rate: 128 << 20, ScrubEvery: 24 * time.Hour}
 
-// A Keeper is one node's share of that work.
-type Keeper struct {
+// A Repairer is one node's share of that work.
+type Repairer struct {
 	*rpc.Endpoint
 	// Copied is how many bytes of segments this node has set out to copy.
 	Copied uint64
@@ -75,17 +75,17 @@ type Keeper struct {
 	// notOwned is set if the last attempt to delete garbage met some that another cluster owns.
 	notOwned *chain.NotOwnerError
 
-	survey, audit, retirement *background.Job
+	viewRefresh, audit, retirement *background.Job
 }
 
-// A logState is the keeper's state for one log.
+// A logState is the repairer's state for one log.
 type logState struct {
 	*virtuallog.Log
 	changed  time.Time // when this node last heard of a change to its chain
 	trimming *background.Job
 	dating   *background.Job
 	followed time.Time // when the trim point was last brought up to the cursors
-	// retryStates are the segments on which this node's last step did not finish the work, by number.
+	// retryStates are the segments on which this node's last action did not finish the work, by number.
 	retryStates map[uint64]*retryState
 	// alarms are set for the segments that time alone will give a job, by number.
 	alarms map[uint64]*background.Timer
@@ -99,11 +99,11 @@ type address struct {
 	Segment uint64
 }
 
-// New starts a node's keeper.
+// New starts a node's repairer.
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers *sequencer.Host,
 	placer *placement.Placer, handovers *handover.Driver, disk *disk.Store, o Options, logger *slog.Logger,
-) *Keeper {
-	k := &Keeper{
+) *Repairer {
+	k := &Repairer{
 		Endpoint: e, logs: logs, peers: peers, sequencers: sequencers, placer: placer, handovers: handovers, disk: disk, logger: logger,
 		options: Options{
 			RepairAfter: cmp.Or(o.RepairAfter, Defaults.RepairAfter),
@@ -115,16 +115,16 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 		logStates: map[*virtuallog.Log]*logState{}, strikes: map[uint64]int{}, suspects: map[uint64]bool{}, obstacles: map[string]address{},
 	}
 	k.fills, k.moves = newLane(k, true), newLane(k, false)
-	k.survey = k.newJob("surveying the nodes", background.After(0), k.surveyNodes)
+	k.viewRefresh = k.newJob("refreshing the view of the nodes", background.After(0), k.refreshView)
 	k.audit = k.newJob("checking copies", background.After(auditDelay), k.auditSuspects)
 	k.retirement = k.newJob("retiring a node", k.peers.InTurn, k.finishRetirements)
 	k.collectGarbage()
 
 	logs.OnChange(k.chainChanged)
-	logs.Store.OnNodes(k.survey.Trigger)
-	peers.OnChange(k.survey.Trigger)
+	logs.Store.OnNodes(k.viewRefresh.Trigger)
+	peers.OnChange(k.viewRefresh.Trigger)
 	disk.OnMiss(k.suspect)
-	confirmMethod.Serve(e, k.serveConfirm)
+	verifyMethod.Serve(e, k.serveVerify)
 	lacksMethod.Handle(e, k.takeLack)
 	problemsMethod.Handle(e, func(_ string, about *topic, reply func(*[]string, error)) { reply(new(k.problems(*about)), nil) })
 	e.Go(k.scrub)
@@ -133,11 +133,11 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	return k
 }
 
-func (k *Keeper) newJob(what string, delay func() time.Duration, do func(*loop.Task) error) *background.Job {
+func (k *Repairer) newJob(what string, delay func() time.Duration, do func(*loop.Task) error) *background.Job {
 	return background.NewJob(k.Loop, k.logger, what, delay, do)
 }
 
-func (k *Keeper) chainChanged(log *virtuallog.Log) {
+func (k *Repairer) chainChanged(log *virtuallog.Log) {
 	if log.Deleted {
 		if w := k.logStates[log]; w != nil {
 			w.forget(log.Chain.Open().Number)
@@ -179,25 +179,25 @@ func (w *logState) forget(below uint64) {
 }
 
 // review has a log looked at again soon, but only those of its segments that have changed.
-func (k *Keeper) review(w *logState) {
+func (k *Repairer) review(w *logState) {
 	k.fills.add(w)
 	k.moves.add(w)
 	k.reviewTrim(w)
 }
 
-func (k *Keeper) reviewSegment(w *logState, number uint64) {
+func (k *Repairer) reviewSegment(w *logState, number uint64) {
 	for _, ticket := range []*ticket{k.fills.add(w), k.moves.add(w)} {
-		ticket.doubted = append(ticket.doubted, number)
+		ticket.stale = append(ticket.stale, number)
 	}
 }
 
-func (k *Keeper) reviewAll(w *logState) {
+func (k *Repairer) reviewAll(w *logState) {
 	k.fills.add(w).seen, k.moves.add(w).seen = chain.Segments{}, chain.Segments{}
 	k.reviewTrim(w)
 }
 
 // allLogStates returns the logs in order of name.
-func (k *Keeper) allLogStates() []*logState {
+func (k *Repairer) allLogStates() []*logState {
 	var all []*logState
 	for _, c := range k.logs.Store.Chains() {
 		all = append(all, k.logStates[k.logs.Get(c.Name)])

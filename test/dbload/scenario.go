@@ -17,22 +17,22 @@ import (
 // stepTimeout bounds each step of a run.
 const stepTimeout = 5 * time.Minute
 
-// A story is one run: the log moves to a faster protocol, the load rises, a
+// A scenario is one run: the log moves to a faster protocol, the load rises, a
 // storage machine is lost, and a replica is left behind.
-type story struct {
+type scenario struct {
 	*site
 	clients
 	timeline  *timeline
 	checksums []string
 }
 
-func runStory(ctx context.Context, settings settings) error {
-	site, err := newSite(settings, "story")
+func runScenario(ctx context.Context, settings settings) error {
+	site, err := newSite(settings, "scenario")
 	if err != nil {
 		return err
 	}
 	defer site.close()
-	s := &story{site: site, clients: clients{size: settings.size()}}
+	s := &scenario{site: site, clients: clients{size: settings.size()}}
 	defer func() { s.everyone().dismiss() }()
 	if err := s.setUp(ctx); err != nil {
 		return err
@@ -71,7 +71,7 @@ func runStory(ctx context.Context, settings settings) error {
 	return s.report(errors.Join(err, s.timeline.end()))
 }
 
-func (s *story) setUp(ctx context.Context) (err error) {
+func (s *scenario) setUp(ctx context.Context) (err error) {
 	log.Printf("starting 5 nodes and %d replicas", s.replicas)
 	// Snapshots come about as often, and history reaches as far back, at any scale.
 	peakBytes := s.peakRate * valueBytes
@@ -86,13 +86,13 @@ func (s *story) setUp(ctx context.Context) (err error) {
 	return s.hire(ctx, localcluster.Endpoints(s.servers))
 }
 
-func (s *story) hold(ctx context.Context) error { return pause(ctx, s.phase) }
+func (s *scenario) hold(ctx context.Context) error { return pause(ctx, s.phase) }
 
-func (s *story) calm(ctx context.Context) error {
+func (s *scenario) calm(ctx context.Context) error {
 	return errors.Join(s.begin(), s.write(s.calmRate), s.hold(ctx))
 }
 
-func (s *story) swap(ctx context.Context) error {
+func (s *scenario) swap(ctx context.Context) error {
 	if _, err := s.client.Log(logName).Swap(ctx, &api.Layout{Protocol: "quorum"}); err != nil {
 		return err
 	}
@@ -102,11 +102,11 @@ func (s *story) swap(ctx context.Context) error {
 // fill brings the replicas' memory to its full size, as in a database that has been
 // running for a while. Some virtual machines hand out fresh memory at only half a
 // gigabyte a second, and at the peak twelve growing replicas would want two.
-func (s *story) fill(ctx context.Context) error {
+func (s *scenario) fill(ctx context.Context) error {
 	return errors.Join(s.write(s.peakRate/5), pause(ctx, 5*s.phase))
 }
 
-func (s *story) rise(ctx context.Context) (err error) {
+func (s *scenario) rise(ctx context.Context) (err error) {
 	const steps = 20
 	for step := steps / 5; step <= steps && err == nil; step++ {
 		err = errors.Join(s.write(s.peakRate*step/steps), pause(ctx, 2*s.phase/steps))
@@ -116,7 +116,7 @@ func (s *story) rise(ctx context.Context) (err error) {
 
 // loseNode kills one of the nodes that only store: the sequencer's if it can, since
 // its loss costs most, or else one that holds the open segment.
-func (s *story) loseNode(ctx context.Context) error {
+func (s *scenario) loseNode(ctx context.Context) error {
 	chain, err := s.client.Log(logName).Chain(ctx)
 	if err != nil {
 		return err
@@ -133,9 +133,9 @@ func (s *story) loseNode(ctx context.Context) error {
 	return pause(ctx, s.phase/2)
 }
 
-func (s *story) straggler() *localcluster.Process { return s.servers[len(s.servers)-1] }
+func (s *scenario) straggler() *localcluster.Process { return s.servers[len(s.servers)-1] }
 
-func (s *story) leaveReplicaBehind(ctx context.Context) error {
+func (s *scenario) leaveReplicaBehind(ctx context.Context) error {
 	s.straggler().Stop()
 	log := s.client.Log(logName)
 	reached, err := log.Tail(ctx) // at most
@@ -149,9 +149,9 @@ func (s *story) leaveReplicaBehind(ctx context.Context) error {
 	return err
 }
 
-func (s *story) bringReplicaBack(ctx context.Context) error { return start(ctx, s.straggler()) }
+func (s *scenario) bringReplicaBack(ctx context.Context) error { return start(ctx, s.straggler()) }
 
-func (s *story) end(ctx context.Context) (err error) {
+func (s *scenario) end(ctx context.Context) (err error) {
 	s.checksums, err = s.settle(ctx, localcluster.Endpoints(s.servers))
 	return err
 }

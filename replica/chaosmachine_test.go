@@ -15,9 +15,9 @@ import (
 	"github.com/switchyard-log/switchyard/replica"
 )
 
-// A ledger is the state machine of [TestChaos]. It lists the commands that it has
+// A chaosMachine is the state machine of [TestChaos]. It lists the commands that it has
 // applied, and knows what the replica cannot: whether its state is really wrong.
-type ledger struct {
+type chaosMachine struct {
 	books
 	witness *witness
 	// faults is the slot's, and outlives the machine.
@@ -53,7 +53,7 @@ var (
 	errPoison   = errors.New("poison")
 )
 
-func (l *ledger) Apply(batch *replica.Batch[answer]) error {
+func (l *chaosMachine) Apply(batch *replica.Batch[answer]) error {
 	if batch.Correction != 0 {
 		l.Epoch = batch.Correction
 	}
@@ -77,9 +77,9 @@ func (l *ledger) Apply(batch *replica.Batch[answer]) error {
 	return nil
 }
 
-func (l *ledger) Digest() replica.Digest { return replica.Digest{Sum: l.Sum + l.Epoch} }
+func (l *chaosMachine) Digest() replica.Digest { return replica.Digest{Sum: l.Sum + l.Epoch} }
 
-func (l *ledger) Snapshot() (replica.Image, error) {
+func (l *chaosMachine) Snapshot() (replica.Image, error) {
 	captured, broken := l.books, l.broken
 	return replica.Image{Write: func(w io.Writer) error {
 		if captured.Wrong || broken {
@@ -89,7 +89,7 @@ func (l *ledger) Snapshot() (replica.Image, error) {
 	}}, nil
 }
 
-func (l *ledger) Restore(from *replica.Source) error {
+func (l *chaosMachine) Restore(from *replica.Source) error {
 	var parts []any
 	if err := gob.NewDecoder(from).Decode(&parts); err != nil {
 		return err
@@ -100,49 +100,51 @@ func (l *ledger) Restore(from *replica.Source) error {
 
 func init() { gob.Register(answer{}) }
 
-func (l *ledger) Reset() error {
+func (l *chaosMachine) Reset() error {
 	l.books, l.broken = books{}, false
 	return nil
 }
 
-// A storedLedger is a ledger on disk, which it fsyncs only now and then.
-type storedLedger struct {
-	*ledger
-	bookmark []byte
-	synced   struct {
+// A storedChaosMachine is a chaosMachine on disk, which it fsyncs only now and then.
+type storedChaosMachine struct {
+	*chaosMachine
+	appliedPosition []byte
+	synced          struct {
 		books
-		bookmark []byte
+		appliedPosition []byte
 	}
 }
 
-func (s *storedLedger) Apply(batch *replica.Batch[answer]) error {
+func (s *storedChaosMachine) Apply(batch *replica.Batch[answer]) error {
 	before, committed := s.books, false
 	defer func() {
 		if !committed {
 			s.books, s.broken = before, false
 		}
 	}()
-	if err := s.ledger.Apply(batch); err != nil {
+	if err := s.chaosMachine.Apply(batch); err != nil {
 		return err
 	}
-	if s.bookmark, committed = batch.Bookmark(), true; rand.N(50) == 0 {
+	if s.appliedPosition, committed = batch.AppliedPosition(), true; rand.N(50) == 0 {
 		s.sync()
 	}
 	return nil
 }
 
-func (s *storedLedger) Reset() error {
-	s.bookmark = nil
+func (s *storedChaosMachine) Reset() error {
+	s.appliedPosition = nil
 	defer s.sync()
-	return s.ledger.Reset()
+	return s.chaosMachine.Reset()
 }
 
-func (s *storedLedger) Bookmark() ([]byte, error) { return s.bookmark, nil }
+func (s *storedChaosMachine) AppliedPosition() ([]byte, error) { return s.appliedPosition, nil }
 
-func (s *storedLedger) sync() { s.synced.books, s.synced.bookmark = s.books, s.bookmark }
+func (s *storedChaosMachine) sync() {
+	s.synced.books, s.synced.appliedPosition = s.books, s.appliedPosition
+}
 
-func (s *storedLedger) losePower() {
-	s.books, s.bookmark = s.synced.books, s.synced.bookmark
+func (s *storedChaosMachine) losePower() {
+	s.books, s.appliedPosition = s.synced.books, s.synced.appliedPosition
 	s.IDs = slices.Clip(s.IDs)
 }
 

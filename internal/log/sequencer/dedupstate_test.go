@@ -16,12 +16,12 @@ import (
 func TestWhatCommitsDuringACheckpointIsAppliedBetweenOtherWork(t *testing.T) {
 	on := loop.Start()
 	defer on.Stop()
-	l, committed := newLedger(dedup.NewTable(dedup.DefaultLimits), virtuallog.Bookmark{}), 0
+	l, committed := newDedupState(dedup.NewTable(dedup.DefaultLimits), virtuallog.ReadPosition{}), 0
 	commit := func(n int) {
 		for range n {
 			committed++
 			r := batch.Record{Writer: batch.NameWriter("", fmt.Sprint(committed))}
-			l.advance(update{r.AppendHead(nil), virtuallog.Bookmark{Offset: l.at.Offset + 1}, time.Now()})
+			l.advance(update{r.AppendHead(nil), virtuallog.ReadPosition{Offset: l.at.Offset + 1}, time.Now()})
 		}
 	}
 	var atThaw, inSecond int
@@ -29,9 +29,9 @@ func TestWhatCommitsDuringACheckpointIsAppliedBetweenOtherWork(t *testing.T) {
 		var second []byte
 		var encoded loop.Signal
 		commit(2000)
-		l.encode(on.Loop, func([]byte, virtuallog.Bookmark) {
+		l.encode(on.Loop, func([]byte, virtuallog.ReadPosition) {
 			atThaw = l.table.Len()
-			l.encode(on.Loop, func(checkpoint []byte, _ virtuallog.Bookmark) { second = checkpoint; encoded.Broadcast() })
+			l.encode(on.Loop, func(checkpoint []byte, _ virtuallog.ReadPosition) { second = checkpoint; encoded.Broadcast() })
 			commit(100)
 		})
 		commit(100)

@@ -20,11 +20,11 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestStoryInMiniature(t *testing.T) {
+func TestScenarioInMiniature(t *testing.T) {
 	out := t.TempDir()
-	require.NoError(t, runStory(t.Context(), settings{binary: localtest.Binary(t), out: out, scale: 0.002, phase: 500 * time.Millisecond, batch: 3}))
+	require.NoError(t, runScenario(t.Context(), settings{binary: localtest.Binary(t), out: out, scale: 0.002, phase: 500 * time.Millisecond, batch: 3}))
 
-	report, err := os.ReadFile(filepath.Join(out, "story.md"))
+	report, err := os.ReadFile(filepath.Join(out, "scenario.md"))
 	require.NoError(t, err)
 	require.Regexp(t, `0 stale of [1-9]`, string(report))
 	require.Regexp(t, `0 missed of [1-9]\d*; [1-9]\d* watches moved`, string(report))

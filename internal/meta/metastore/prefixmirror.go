@@ -10,20 +10,20 @@ import (
 )
 
 const (
-	// A feed that the watch leaves behind for feedLag reads the store instead, and is given feedTimeout in all.
-	feedLag     = 500 * time.Millisecond
-	feedTimeout = 3 * time.Second
-	// maxQueued is how many pairs may wait for a feed before it reads the store instead.
+	// A mirror that the watch leaves behind for mirrorLag reads the store instead, and is given mirrorTimeout in all.
+	mirrorLag     = 500 * time.Millisecond
+	mirrorTimeout = 3 * time.Second
+	// maxQueued is how many pairs may wait for a mirror before it reads the store instead.
 	maxQueued = 1 << 16
 )
 
-// A feed mirrors the keys under a prefix that are many or change often: the cursors, or the access
+// A prefixMirror follows the keys under a prefix that are many or change often: the cursors, or the access
 // tokens. They are outside live/, so that no [Store.Sync] reads them, and they are decoded away from the loop.
 //
 // Every transaction on these keys also writes the prefix's version key. Ordinarily the watch brings
 // each transaction. After a break in the watch the version key shows whether any was missed, and then
 // all the keys are read again, since that is the only way to find out about deletions.
-type feed struct {
+type prefixMirror struct {
 	store  *Store
 	prefix string
 	// apply takes pairs in the order written, or all that there are. It runs away from the loop.
@@ -38,14 +38,14 @@ type feed struct {
 	woken, advanced loop.Signal
 }
 
-// versionPair is what every transaction on the keys under a feed's prefix must write.
+// versionPair is what every transaction on the keys under a mirror's prefix must write.
 func versionPair(prefix string) Pair {
 	return Pair{Key: prefix + "version", Value: []byte{'0' + format}}
 }
 
-func (f *feed) versionKey() string { return versionPair(f.prefix).Key }
+func (f *prefixMirror) versionKey() string { return versionPair(f.prefix).Key }
 
-func (f *feed) revisionOf(pairs []Pair) Revision {
+func (f *prefixMirror) revisionOf(pairs []Pair) Revision {
 	for _, pair := range slices.Backward(pairs) {
 		if pair.Key == f.versionKey() {
 			return pair.Revision
@@ -55,7 +55,7 @@ func (f *feed) revisionOf(pairs []Pair) Revision {
 }
 
 // watched takes a transaction from the watch.
-func (f *feed) watched(pairs []Pair) {
+func (f *prefixMirror) watched(pairs []Pair) {
 	if len(pairs) == 0 || !strings.HasPrefix(pairs[0].Key, f.prefix) {
 		return
 	}
@@ -66,12 +66,12 @@ func (f *feed) watched(pairs []Pair) {
 }
 
 // interrupted says that the watch cannot be relied on for anything before this moment.
-func (f *feed) interrupted() {
+func (f *prefixMirror) interrupted() {
 	f.gap, f.queue = true, nil
 	f.woken.Broadcast()
 }
 
-func (f *feed) run(t *loop.Task) {
+func (f *prefixMirror) run(t *loop.Task) {
 	for backoff := (loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}); ; {
 		for !f.gap && len(f.queue) == 0 {
 			f.woken.Wait(t)
@@ -87,7 +87,7 @@ func (f *feed) run(t *loop.Task) {
 }
 
 // step applies the queue or, after a gap, what the store has.
-func (f *feed) step(t *loop.Task) (err error) {
+func (f *prefixMirror) step(t *loop.Task) (err error) {
 	pairs, whole := slices.DeleteFunc(f.queue, func(p Pair) bool { return p.Revision <= f.revision }), f.gap
 	f.gap, f.queue = false, nil
 	if whole {
@@ -115,7 +115,7 @@ func (f *feed) step(t *loop.Task) (err error) {
 }
 
 // latest returns the revision of the version key in the store.
-func (f *feed) latest(t *loop.Task) (Revision, error) {
+func (f *prefixMirror) latest(t *loop.Task) (Revision, error) {
 	pairs, _, err := f.store.kv.Range(t, f.versionKey(), 0)
 	if err != nil {
 		return 0, unreachable(err)
@@ -123,8 +123,8 @@ func (f *feed) latest(t *loop.Task) (Revision, error) {
 	return f.revisionOf(pairs), nil
 }
 
-// sync returns once the feed has all that the store had when it was called.
-func (f *feed) sync(t *loop.Task) error {
+// sync returns once the mirror has all that the store had when it was called.
+func (f *prefixMirror) sync(t *loop.Task) error {
 	revision, err := f.latest(t)
 	if err != nil {
 		return err
@@ -132,20 +132,20 @@ func (f *feed) sync(t *loop.Task) error {
 	return f.await(t, revision)
 }
 
-func (f *feed) await(t *loop.Task, revision Revision) error {
+func (f *prefixMirror) await(t *loop.Task, revision Revision) error {
 	for began := t.Now(); f.revision < revision; {
-		if t.Since(began) >= feedTimeout {
+		if t.Since(began) >= mirrorTimeout {
 			return unreachable(errors.New("this node's mirror is behind"))
 		}
-		if !f.advanced.WaitFor(t, feedLag) {
+		if !f.advanced.WaitFor(t, mirrorLag) {
 			f.interrupted()
 		}
 	}
 	return nil
 }
 
-// salvage returns the keys as some member has them without a majority, if that is later than the feed.
-func (f *feed) salvage(t *loop.Task) ([]Pair, Revision) {
+// salvage returns the keys as some member has them without a majority, if that is later than the mirror.
+func (f *prefixMirror) salvage(t *loop.Task) ([]Pair, Revision) {
 	if remnant, ok := f.store.kv.(Remnant); ok {
 		if pairs, err := remnant.RangeAny(t, f.prefix); err == nil && f.revisionOf(pairs) > f.revision {
 			return pairs, f.revisionOf(pairs)

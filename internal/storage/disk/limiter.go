@@ -2,14 +2,14 @@ package disk
 
 import "github.com/switchyard-log/switchyard/loop"
 
-// A gate bounds how much of one kind of work runs at once. First come, first served.
-type gate struct {
+// A limiter bounds how much of one kind of work runs at once. First come, first served.
+type limiter struct {
 	free    int
 	waiting []func()
 }
 
 // enter calls f once there is room. Every enter is followed by one leave.
-func (g *gate) enter(f func()) {
+func (g *limiter) enter(f func()) {
 	if g.free == 0 {
 		g.waiting = append(g.waiting, f)
 		return
@@ -19,11 +19,11 @@ func (g *gate) enter(f func()) {
 }
 
 // wait is enter for a task.
-func (g *gate) wait(t *loop.Task) {
+func (g *limiter) wait(t *loop.Task) {
 	_ = t.Wait(func(done func(error)) { g.enter(func() { done(nil) }) })
 }
 
-func (g *gate) leave() {
+func (g *limiter) leave() {
 	if len(g.waiting) == 0 {
 		g.free++
 		return

@@ -99,7 +99,7 @@ func send(ctx context.Context, conn grpc.ClientConnInterface, method string, req
 	return stream.RecvMsg(new(emptypb.Empty))
 }
 
-func TestDoors(t *testing.T) {
+func TestEndpoints(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{Nodes: 3})
 	n1, strangers := c.Node("n1"), c.strangers(t)
@@ -236,7 +236,7 @@ func TestDoors(t *testing.T) {
 		callers.Wait()
 	})
 
-	t.Run("the database", func(t *testing.T) { testDatabaseDoor(t, c, strangers) })
+	t.Run("the database", func(t *testing.T) { testDatabaseEndpoint(t, c, strangers) })
 
 	swap(t, log, "quorum")
 	requireAppend(t, log, "after", 2)
@@ -256,7 +256,7 @@ func exchange(t *testing.T, address string, config *tls.Config, request string) 
 		return ""
 	}
 	defer conn.Close()
-	assert.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+	assert.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	if config != nil {
 		config = config.Clone()
 		config.ServerName = "127.0.0.1"

@@ -18,37 +18,37 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A story is a scripted run. It opens on a log with one entry, whose sequencer is
+// A scenario is a scripted run. It opens on a log with one entry, whose sequencer is
 // n1, whose standby is n2, and whose replicas are the first nodes. The auditor
 // watches it throughout, and at its end the cluster is healed, must serve again,
 // and has its history checked.
-type story struct {
+type scenario struct {
 	*client
 	task               *loop.Task
 	n1, n2, n3, n4, n5 *machine
-	// mends end the faults that the story began.
+	// mends end the faults that the scenario began.
 	mends []func()
-	// over is set by a story that has given up entries, after which the log cannot be read through.
+	// over is set by a scenario that has given up entries, after which the log cannot be read through.
 	over bool
 }
 
-// A setting is the cluster of a story. The zero value is three nodes.
+// A setting is the cluster of a scenario. The zero value is three nodes.
 type setting struct {
 	nodes, replicas int
 	zones           int
 	lopsided        bool
 	limits          dedup.Limits
 	upkeep          repair.Options
-	// large is set for a story that is too slow to tell more than once.
+	// large is set for a scenario that is too slow to run more than once.
 	large bool
-	// relaying is as in a plan, and busy is set for a story with a steady load.
+	// relaying is as in a plan, and busy is set for a scenario with a steady load.
 	relaying, busy bool
-	// timed is set for a story that counts fsyncs.
+	// timed is set for a scenario that counts fsyncs.
 	timed bool
 }
 
 // tell runs a script with several seeds, which vary its timing.
-func tell(t *testing.T, in setting, script func(*story)) {
+func tell(t *testing.T, in setting, script func(*scenario)) {
 	t.Helper()
 	if in.limits == (dedup.Limits{}) {
 		in.limits = dedup.DefaultLimits
@@ -58,7 +58,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 		Relaying: in.relaying, Upkeep: in.upkeep, Vouching: true, Scrutiny: 1,
 	}
 	if in.busy {
-		p.Scrutiny = 0.02 // Each check reads the whole segment, and these stories have thousands of commits.
+		p.Scrutiny = 0.02 // Each check reads the whole segment, and these scenarios have thousands of commits.
 	}
 	if in.timed {
 		p.ExtraOpenFiles, p.Scrutiny = 100, 0.02
@@ -68,7 +68,7 @@ func tell(t *testing.T, in setting, script func(*story)) {
 		w := newWorld(p, rand.New(rand.NewPCG(seed, 0)), tracer{&trace, Detail(*detailFlag)})
 		result := w.play(func() {
 			w.await(w.outside.loop.Go(func(task *loop.Task) {
-				defer task.After(5*time.Minute, func() { w.violate("the story is stuck") })()
+				defer task.After(5*time.Minute, func() { w.violate("the scenario is stuck") })()
 				s := begin(w, task, cmp.Or(in.replicas, 3))
 				if script(s); s.over {
 					return
@@ -86,8 +86,8 @@ func tell(t *testing.T, in setting, script func(*story)) {
 	}
 }
 
-func begin(w *world, task *loop.Task, replicas int) *story {
-	s := &story{client: w.newClient("log"), task: task}
+func begin(w *world, task *loop.Task, replicas int) *scenario {
+	s := &scenario{client: w.newClient("log"), task: task}
 	s.n1, s.n2, s.n3, s.n4, s.n5 = w.machine("n1"), w.machine("n2"), w.machine("n3"), w.machine("n4"), w.machine("n5")
 	s.wait(100 * time.Millisecond)
 	wish := chain.Wish{ID: 1, Layout: chain.Layout{Replicas: replicas}}
@@ -100,7 +100,7 @@ func begin(w *world, task *loop.Task, replicas int) *story {
 	return s
 }
 
-func (s *story) heal() {
+func (s *scenario) heal() {
 	for _, mend := range s.mends {
 		mend()
 	}
@@ -109,31 +109,31 @@ func (s *story) heal() {
 	}
 }
 
-func (s *story) expect(ok bool, format string, args ...any) {
+func (s *scenario) expect(ok bool, format string, args ...any) {
 	if !ok {
 		s.violate(format, args...)
 		s.wait(forever)
 	}
 }
 
-func (s *story) succeed(err error) { s.expect(err == nil, "%v", err) }
+func (s *scenario) succeed(err error) { s.expect(err == nil, "%v", err) }
 
-func (s *story) wait(d time.Duration) { s.task.Sleep(d) }
+func (s *scenario) wait(d time.Duration) { s.task.Sleep(d) }
 
 // soon waits up to a limit of simulated time for something to be so.
-func (s *story) soon(limit time.Duration, what string, so func() bool) {
+func (s *scenario) soon(limit time.Duration, what string, so func() bool) {
 	for began := s.now; !so(); s.wait(time.Millisecond) {
 		s.expect(s.now-began < limit, "after %v it is still not so that %s", limit, what)
 	}
 }
 
 // awaitSegment waits until the segment with a number has been opened.
-func (s *story) awaitSegment(number uint64) {
+func (s *scenario) awaitSegment(number uint64) {
 	s.soon(3*time.Second, "the log has been handed over", func() bool { return s.chain().Open().Number >= number })
 }
 
 // open is the dossier of the open segment.
-func (s *story) open() *dossier { return s.audit.dossiers[s.chain().Open().Placement.ID] }
+func (s *scenario) open() *dossier { return s.audit.dossiers[s.chain().Open().Placement.ID] }
 
 // A sending is an append that is sent through one machine until it has its answer.
 type sending struct {
@@ -147,13 +147,13 @@ func (a sending) answered() bool { return a.answer != nil }
 func (a sending) position() batch.Position { return batch.Position(a.answer.Value) }
 
 // send starts a new writer's append, and gives it a moment to get as far as it can.
-func (s *story) send(m *machine) sending {
+func (s *scenario) send(m *machine) sending {
 	defer s.wait(20 * time.Millisecond)
 	return s.start(m)
 }
 
 // start is send without that moment.
-func (s *story) start(m *machine) sending {
+func (s *scenario) start(m *machine) sending {
 	w := s.newWriter(true)
 	a := sending{appending: w.add(checker.Batch{Entries: 1}, 0), writer: w}
 	a.task = s.task.Go(func(t *loop.Task) {
@@ -163,44 +163,44 @@ func (s *story) start(m *machine) sending {
 	return a
 }
 
-func (s *story) awaitAnswer(a sending) {
+func (s *scenario) awaitAnswer(a sending) {
 	s.soon(3*time.Second, "the append has its answer", a.answered)
 }
 
 // write is send, and waits for the answer.
-func (s *story) write(m *machine) sending {
+func (s *scenario) write(m *machine) sending {
 	a := s.send(m)
 	s.awaitAnswer(a)
 	return a
 }
 
 // retry sends an append once more, and returns the answer to that.
-func (s *story) retry(a sending, m *machine) dedup.Answer {
+func (s *scenario) retry(a sending, m *machine) dedup.Answer {
 	a.answer = nil
 	a.writer.send(s.task, m, forever, a.appending)
 	s.expect(a.answered(), "the retry got no answer")
 	return *a.answer
 }
 
-func (s *story) swapTo(protocol string, nodes ...string) {
+func (s *scenario) swapTo(protocol string, nodes ...string) {
 	s.succeed(s.swap(s.task, s.machine(s.chain().Open().Sequencer), chain.Wish{Layout: chain.Layout{Protocol: protocol}, Nodes: nodes}, forever))
 }
 
 // trimAll trims to the tail, and waits until only the open segment is left.
-func (s *story) trimAll(m *machine) {
+func (s *scenario) trimAll(m *machine) {
 	s.succeed(s.trim(s.task, m, s.tail, forever))
 	s.soon(3*time.Second, "the sealed segments are dropped", func() bool { return s.chain().Segments.Len() == 1 })
 }
 
 // seal has a node seal the open segment, and go no further.
-func (s *story) seal(m *machine) batch.Edge {
+func (s *scenario) seal(m *machine) batch.Boundary {
 	end, err := s.trySeal(s.task, m)
 	s.succeed(err)
 	return end
 }
 
-func (s *story) trySeal(t *loop.Task, m *machine) (batch.Edge, error) {
-	return askLog(t, s.client, m, forever, func(t *loop.Task, _ *node, log *virtuallog.Log) (batch.Edge, error) {
+func (s *scenario) trySeal(t *loop.Task, m *machine) (batch.Boundary, error) {
+	return askLog(t, s.client, m, forever, func(t *loop.Task, _ *node, log *virtuallog.Log) (batch.Boundary, error) {
 		return log.Seal(t, log.Chain.Open())
 	})
 }
@@ -212,8 +212,8 @@ func messages(method, from, to string) func(*message) bool {
 	}
 }
 
-// mending returns a mend that may be called once by the story, and is at its end otherwise.
-func (s *story) mending(mend func()) func() {
+// mending returns a mend that may be called once by the scenario, and is at its end otherwise.
+func (s *scenario) mending(mend func()) func() {
 	once := func() {
 		if f := mend; f != nil {
 			mend = nil
@@ -224,26 +224,28 @@ func (s *story) mending(mend func()) func() {
 	return once
 }
 
-func (s *story) hold(match func(*message) bool) (release func()) { return s.mending(s.net.hold(match)) }
+func (s *scenario) hold(match func(*message) bool) (release func()) {
+	return s.mending(s.net.hold(match))
+}
 
-func (s *story) drop(match func(*message) bool) (mend func()) { return s.mending(s.net.drop(match)) }
+func (s *scenario) drop(match func(*message) bool) (mend func()) { return s.mending(s.net.drop(match)) }
 
-func (s *story) pause(m *machine) (resume func()) { return s.mending(m.node.paused.close(&s.clock)) }
+func (s *scenario) pause(m *machine) (resume func()) { return s.mending(m.node.paused.close(&s.clock)) }
 
-func (s *story) stallDisk(m *machine) (resume func()) {
+func (s *scenario) stallDisk(m *machine) (resume func()) {
 	return s.mending(m.node.stalled.close(&s.clock))
 }
 
 // depose cuts a node off from everything but the replicas' appends and tail checks.
 // So it is replaced, never hears so, and can still try to act as the sequencer.
-func (s *story) depose(m *machine) (release func()) {
+func (s *scenario) depose(m *machine) (release func()) {
 	return s.hold(func(x *message) bool {
 		return across(m.name)(x) && !strings.HasPrefix(x.method, "quorum.append") && !strings.HasPrefix(x.method, "quorum.check")
 	})
 }
 
 // at calls f as the first message that matches is sent, and loses that message if f says so.
-func (s *story) at(match func(*message) bool, f func() (lose bool)) {
+func (s *scenario) at(match func(*message) bool, f func() (lose bool)) {
 	var remove func()
 	remove = s.mending(s.net.addRule(func(m *message) bool {
 		if !match(m) {
@@ -254,7 +256,7 @@ func (s *story) at(match func(*message) bool, f func() (lose bool)) {
 	}))
 }
 
-// inBackground starts f, whose failure is part of the story.
-func (s *story) inBackground(f func(*loop.Task) error) *loop.Task {
+// inBackground starts f, whose failure is part of the scenario.
+func (s *scenario) inBackground(f func(*loop.Task) error) *loop.Task {
 	return s.task.Go(func(t *loop.Task) { _ = f(t) })
 }

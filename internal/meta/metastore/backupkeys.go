@@ -8,16 +8,16 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// AddFeeds adds the cursors and the access tokens to a backup. If the store is lost,
+// AddCursorsAndTokens adds the cursors and the access tokens to a backup. If the store is lost,
 // they are the later of this node's mirror and what some member still has.
-func (s *Store) AddFeeds(t *loop.Task, b *Backup, storeLost bool) (err error) {
+func (s *Store) AddCursorsAndTokens(t *loop.Task, b *Backup, storeLost bool) (err error) {
 	table, tokens := s.Cursors, s.Tokens
 	if storeLost {
-		if pairs, revision := s.cursorFeed.salvage(t); revision > 0 {
+		if pairs, revision := s.cursorMirror.salvage(t); revision > 0 {
 			table = new(Cursors)
 			s.Aside(t, func() { err = table.apply(pairs, revision, true) })
 		}
-		if pairs, revision := s.tokenFeed.salvage(t); revision > 0 && err == nil {
+		if pairs, revision := s.tokenMirror.salvage(t); revision > 0 && err == nil {
 			tokens = new(Tokens)
 			s.Aside(t, func() { err = tokens.apply(pairs, revision, true) })
 		}
@@ -36,9 +36,9 @@ func (s *Store) AddFeeds(t *loop.Task, b *Backup, storeLost bool) (err error) {
 	return err
 }
 
-// feedPairs are the cursors and the access tokens of a restored store. The floors are
+// cursorAndTokenPairs are the cursors and the access tokens of a restored store. The floors are
 // left out: no cursor is set below a chain's trim point, and the next trim raises them again.
-func (b *Backup) feedPairs() (pairs []Pair) {
+func (b *Backup) cursorAndTokenPairs() (pairs []Pair) {
 	for _, token := range b.Tokens {
 		token.Disabled = true
 		pairs = append(pairs, Pair{Key: tokenPrefix + token.Digest, Value: encode(token)})

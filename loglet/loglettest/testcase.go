@@ -15,15 +15,15 @@ import (
 )
 
 const (
-	// patience is how long something that must happen is given, on a slow machine.
-	patience = time.Minute
+	// testTimeout is how long something that must happen is given, on a slow machine.
+	testTimeout = time.Minute
 	// quiet is how long to watch for something that must not happen, and to wait
 	// for something that need not.
 	quiet = 300 * time.Millisecond
 )
 
-// A trial is one run of one check.
-type trial struct {
+// A testCase is one run of one check.
+type testCase struct {
 	Harness
 	// home appends, and away is another node.
 	home, away Node
@@ -36,7 +36,7 @@ type trial struct {
 
 // run returns the violations that a check finds.
 func (h Harness) run(check check) error {
-	c := &trial{Harness: h, home: h.Nodes[0], away: h.Nodes[1]}
+	c := &testCase{Harness: h, home: h.Nodes[0], away: h.Nodes[1]}
 	var body sync.WaitGroup
 	body.Go(func() { check.body(c) })
 	body.Wait()
@@ -52,27 +52,27 @@ func (h Harness) run(check check) error {
 }
 
 // errorf records a violation. It may be called from anywhere.
-func (c *trial) errorf(format string, args ...any) {
+func (c *testCase) errorf(format string, args ...any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.violations = append(c.violations, fmt.Errorf(format, args...))
 }
 
 // fatalf records a violation and ends the goroutine, which must not be running a loop.
-func (c *trial) fatalf(format string, args ...any) {
+func (c *testCase) fatalf(format string, args ...any) {
 	c.errorf(format, args...)
 	runtime.Goexit()
 }
 
 // inject starts a fault that lasts until undo is called or the check ends.
-func (c *trial) inject(fault Fault, p loglet.Placement) (undo func()) {
+func (c *testCase) inject(fault Fault, p loglet.Placement) (undo func()) {
 	undo = sync.OnceFunc(fault.Inject(p))
 	c.cleanups = append(c.cleanups, undo)
 	return undo
 }
 
 // onEach runs f for all the nodes at once, and waits.
-func (c *trial) onEach(f func(i int, n Node)) {
+func (c *testCase) onEach(f func(i int, n Node)) {
 	var all sync.WaitGroup
 	for i, n := range c.Nodes {
 		all.Go(func() { f(i, n) })
@@ -81,38 +81,38 @@ func (c *trial) onEach(f func(i int, n Node)) {
 }
 
 // try makes one call, which may fail but must end.
-func (c *trial) try(n Node, what string, call func(*loop.Task) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+func (c *testCase) try(n Node, what string, call func(*loop.Task) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
 	err := n.Loop.Do(ctx, call)
 	if ctx.Err() != nil {
-		c.fatalf("%s did not end within %v", what, patience)
+		c.fatalf("%s did not end within %v", what, testTimeout)
 	}
 	return err
 }
 
 // must repeats a call until it succeeds.
-func (c *trial) must(n Node, what string, call func(*loop.Task) error) {
+func (c *testCase) must(n Node, what string, call func(*loop.Task) error) {
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		err := c.try(n, what, call)
 		if err == nil {
 			return
 		}
-		if time.Since(began) > patience {
+		if time.Since(began) > testTimeout {
 			c.fatalf("%s keeps failing: %w", what, err)
 		}
 	}
 }
 
 // do runs one step on n's loop.
-func (c *trial) do(n Node, step func()) {
+func (c *testCase) do(n Node, step func()) {
 	c.must(n, "a step of the loop", func(*loop.Task) error {
 		step()
 		return nil
 	})
 }
 
-func (c *trial) request() loglet.Request {
+func (c *testCase) request() loglet.Request {
 	if c.Request == nil {
 		return loglet.Request{}
 	}
@@ -120,7 +120,7 @@ func (c *trial) request() loglet.Request {
 }
 
 // place returns a new placement as it would come back from the metadata store.
-func (c *trial) place() (stored loglet.Placement) {
+func (c *testCase) place() (stored loglet.Placement) {
 	request := c.request()
 	c.must(c.home, "Place", func(*loop.Task) error {
 		p, err := c.home.Store.Place(request)
@@ -136,20 +136,20 @@ func (c *trial) place() (stored loglet.Placement) {
 
 // prepare returns a placement that is ready for appends. Prepare is called only
 // once for each, so a failure starts again with another.
-func (c *trial) prepare() loglet.Placement {
+func (c *testCase) prepare() loglet.Placement {
 	for began := time.Now(); ; time.Sleep(quiet) {
 		p := c.place()
 		err := c.try(c.away, "Prepare", func(t *loop.Task) error { return c.away.loglet().Prepare(t, p) })
 		if err == nil {
 			return p
 		}
-		if time.Since(began) > patience {
+		if time.Since(began) > testTimeout {
 			c.fatalf("Prepare keeps failing: %w", err)
 		}
 	}
 }
 
-func (c *trial) seal(n Node, p loglet.Placement) (tail loglet.Offset) {
+func (c *testCase) seal(n Node, p loglet.Placement) (tail loglet.Offset) {
 	c.must(n, "Seal", func(t *loop.Task) (err error) {
 		tail, err = n.loglet().Seal(t, p)
 		return err
@@ -157,10 +157,10 @@ func (c *trial) seal(n Node, p loglet.Placement) (tail loglet.Offset) {
 	return tail
 }
 
-func (c *trial) fill(n Node, p loglet.Placement, length loglet.Offset, source loglet.Source) {
+func (c *testCase) fill(n Node, p loglet.Placement, length loglet.Offset, source loglet.Source) {
 	c.must(n, "Fill", func(t *loop.Task) error { return n.Store.Fill(t, p, length, source) })
 }
 
-func (c *trial) delete(n Node, p loglet.Placement) {
+func (c *testCase) delete(n Node, p loglet.Placement) {
 	c.must(n, "Delete", func(t *loop.Task) error { return n.Store.Delete(t, p) })
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-func testDatabaseDoor(t *testing.T, c *secureCluster, strangers map[string]accessToken) {
+func testDatabaseEndpoint(t *testing.T, c *secureCluster, strangers map[string]accessToken) {
 	c.createLog(t, "config", nil)
 	run, authority := c.command(t), filepath.Dir(c.Manifest().CA)
 	run.ok("certs", "--dir", authority, "--server-only", "db1=127.0.0.1")

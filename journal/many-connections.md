@@ -16,7 +16,7 @@ Each cause was something that is harmless for twelve clients, and makes a slow n
 
 - **A backlog was sent as separate requests**, so a slow cluster was asked for more. A quiet writer now has one request out, and
   what piles up joins the next. With this the collapse ends by itself: the backlog cleared 8 s after the load stopped, not 85 s.
-- **Writers were told that their position was forgotten.** 60,000 writers with several appends in doubt overran the table's
+- **Writers were told that their position was forgotten.** 60,000 writers with several appends unresolved overran the table's
   allowance of answers. Nothing was lost or repeated, but the allowance is now four times as large.
 
 **A wrong guess.** One clock for all the heartbeats looked cheaper than a timer for each stream. Its lock was taken three times

@@ -9,35 +9,35 @@ import (
 )
 
 const (
-	// confirmPatience outlasts a swap, so that readers do not then all turn to the store.
-	confirmPatience = 100 * time.Millisecond
+	// tailCheckGrace outlasts a swap, so that readers do not then all turn to the store.
+	tailCheckGrace = 100 * time.Millisecond
 	// Thousands of reads of single entries may begin each second, and a tail check costs six messages, of which
-	// four are the sequencer's. So while one confirmation is out, the next gathers reads for this long.
-	confirmGathering = 3 * time.Millisecond
+	// four are the sequencer's. So while one existence check is out, the next gathers reads for this long.
+	checkGathering = 3 * time.Millisecond
 )
 
-// confirmations are one log's. A read shares only one that begins after the read did.
-type confirmations struct {
-	gathering *confirmation
+// existenceChecks are one log's. A read shares only one that begins after the read did.
+type existenceChecks struct {
+	gathering *existenceCheck
 	out       int
 }
 
-type confirmation struct {
+type existenceCheck struct {
 	done  bool
 	err   error
 	ended loop.Signal
 }
 
-// confirm fails if the log was deleted before now, which this node may not have heard.
-func (g *Gateway) confirm(t *loop.Task, log *virtuallog.Log) error {
-	all := &g.door(log).confirmations
+// verifyExists fails if the log was deleted before now, which this node may not have heard.
+func (g *Gateway) verifyExists(t *loop.Task, log *virtuallog.Log) error {
+	all := &g.logState(log).existenceChecks
 	c := all.gathering
 	if c == nil {
-		c = new(confirmation)
+		c = new(existenceCheck)
 		all.gathering = c
 		g.endpoint.Go(func(t *loop.Task) {
 			if all.out > 0 {
-				t.Sleep(confirmGathering)
+				t.Sleep(checkGathering)
 			}
 			all.gathering = nil
 			all.out++
@@ -52,12 +52,12 @@ func (g *Gateway) confirm(t *loop.Task, log *virtuallog.Log) error {
 	return c.err
 }
 
-// checkExists is one confirmation. A deletion seals first, so a tail check shows that there
+// checkExists is one existence check. A deletion seals first, so a tail check shows that there
 // was none. So does the store, and history stays readable while either answers.
 func (g *Gateway) checkExists(t *loop.Task, log *virtuallog.Log) error {
 	checking := loop.Spawn(t, func(t *loop.Task) (*sequencer.Tail, error) { return g.Tail(t, log) })
 	defer checking.Cancel()
-	if checking.DoneWithin(t, confirmPatience) {
+	if checking.DoneWithin(t, tailCheckGrace) {
 		if _, err := checking.Wait(t); err == nil {
 			return nil
 		}

@@ -22,20 +22,20 @@ const stuckAfter = time.Second
 // A full deduplication table is a problem for this long after a refusal, which outlasts a client's backoff.
 const tableFullFor = 5 * time.Second
 
-var testifyMethod = rpc.Method[rpc.Nothing, testimony]{Name: "engine.testify"}
+var reportMethod = rpc.Method[rpc.Nothing, nodeReport]{Name: "engine.report"}
 
-// A testimony is what only one node can know, for another's [Survey].
-type testimony struct {
+// A nodeReport is what only one node can know, for another's [ClusterStatus].
+type nodeReport struct {
 	Found    findings
 	Warnings []string
 	// NoStore is set if the metadata store does not answer it.
 	NoStore     bool
 	Unreachable []string
 	// Logs are those that it sequences, or that its clients use.
-	Logs []logTestimony
+	Logs []logReport
 }
 
-type logTestimony struct {
+type logReport struct {
 	Name string
 	// Tail is set by the sequencer.
 	Tail *batch.Position
@@ -48,7 +48,7 @@ type logTestimony struct {
 	Load      gateway.Load
 }
 
-func (e *Engine) testify(t *loop.Task, _ string, _ *rpc.Nothing) (*testimony, error) {
+func (e *Engine) serveReport(t *loop.Task, _ string, _ *rpc.Nothing) (*nodeReport, error) {
 	chains := e.Store.Chains()
 	store := loop.Spawn(t, func(t *loop.Task) (struct{}, error) {
 		if t.Since(e.storeAnswered) < stuckAfter {
@@ -57,12 +57,12 @@ func (e *Engine) testify(t *loop.Task, _ string, _ *rpc.Nothing) (*testimony, er
 		return struct{}{}, e.checkStore(t)
 	})
 	began := t.Now()
-	logs := make([]logTestimony, len(chains))
+	logs := make([]logReport, len(chains))
 	_ = loop.Each(t, chains, func(t *loop.Task, i int, c *chain.Chain) error {
-		logs[i] = e.testifyOfLog(t, c.Name)
+		logs[i] = e.reportOnLog(t, c.Name)
 		return nil
 	})
-	own := &testimony{Logs: slices.DeleteFunc(logs, func(l logTestimony) bool {
+	own := &nodeReport{Logs: slices.DeleteFunc(logs, func(l logReport) bool {
 		return l.Tail == nil && l.Fault == "" && l.Load.Backlog == 0 && len(l.Load.Waits) == 0
 	})}
 	_, err := store.Wait(t)
@@ -78,7 +78,7 @@ func (e *Engine) testify(t *loop.Task, _ string, _ *rpc.Nothing) (*testimony, er
 	if !e.joined {
 		own.Found.say(Symptom, "node %s is starting, and has not yet joined the cluster: wait for it, or see its log", e.Name)
 	}
-	own.Found.add(Symptom, slices.Concat(e.Controller.Problems(), e.Gateway.Problems(), e.Keeper.Problems())...)
+	own.Found.add(Symptom, slices.Concat(e.Controller.Problems(), e.Gateway.Problems(), e.Repairer.Problems())...)
 	for depth, sources := range e.problems {
 		for _, source := range sources {
 			own.Found.add(Depth(depth), source()...)
@@ -103,14 +103,14 @@ func (e *Engine) checkStore(t *loop.Task) error {
 	return err
 }
 
-func (e *Engine) testifyOfLog(t *loop.Task, name string) logTestimony {
+func (e *Engine) reportOnLog(t *loop.Task, name string) logReport {
 	log := e.Logs.Get(name)
 	if log == nil {
-		return logTestimony{}
+		return logReport{}
 	}
-	l := logTestimony{Name: name, Load: e.Gateway.LoadOf(log)}
+	l := logReport{Name: name, Load: e.Gateway.LoadOf(log)}
 	if own := e.Sequencers.Sequencer(log); own != nil {
-		l.Tail = new(max(own.Mark().Position, own.Segment.Start))
+		l.Tail = new(max(own.CommitPoint().Position, own.Segment.Start))
 		l.Fault = e.sequencerFault(t, own, log.Opened)
 		l.SequencerFault, l.TableFull = l.Fault != "", t.Since(own.TableFull) < tableFullFor
 	}

@@ -13,7 +13,7 @@ import (
 // and a log has only one handover at a time, so a failover or a roll would wait behind it. So a swap
 // to another protocol is first tried beside the handovers, on a placement that is thrown away. Until
 // that has worked, every handover goes on as if the swap had not been asked for.
-type trial struct {
+type preflight struct {
 	// task tries the wish with this ID again and again, and err is how it last failed.
 	task *loop.Task
 	wish uint64
@@ -23,34 +23,34 @@ type trial struct {
 }
 
 // wish returns the swap that the next handover should make, or nil.
-func (s *steward) wish() *chain.Wish {
+func (s *logState) wish() *chain.Wish {
 	c := s.log.Chain
-	if c.Wish != nil && c.Wish.Layout.Protocol != c.Open().Placement.Protocol && c.Wish.ID != s.trial.passed {
+	if c.Wish != nil && c.Wish.Layout.Protocol != c.Open().Placement.Protocol && c.Wish.ID != s.preflight.passed {
 		return nil
 	}
 	return c.Wish
 }
 
-// needsTrial reports whether it is for this node to try a pending swap: it is the
+// needsPreflight reports whether it is for this node to try a pending swap: it is the
 // sequencer, or it has failed to take over on the protocol that the log has now.
-func (s *steward) needsTrial() bool {
+func (s *logState) needsPreflight() bool {
 	return !s.log.Deleted && s.log.Chain.Wish != s.wish() && (s.sequencers.Sequencer(s.log) != nil || s.stuck != nil)
 }
 
-// reviewTrial starts one if it is needed. A later swap does not wait for the trial of an earlier.
-func (s *steward) reviewTrial() {
-	if wish := s.log.Chain.Wish; wish == nil || wish.ID != s.trial.wish {
-		s.trial.task.Cancel()
+// reviewPreflight starts one if it is needed. A later swap does not wait for the preflight of an earlier.
+func (s *logState) reviewPreflight() {
+	if wish := s.log.Chain.Wish; wish == nil || wish.ID != s.preflight.wish {
+		s.preflight.task.Cancel()
 	}
-	if s.trial.task.Running() || !s.needsTrial() {
+	if s.preflight.task.Running() || !s.needsPreflight() {
 		return
 	}
 	wish := s.log.Chain.Wish
-	s.trial.wish, s.trial.err = wish.ID, nil
-	s.trial.task = s.Go(func(t *loop.Task) {
-		for backoff := (loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}); s.needsTrial(); backoff.Wait(t) {
-			if s.trial.err = s.try(t, wish); s.trial.err == nil {
-				s.trial.passed = wish.ID
+	s.preflight.wish, s.preflight.err = wish.ID, nil
+	s.preflight.task = s.Go(func(t *loop.Task) {
+		for backoff := (loop.Backoff{Min: 10 * time.Millisecond, Max: time.Second}); s.needsPreflight(); backoff.Wait(t) {
+			if s.preflight.err = s.try(t, wish); s.preflight.err == nil {
+				s.preflight.passed = wish.ID
 				s.Soon(s.review)
 				return
 			}
@@ -58,7 +58,7 @@ func (s *steward) reviewTrial() {
 	})
 }
 
-func (s *steward) try(t *loop.Task, wish *chain.Wish) error {
+func (s *logState) try(t *loop.Task, wish *chain.Wish) error {
 	candidates := s.placer.Candidates(append([]string{s.Name}, wish.Nodes...)...)
 	if len(candidates) == 0 {
 		return errors.New("this node is not in the cluster")
@@ -71,12 +71,12 @@ func (s *steward) try(t *loop.Task, wish *chain.Wish) error {
 	return protocol.Prepare(t, scratch.Placement)
 }
 
-// trialProblem says why a swap is not being made, or is empty.
-func (s *steward) trialProblem() string {
-	if !s.needsTrial() || !s.trial.task.Running() || s.trial.err == nil {
+// preflightProblem says why a swap is not being made, or is empty.
+func (s *logState) preflightProblem() string {
+	if !s.needsPreflight() || !s.preflight.task.Running() || s.preflight.err == nil {
 		return ""
 	}
 	c := s.log.Chain
 	return fmt.Sprintf("log %q cannot swap to %s, and stays on %s meanwhile: %v; to call the swap off: switchyard swap %[1]s --to %[3]s",
-		c.Name, c.Wish.Layout.Protocol, c.Open().Placement.Protocol, s.trial.err)
+		c.Name, c.Wish.Layout.Protocol, c.Open().Placement.Protocol, s.preflight.err)
 }

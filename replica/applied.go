@@ -38,10 +38,10 @@ func fold(a, b uint64) uint64 {
 	return xxhash.Sum64(data[:])
 }
 
-// A bookmark is what a replica knows about its state beyond the state itself. A
+// An appliedPosition is what a replica knows about its state beyond the state itself. A
 // durable machine saves it, so a restart does not make a replica forget that it
 // was outvoted, or that it is half way through a correction.
-type bookmark struct {
+type appliedPosition struct {
 	point
 	Plan   plan   `json:",omitempty"`
 	Checks checks `json:",omitempty"`
@@ -52,8 +52,8 @@ type bookmark struct {
 	SinceSnapshot int64 `json:",omitempty"`
 }
 
-func (b *bookmark) encode() []byte {
-	encoded, _ := json.Marshal(bookmark{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot})
+func (b *appliedPosition) encode() []byte {
+	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot})
 	return encoded
 }
 
@@ -65,21 +65,21 @@ func (r *Replica[R]) reopen(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	r.mu.Lock()
-	encoded, err := durable.Bookmark()
+	encoded, err := durable.AppliedPosition()
 	r.mu.Unlock()
 	if err != nil || len(encoded) == 0 {
 		return false, err
 	}
-	var mark bookmark
+	var mark appliedPosition
 	if err := json.Unmarshal(encoded, &mark); err != nil {
-		return false, fmt.Errorf("%w: its bookmark is malformed: %w", ErrWrongState, err)
+		return false, fmt.Errorf("%w: its applied position is malformed: %w", ErrWrongState, err)
 	}
 	if err := r.checkOrigin(ctx, mark.point, ErrWrongState); err != nil {
 		return false, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.bookmark, r.digest, r.spoiled, r.turn.bytes = mark, r.machine.Digest(), nil, mark.SinceSnapshot
+	r.appliedPosition, r.digest, r.corrupt, r.turn.bytes = mark, r.machine.Digest(), nil, mark.SinceSnapshot
 	r.publish()
 	return true, nil
 }

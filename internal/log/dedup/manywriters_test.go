@@ -10,15 +10,15 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
-// BenchmarkCrowd times what 60,000 writers cost the sequencer's loop. As on a node,
+// BenchmarkManyWriters times what 60,000 writers cost the sequencer's loop. As on a node,
 // the table grows among other objects, and is not in the caches when it is needed.
-func BenchmarkCrowd(b *testing.B) {
-	const crowd = 60_000
+func BenchmarkManyWriters(b *testing.B) {
+	const manyWriters = 60_000
 	var (
 		table     = NewTable(DefaultLimits)
 		draft     = NewDraft(table)
-		at        batch.Edge
-		sequences [crowd]uint64
+		at        batch.Boundary
+		sequences [manyWriters]uint64
 		others    [][]*byte
 		elsewhere = make([]byte, 512<<20)
 	)
@@ -42,7 +42,7 @@ func BenchmarkCrowd(b *testing.B) {
 		draft.Commit(encoded.Heads())
 		at = encoded.End()
 	}
-	for w := range crowd {
+	for w := range manyWriters {
 		appendFrom([]int{w})
 		for size := range 32 {
 			others = append(others, make([]*byte, 1+size/2))
@@ -50,10 +50,10 @@ func BenchmarkCrowd(b *testing.B) {
 	}
 	var appending, checkpointing time.Duration
 	for b.Loop() {
-		order := rand.Perm(crowd)
+		order := rand.Perm(manyWriters)
 		evict()
 		began := time.Now()
-		for i := 0; i < crowd; i += 100 {
+		for i := 0; i < manyWriters; i += 100 {
 			appendFrom(order[i : i+100])
 		}
 		appending += time.Since(began)
@@ -62,7 +62,7 @@ func BenchmarkCrowd(b *testing.B) {
 		table.Checkpoint()
 		checkpointing += time.Since(began)
 	}
-	b.ReportMetric(float64(appending)/float64(b.N*crowd), "ns/append")
+	b.ReportMetric(float64(appending)/float64(b.N*manyWriters), "ns/append")
 	b.ReportMetric(checkpointing.Seconds()*1000/float64(b.N), "ms/checkpoint")
 	b.ReportMetric(0, "ns/op")
 	runtime.KeepAlive(others)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A ledger keeps the heads of its latest batches for this long, up to this
+	// A dedupState keeps the heads of its latest batches for this long, up to this
 	// size. A node that is further behind fetches the whole table instead.
 	recentFor   = time.Second
 	recentBytes = 4 << 20
@@ -21,25 +21,25 @@ const (
 	smallTable = 32 << 10
 )
 
-// A ledger is the writers' table as of a place in the log. It is cold, with no
+// A dedupState is the deduplication table as of a place in the log. It is cold, with no
 // table, until it has read a checkpoint or fetched a table from a sequencer.
-type ledger struct {
+type dedupState struct {
 	table *dedup.Table
-	at    virtuallog.Bookmark
+	at    virtuallog.ReadPosition
 	// draft is set while a sequencer lays its uncommitted decisions over the table.
 	draft *dedup.Draft
-	// undecided is set while the ledger includes batches that a seal has found, and
+	// undecided is set while the deduplication state includes batches that a seal has found, and
 	// that belong to the log only if this node's successor commits its begin.
 	undecided bool
 
 	// recent has every batch of records from recentFrom to at, for the nodes that follow this one.
 	recent      []update
-	recentFrom  virtuallog.Bookmark
+	recentFrom  virtuallog.ReadPosition
 	recentBytes int
 
 	// While another thread encodes the table, it stays as it was at frozenAt, and the batches wait in backlog.
 	encoders int
-	frozenAt virtuallog.Bookmark
+	frozenAt virtuallog.ReadPosition
 	backlog  []batch.Heads
 	thawed   loop.Signal
 }
@@ -47,16 +47,16 @@ type ledger struct {
 // An update is one batch of records, and the place after it.
 type update struct {
 	heads batch.Heads
-	end   virtuallog.Bookmark
+	end   virtuallog.ReadPosition
 	time  time.Time
 }
 
-func newLedger(table *dedup.Table, at virtuallog.Bookmark) *ledger {
-	return &ledger{table: table, at: at, recentFrom: at}
+func newDedupState(table *dedup.Table, at virtuallog.ReadPosition) *dedupState {
+	return &dedupState{table: table, at: at, recentFrom: at}
 }
 
-// advance moves the ledger past the next batch.
-func (l *ledger) advance(u update) {
+// advance moves the deduplication state past the next batch.
+func (l *dedupState) advance(u update) {
 	if l.at = u.end; len(u.heads) == 0 {
 		return
 	}
@@ -70,7 +70,7 @@ func (l *ledger) advance(u update) {
 	}
 }
 
-func (l *ledger) applyOldest() {
+func (l *dedupState) applyOldest() {
 	if l.draft != nil {
 		l.draft.Commit(l.backlog[0])
 	} else {
@@ -80,7 +80,7 @@ func (l *ledger) applyOldest() {
 }
 
 // applyBacklog brings a table that is not being encoded up to date.
-func (l *ledger) applyBacklog() {
+func (l *dedupState) applyBacklog() {
 	for len(l.backlog) > 0 {
 		l.applyOldest()
 	}
@@ -88,19 +88,19 @@ func (l *ledger) applyBacklog() {
 
 // thaw is applyBacklog one batch at a time, between the loop's other work. Thousands of appends
 // commit while a large table is encoded, and to apply them all at once would stop those behind for milliseconds.
-func (l *ledger) thaw(on *loop.Loop) {
+func (l *dedupState) thaw(on *loop.Loop) {
 	if l.encoders == 0 && len(l.backlog) > 0 {
 		l.applyOldest()
 		on.Soon(func() { l.thaw(on) })
 	}
 }
 
-// since returns the batches after a place, if the ledger still has them all.
-func (l *ledger) since(place virtuallog.Bookmark) (_ []update, ok bool) {
+// since returns the batches after a place, if the deduplication state still has them all.
+func (l *dedupState) since(place virtuallog.ReadPosition) (_ []update, ok bool) {
 	if l.table == nil || l.undecided || place.Compare(l.recentFrom) < 0 || place.Compare(l.at) > 0 {
 		return nil, false
 	}
-	i, found := slices.BinarySearchFunc(l.recent, place, func(u update, b virtuallog.Bookmark) int { return u.end.Compare(b) })
+	i, found := slices.BinarySearchFunc(l.recent, place, func(u update, b virtuallog.ReadPosition) int { return u.end.Compare(b) })
 	if found {
 		i++
 	}
@@ -112,7 +112,7 @@ func (l *ledger) since(place virtuallog.Bookmark) (_ []update, ok bool) {
 // Encoding 60,000 writers takes milliseconds, for which appends must not wait. So another
 // thread does it, while the table is only read: a sequencer's draft goes on deciding, and
 // keeps the decisions that have committed meanwhile as if they had not.
-func (l *ledger) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallog.Bookmark)) {
+func (l *dedupState) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallog.ReadPosition)) {
 	if l.encoders == 0 {
 		l.applyBacklog()
 		if l.frozenAt = l.at; l.table.CheckpointSize() <= smallTable {
@@ -132,18 +132,18 @@ func (l *ledger) encode(on *loop.Loop, done func(checkpoint []byte, at virtuallo
 	})
 }
 
-// catchUp returns a ledger at the end of the last sealed segment: l itself, unless that is cold or of no use.
-func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*ledger, error) {
+// catchUp returns a deduplication state at the end of the last sealed segment: l itself, unless that is cold or of no use.
+func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedupState, error) {
 	for l.encoders > 0 {
 		l.thawed.Wait(t)
 	}
 	l.applyBacklog()
 	l.draft = nil
 	c := log.Chain
-	open, end := c.Open(), virtuallog.Bookmark{Segment: c.Open().Number}
+	open, end := c.Open(), virtuallog.ReadPosition{Segment: c.Open().Number}
 	last := c.Segment(open.Number - 1)
 	if last != nil {
-		end = virtuallog.Bookmark{Segment: last.Number, Offset: last.End.Offset}
+		end = virtuallog.ReadPosition{Segment: last.Number, Offset: last.End.Offset}
 	}
 	base, ok := c.LastCheckpoint()
 	switch usable := l.table != nil && l.at.Compare(end) <= 0 && l.at.Segment >= max(base, c.First); {
@@ -153,9 +153,9 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*ledger, e
 		if err != nil {
 			return nil, err
 		}
-		l = newLedger(table, virtuallog.Bookmark{Segment: base})
+		l = newDedupState(table, virtuallog.ReadPosition{Segment: base})
 	default:
-		l = newLedger(dedup.NewTable(h.limits), virtuallog.Bookmark{Segment: c.First})
+		l = newDedupState(dedup.NewTable(h.limits), virtuallog.ReadPosition{Segment: c.First})
 	}
 
 	if last != nil && c.LostTo <= last.Start {
@@ -167,7 +167,7 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*ledger, e
 		}
 		for _, b := range page.Batches {
 			l.reach(log, b.Start().Position)
-			l.advance(update{b.Heads(), virtuallog.Bookmark{Segment: page.Next.Segment, Offset: b.End().Offset}, t.Now()})
+			l.advance(update{b.Heads(), virtuallog.ReadPosition{Segment: page.Next.Segment, Offset: b.End().Offset}, t.Now()})
 		}
 	}
 	l.at = end
@@ -176,20 +176,20 @@ func (l *ledger) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*ledger, e
 }
 
 // reach checks that the table ends at a position, and takes it there across a gap that an operator has accepted.
-func (l *ledger) reach(log *virtuallog.Log, p batch.Position) {
+func (l *dedupState) reach(log *virtuallog.Log, p batch.Position) {
 	if l.table.Tail < p && p <= log.Chain.LostTo {
 		l.table.Skip(p)
-		l.recent, l.recentBytes, l.recentFrom = nil, 0, virtuallog.Bookmark{Segment: l.at.Segment + 1}
+		l.recent, l.recentBytes, l.recentFrom = nil, 0, virtuallog.ReadPosition{Segment: l.at.Segment + 1}
 	}
 	if l.table.Tail != p {
-		panic(fmt.Sprintf("sequencer: the writers' table of log %q ends at %d, and the log goes on at %d", log.Name(), l.table.Tail, p))
+		panic(fmt.Sprintf("sequencer: the deduplication table of log %q ends at %d, and the log goes on at %d", log.Name(), l.table.Tail, p))
 	}
 }
 
 // readCheckpoint returns the table as of the start of a sealed segment, among whose first batches its parts are.
 func readCheckpoint(t *loop.Task, log *virtuallog.Log, segment uint64) (*dedup.Table, error) {
 	var checkpoint []byte
-	for page, err := range log.ReadUrgently(t, virtuallog.Bookmark{Segment: segment}, segment+1) {
+	for page, err := range log.ReadUrgently(t, virtuallog.ReadPosition{Segment: segment}, segment+1) {
 		if err != nil {
 			return nil, err
 		}

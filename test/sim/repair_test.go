@@ -9,7 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-func (s *story) moveAll(m *machine, protocol string) {
+func (s *scenario) moveAll(m *machine, protocol string) {
 	_, err := ask(s.task, m, forever, func(t *loop.Task, n *node) (any, error) {
 		return n.engine.MoveSegments(t, s.name, chain.Destination{Protocol: protocol}, nil, "")
 	})
@@ -17,12 +17,12 @@ func (s *story) moveAll(m *machine, protocol string) {
 }
 
 func TestADiskThatIsReplacedInTheMiddleOfARoundIsRefilled(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		answer := s.hold(messages("quorum.held.reply", "n3", ""))
 		for range 8 {
 			s.swapTo("quorum")
 		}
-		s.wait(300 * time.Millisecond) // The keepers mean to fill them all, and are at their first.
+		s.wait(300 * time.Millisecond) // The repairers mean to fill them all, and are at their first.
 		s.n3.cutPower()
 		s.n3.wipe()
 		s.n3.start()
@@ -30,14 +30,14 @@ func TestADiskThatIsReplacedInTheMiddleOfARoundIsRefilled(t *testing.T) {
 
 		answer()
 		s.soon(10*time.Second, "every segment has its three copies", func() bool {
-			return !slices.ContainsFunc(slices.Collect(s.chain().Segments.All()), s.n1.node.engine.Keeper.UnderReplicated)
+			return !slices.ContainsFunc(slices.Collect(s.chain().Segments.All()), s.n1.node.engine.Repairer.UnderReplicated)
 		})
 	})
 }
 
 // restate#5049.
 func TestAReaderFindsASegmentThatHasMoved(t *testing.T) {
-	tell(t, setting{nodes: 4}, func(s *story) {
+	tell(t, setting{nodes: 4}, func(s *scenario) {
 		s.swapTo("quorum", "n1", "n2", "n3")
 		s.wait(time.Second)
 		s.hold(func(m *message) bool {
@@ -58,7 +58,7 @@ func TestAReaderFindsASegmentThatHasMoved(t *testing.T) {
 
 // pulsar#17736, and bookkeeper#4668.
 func TestACopyThatLandsAfterItsSegmentIsTrimmedIsDeletedToo(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		land := s.hold(messages("central.fill", "", ""))
 		s.moveAll(s.n1, archiveName)
 		s.soon(time.Second, "the segment is moving", func() bool { return s.chain().Segments.At(0).Moving != nil })
@@ -75,7 +75,7 @@ func TestACopyThatLandsAfterItsSegmentIsTrimmedIsDeletedToo(t *testing.T) {
 }
 
 func TestASegmentIsArchivedThoughOneOfItsCopiesCannotBeFilled(t *testing.T) {
-	tell(t, setting{}, func(s *story) {
+	tell(t, setting{}, func(s *scenario) {
 		s.n3.cutPower()
 		s.write(s.n1)
 		s.moveAll(s.n1, archiveName)

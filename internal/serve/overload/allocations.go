@@ -16,7 +16,7 @@ const (
 	maxUnseen  = 48 << 20
 )
 
-type intake struct {
+type allocations struct {
 	// round is nil unless a guard is running.
 	round atomic.Pointer[round]
 	nudge chan struct{}
@@ -28,7 +28,7 @@ type round struct {
 	over  chan struct{}
 }
 
-func (in *intake) take(bytes int) {
+func (in *allocations) take(bytes int) {
 	for r := in.round.Load(); r != nil && bytes > 0; r = in.round.Load() {
 		total := r.bytes.Add(int64(bytes))
 		if total > nudgeBytes && total-int64(bytes) <= nudgeBytes {
@@ -45,7 +45,7 @@ func (in *intake) take(bytes int) {
 }
 
 // begin ends a round, and starts the next unless that is nil.
-func (in *intake) begin(next *round) {
+func (in *allocations) begin(next *round) {
 	if last := in.round.Swap(next); last != nil {
 		close(last.over)
 	}
@@ -54,15 +54,17 @@ func (in *intake) begin(next *round) {
 func newRound() *round { return &round{over: make(chan struct{})} }
 
 // Buffers returns the pool from which a gRPC server is to take the memory for what it receives.
-func (c *Connections) Buffers() mem.BufferPool { return buffers{mem.DefaultBufferPool(), &c.intake} }
+func (c *Connections) Buffers() mem.BufferPool {
+	return buffers{mem.DefaultBufferPool(), &c.allocations}
+}
 
 type buffers struct {
 	mem.BufferPool
-	intake *intake
+	allocations *allocations
 }
 
 func (b buffers) Get(length int) *[]byte {
-	b.intake.take(length)
+	b.allocations.take(length)
 	return b.BufferPool.Get(length)
 }
 
@@ -72,7 +74,7 @@ func Reserve(call context.Context, bytes int) { From(call).Reserve(bytes) }
 // Reserve is [Reserve] for a parked line.
 func (c *Conn) Reserve(bytes int) {
 	if c != nil {
-		c.all.intake.take(bytes)
+		c.all.allocations.take(bytes)
 		c.reserved.Store(int64(bytes))
 	}
 }
