@@ -106,4 +106,4 @@ A few seeds in 100,000 reported an outage that was none, so nobody could tell wh
 deduplication table refuses counts as served only if other appends have landed since it began. The last read goes on where a refusal stopped it, as a client's does. In return, a probe whose writer expires no longer counts as served.
 
 In seed 8100003137 a node started on a disk that was full, and a write to the open segment failed. Another replica had been wiped, so the seal needed that copy, which takes no write until the node restarts.
-The simulator restarts such nodes when it heals, and had overlooked one that started during the fault.
+That was first put down to the check, which then restarted such a node when it healed. But it was [the product's](full-disks.md): the node knew that the disk had no room, and wrote all the same. The allowance is gone.

@@ -120,12 +120,7 @@ var faults = []fault{
 	{"disk-full", func(_ *world, m *machine) func() {
 		m.fs.SetCapacity(0)
 		m.node.diskFailed = true
-		return func() {
-			m.fs.SetCapacity(terabyte)
-			if m.node != nil { // It may have started on the full disk, and a copy whose write has failed takes none until a restart.
-				m.node.diskFailed = true
-			}
-		}
+		return func() { m.fs.SetCapacity(terabyte) }
 	}},
 	{"empty-disk", onFrail(func(_ *world, m *machine) func() {
 		m.cutPower()
