@@ -23,6 +23,9 @@ const (
 	// request, a gateway's submission and a sequencer's batch. Only a single append makes
 	// a larger one. A stage that joined more would keep the oldest waiting for the rest.
 	CoalesceBytes = 256 << 10
+	// SmallRequestBytes is the most that a stream may send, with nothing
+	// else unanswered, and not queue behind the backlogs of others. A batch counts 256 bytes more than its entries.
+	SmallRequestBytes = 4 << 10
 	// MaxUnanswered is how many of a writer's latest answers a log keeps.
 	MaxUnanswered = 4096
 	// MaxDedupBytes is the size of a log's deduplication table, unless its policy asks for less.

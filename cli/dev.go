@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -91,8 +92,10 @@ func startLocal(ctx context.Context, config localcluster.Config) (_ *localcluste
 	if config.Binary, err = os.Executable(); err != nil {
 		return nil, err
 	}
-	share := max(availableMemory()/uint64(cmp.Or(config.Nodes, localcluster.DefaultNodes)), 1<<30)
-	config.NodeArgs = append([]string{"--memory", fmt.Sprint(share>>20, "MiB")}, config.NodeArgs...)
+	// The nodes share this machine. Idle threads of one would take the cores that another is waiting for.
+	nodes := cmp.Or(config.Nodes, localcluster.DefaultNodes)
+	memory, cores := max(availableMemory()/uint64(nodes), 1<<30), min(max(runtime.NumCPU()/nodes, maxProcs/2), maxProcs)
+	config.NodeArgs = append([]string{"--memory", fmt.Sprint(memory>>20, "MiB"), "--cores", fmt.Sprint(cores)}, config.NodeArgs...)
 	bounded, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(bounded, config)

@@ -21,6 +21,7 @@ func newNodeCommand(loglets map[string]func(*loop.Loop) loglet.Loglet) *cobra.Co
 		level  slog.Level
 		format string
 		memory byteSize
+		cores  int
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -45,7 +46,7 @@ by another node. Every founder must be up for the first start.`,
 				return fmt.Errorf("--log-format is text or json, not %q", format)
 			}
 			config.Version = cmd.Root().Version
-			tuneRuntime(cmd.Context(), cmp.Or(uint64(memory), availableMemory()))
+			tuneRuntime(cmd.Context(), cmp.Or(uint64(memory), availableMemory()), cores)
 			if err := etcd.ExitOnDiskFault(); err != nil {
 				return err
 			}
@@ -76,6 +77,7 @@ by another node. Every founder must be up for the first start.`,
 	flags.StringVar(&config.MetadataCerts, "metadata-certs", "", "a `folder` with ca.crt, tls.crt and tls.key for calling the etcd in --metadata")
 	flags.BoolVar(&config.Insecure, "insecure", false, insecureUsage)
 	flags.Var(&memory, "memory", "the most that the node may use; when that is short it closes the connections that hold most (default the container's limit, or three quarters of the machine)")
+	flags.IntVar(&cores, "cores", maxProcs, "the most cores that the node runs on at once; lower it for nodes that share a machine")
 	config.RepairRate = repair.Defaults.Rate
 	flags.Var((*byteSize)(&config.RepairRate), "repair-rate", "the most that this node copies in a second, to repair, retire or archive")
 	flags.DurationVar(&config.RepairAfter, "repair-after", repair.Defaults.RepairAfter, "how long a node may be away before its segments are copied again, and its etcd members are replaced")

@@ -47,8 +47,8 @@ func limitProcs(n int) {
 
 // tuneRuntime suits Go's runtime to a node, wherever the environment has not, until ctx ends.
 // It is the command's business: a program that embeds a node has its own ideas.
-func tuneRuntime(ctx context.Context, memory uint64) {
-	limitProcs(maxProcs)
+func tuneRuntime(ctx context.Context, memory uint64, cores int) {
+	limitProcs(cores)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(memory - min(max(unmanagedBytes, memory/10), memory/2)))
 	}

@@ -193,8 +193,12 @@ func (q *queue) mostUnanswered() int {
 // take returns the batches of the next request, and the first one's number.
 func (q *queue) take() ([]*batch, uint64) {
 	from, size, now := q.sent, 0, time.Now()
+	most := api.CoalesceBytes
+	if q.quiet && q.join && from == 0 && q.batches[0].attempts > 0 {
+		most = api.SmallRequestBytes / 2 // What has waited longest goes first and alone, since a small request does not queue.
+	}
 	for _, b := range q.batches[from:min(len(q.batches), from+fullBatches, q.mostUnanswered())] {
-		if q.sent > from && size+b.bytes > api.CoalesceBytes {
+		if q.sent > from && size+b.bytes > most {
 			break
 		}
 		if b.attempts++; b.attempts == 1 {

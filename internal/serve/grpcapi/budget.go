@@ -17,6 +17,8 @@ const (
 	// (see package quota), and one stream up to streamBudget.
 	nodeBudget   = 96 << 20
 	streamBudget = 12 << 20
+	// smallBudget comes on top, for lone small requests. One log's half holds one from each of 15,000 writers.
+	smallBudget = 48 << 20
 	// Beyond that, appends wait their turn: up to maxWaiting of them, shared in the same way, for up to maxWait.
 	maxWaiting = 96 << 20
 	maxWait    = time.Second

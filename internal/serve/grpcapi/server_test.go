@@ -325,6 +325,25 @@ func TestStreamsAreRefusedWhileTheNodeIsFullAndNotAfterwards(t *testing.T) {
 	})
 }
 
+func TestALoneSmallAppendDoesNotQueueBehindBacklogs(t *testing.T) {
+	byEither(t, func(t *testing.T, d *bareConn) {
+		d.cluster.Kill("n2", "n3")
+		large := &api.Batch{Entries: [][]byte{make([]byte, api.MaxBatchBytes)}}
+		refused := make(chan struct{}, 128)
+		for i := range cap(refused) {
+			stream := d.send(fmt.Sprint("w", i), large)
+			go func() {
+				if _, end := outcomes(stream); end == api.Error_REFUSED {
+					refused <- struct{}{}
+				}
+			}()
+		}
+		<-refused
+		_, end := outcomes(d.send("small", batch(0, "entry")))
+		require.Equal(t, api.Error_UNKNOWN, end, "it was refused with the backlogs, and never reached the gateway")
+	})
+}
+
 func TestOnlySoManyReadsOfALogStartAtOnce(t *testing.T) {
 	const reads, share = 400, 256
 	d := start(t)

@@ -178,10 +178,14 @@ func (a *appendStream) submit(ctx context.Context, req *appendRequest) (err erro
 	if err != nil {
 		return err
 	}
-	if err := a.budget.await(ctx, a.logKey, "", &waiter{bytes: req.cost(), stream: true}); err != nil {
-		return err
+	room := a.smallAppends
+	if !a.takeSmall(req, held) {
+		room = a.budget
+		if err := room.await(ctx, a.logKey, "", &waiter{bytes: req.cost(), stream: true}); err != nil {
+			return err
+		}
 	}
-	a.Loop.Post(a.accept(req, held))
+	a.Loop.Post(a.accept(req, held, room))
 	return req.invalid
 }
 
@@ -193,10 +197,22 @@ func (a *appendStream) trySubmit(req *appendRequest, t *turn) (work func()) {
 		t.use(0)
 		return nil
 	}
+	if a.takeSmall(req, held) {
+		t.use(0)
+		return a.accept(req, held, a.smallAppends)
+	}
 	if !t.use(req.cost()) && !a.budget.tryAcquire(a.logKey, req.cost()) {
 		return nil
 	}
-	return a.accept(req, held)
+	return a.accept(req, held, a.budget)
+}
+
+// takeSmall takes room for a small request that is its stream's only one, and reports whether it could.
+//
+// Suppose that a pause has left thousands of writers with a backlog each. One that sends a single
+// small append would wait seconds behind them all. So such requests have a budget of their own.
+func (a *appendStream) takeSmall(req *appendRequest, held int) bool {
+	return held == 0 && req.cost() <= api.SmallRequestBytes && a.smallAppends.tryAcquire(a.logKey, req.cost())
 }
 
 // cost is what the request counts against the budget.
@@ -207,8 +223,8 @@ func (req *appendRequest) cost() (bytes int) {
 	return bytes
 }
 
-// accept takes a request that has its share of the budget, behind so many unanswered batches. It returns the work for the loop.
-func (a *appendStream) accept(req *appendRequest, held int) (work func()) {
+// accept takes a request that has its share of a budget, behind so many unanswered batches. It returns the work for the loop.
+func (a *appendStream) accept(req *appendRequest, held int, room *budget) (work func()) {
 	records, cost := req.records, req.cost()
 	w, terms := a.writer, terms{req.Settled, req.PipelineStart, req.Independent, a.mayRaiseFence}
 	if w.own {
@@ -224,7 +240,7 @@ func (a *appendStream) accept(req *appendRequest, held int) (work func()) {
 	return func() {
 		deleted := a.log.Deleted
 		a.Engine.Gateway.Append(a.log, records, func(answers []dedup.Answer, err error) {
-			a.budget.release(a.logKey, cost)
+			room.release(a.logKey, cost)
 			if deleted {
 				err = neverSent(err)
 			}

@@ -85,7 +85,7 @@ func (s *Server) serveParked(call context.Context, parked *direct.Parked, first 
 
 // Expect implements [line.Session].
 func (p *parkedStream) Expect(size int) (wait func(context.Context)) {
-	if p.refusing || !p.budget.hasQueue(p.logKey) {
+	if p.refusing || size <= api.SmallRequestBytes || !p.budget.hasQueue(p.logKey) {
 		return nil
 	}
 	return func(ctx context.Context) {

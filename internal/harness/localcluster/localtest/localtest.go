@@ -29,8 +29,8 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	t.Helper()
 	if config.Binary == "" {
 		config.Binary = Binary(t)
-		config.NodeArgs = append([]string{"--memory", "1GiB"}, config.NodeArgs...) // The tests of greedy clients hold nodes to it.
 	}
+	config.NodeArgs = append([]string{"--memory", "1GiB"}, config.NodeArgs...) // The tests of greedy clients hold nodes to it.
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
 	}
