@@ -38,6 +38,19 @@ func TestASequencerWhoseMajorityHasNoWitnessesIsReplaced(t *testing.T) {
 	})
 }
 
+// Two nodes cannot commit, since each needs two witnesses. If they recorded a successor on themselves, the other three could never end it.
+func TestASequencerThatIsCutOffWithItsStandbyLeavesTheLogToTheOthers(t *testing.T) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		standby := s.standby().name
+		s.drop(func(m *message) bool { return across("n1", standby)(m) && m.from != storeName && m.to != storeName })
+		slowOthers := s.hold(func(m *message) bool { return m.to == storeName && m.from != "n1" && m.from != standby })
+		s.start(s.n1)
+		s.wait(3 * time.Second)
+		slowOthers()
+		s.soon(5*time.Second, "an append through a replica is answered", s.start(s.n2).answered)
+	})
+}
+
 // With the store down and the standby gone, no node could take over. The sequencer must then still be there when its links return.
 func TestASequencerWithoutItsQuorumClosesNothingBeforeAnotherCanTakeOver(t *testing.T) {
 	tell(t, setting{nodes: 5}, func(s *scenario) {

@@ -164,6 +164,11 @@ func (t *Table) CanServe(p *Peer, q Quorum) bool {
 	return 2*t.reach(p, useful) > len(voters) && t.reach(p, t.peers) > witnesses
 }
 
+// Unwitnessed reports whether this node reaches fewer others than it needs as witnesses.
+func (t *Table) Unwitnessed(witnesses func() int) bool {
+	return len(t.self.said.Down) > 0 && t.reach(t.self, t.peers) <= witnesses()
+}
+
 // A Verdict says whether a sequencer should be replaced.
 type Verdict int
 

@@ -53,6 +53,10 @@ func (s *logState) assessOwn(own *sequencer.Sequencer) *cause {
 	s.reviewLink(own)
 	wish := s.wish()
 	switch {
+	case len(own.Segment.Placement.Nodes()) > 0 && s.peers.Unwitnessed(s.Witnesses):
+		// No segment of this node's could commit. And its successor might be on nodes that
+		// only it reaches, so that the nodes which could take over would be unable to end it.
+		return nil
 	case errors.Is(own.Err, loglet.ErrSealed) || errors.Is(own.Err, sequencer.ErrClosed):
 		if s.Since(own.Stopped) < timeouts.HalfDone && s.stuck == nil {
 			return nil

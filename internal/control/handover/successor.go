@@ -43,7 +43,7 @@ func (d *Driver) record(t *loop.Task, log *virtuallog.Log, next *chain.Successor
 	if err := protocol.Prepare(t, next.Placement); err != nil {
 		return fmt.Errorf("preparing a %s segment: %w", next.Layout.Protocol, err)
 	}
-	if !d.peers.Lost(open.Sequencer, open.Run, log.Opened) {
+	if !broken() && !d.peers.Lost(open.Sequencer, open.Run, log.Opened) {
 		d.sequencers.Warm(t, log)
 	}
 	// With no store to record this successor, ending the standby's would only cost the log its failover.

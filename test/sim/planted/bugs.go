@@ -627,6 +627,9 @@ var bugs = []bug{
 	{"full-disks-get-one-segment-after-another", "", []edit{
 		{"internal/control/controller/assess.go", "wish == nil && s.noRoom()", "false"},
 	}},
+	{"a-sequencer-without-witnesses-replaces-its-successor", "", []edit{
+		{"internal/control/controller/assess.go", "s.peers.Unwitnessed(s.Witnesses)", "false"},
+	}},
 	{"stale-view-takes-over", "", []edit{
 		{"internal/cluster/health/verdict.go", "t.suspects(p) && t.outvoted(p, q)", "t.suspects(p)"},
 	}},
